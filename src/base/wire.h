@@ -120,6 +120,10 @@ class Reader {
     items.clear();
     for (size_t left = size(); left > 0 && ok_; --left) get(items[next<Key>()]);
   }
+  template <class First, class Second>
+  void get(std::pair<First, Second>& pair) {
+    (*this)(pair.first, pair.second);
+  }
   template <class T>
   void get(std::optional<T>& item) {
     item = next<bool>() ? std::optional(next<T>()) : std::nullopt;

@@ -7,8 +7,6 @@
 
 #include "base/error.h"
 #include "base/machine_memory.h"
-#include "base/memory_limit.h"
-#include "job/threads.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -38,11 +36,10 @@ CheckDisk::CheckDisk(std::optional<uint64_t> asked_bytes) {
   if (asked_bytes && !problem_.empty()) throw InputError("--disk: " + problem_);
 }
 
-void CheckDisk::explain(std::string& reason) const {
+void CheckDisk::explain(SearchOutcome& outcome) const {
   const std::string problem =
       scratch_ != nullptr && scratch_->failed_writes > 0 ? folder_problem("refused writes") : problem_;
-  if (!problem.empty() && reason.starts_with(no_room_reason(memory_limit_bytes(), scratch())))
-    reason += ", and " + problem;
+  if (!problem.empty() && outcome.cause == Cause::kNoRoom) outcome.reason += ", and " + problem;
 }
 
 }  // namespace ringcheck::cli

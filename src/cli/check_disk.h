@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/scratch.h"
+#include "search/outcome.h"
 
 namespace ringcheck::cli {
 
@@ -17,7 +18,7 @@ class CheckDisk {
   // Null if there is no disk.
   Scratch* scratch() const { return scratch_.get(); }
   // Adds what was wrong with the disk, if anything, to the reason of a search that ran out of room.
-  void explain(std::string& reason) const;
+  void explain(SearchOutcome& outcome) const;
 
  private:
   std::string problem_;

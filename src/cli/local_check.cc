@@ -17,9 +17,8 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "job/final_progress.h"
-#include "job/stage.h"
+#include "job/plan.h"
 #include "job/threads.h"
-#include "job/variant_job.h"
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -41,24 +40,24 @@ class SearchProgress {
 
   void show(uint64_t states, uint32_t depth, const std::string& finding, const std::string& line) {
     const std::lock_guard lock(mutex_);
-    stopped_ = {finding.empty() ? "" : "; " + finding, states, depth};
+    stopped_ = {.reason = finding.empty() ? "" : "; " + finding, .states = states, .depth = depth};
     if (line_) line_->show(line);
   }
 
-  Result cut_short(const Program& program, const std::string& engine, const std::string& reason) {
+  SearchOutcome cut_short(Cause cause, const std::string& reason) {
     const std::lock_guard lock(mutex_);
     line_.reset();
-    const Stopped stopped{reason + stopped_.reason, stopped_.states, stopped_.depth, watch.seconds()};
-    nlohmann::json result = nlohmann::json::parse(make_result(program.variant, stopped).json);
-    result["engine"] = engine;
-    return {json_line(result)};
+    return {.cause = cause,
+            .reason = reason + stopped_.reason,
+            .states = stopped_.states,
+            .depth = stopped_.depth};
   }
 
   const Stopwatch watch;
 
  private:
   std::mutex mutex_;
-  Stopped stopped_;
+  SearchOutcome stopped_;
   std::optional<ProgressLine> line_;
 };
 
@@ -69,28 +68,32 @@ std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, dou
                      with_commas(static_cast<uint64_t>(states_per_s)));
 }
 
-// An option that chooses the steps is there to compare counts, so it searches only the variant as written.
-ChainOptions chain_options(const CheckOptions& options) {
-  return {.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
-          .exhaustive = options.exhaustive || options.chooses_steps(),
-          .as_written = options.chooses_steps(),
-          .every_step = options.small_steps,
-          .second_search = !options.no_second_search};
+JobPlan plan_of(const Program& program, const CheckOptions& options) {
+  PlanOptions plan{.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
+                   .exhaustive = options.exhaustive,
+                   .second_search = !options.no_second_search};
+  if (options.chooses_steps()) {
+    plan.chosen = {.engine = options.engine(),
+                   .compile = {.pulls = !options.small_steps},
+                   .every_step = options.small_steps,
+                   .late_receives = options.all_kinds};
+  }
+  return {std::make_shared<const Program>(program), plan};
 }
 
-Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, SearchProgress& progress,
+JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
                                LocalHunt& hunt, const std::atomic<bool>& cancel,
                                const ChildControl& children) {
-  const Program& program = *stage.program();
-  const std::string name = stage.name().empty() ? "" : stage.name() + ": ";
+  const Search& due = plan.due();
+  const std::string name = due.name.empty() ? "" : due.name + ": ";
   const CheckDisk disk(options.disk_bytes);
   ThreadOptions search;
   search.cancel = &cancel;
   search.threads = options.workers;
-  search.limits = stage.limits();
+  search.limits = due.limits;
   search.memory_bytes = memory_limit_bytes();
   search.scratch = disk.scratch();
-  search.final_progress = final_progress(program);
+  search.final_progress = final_progress(*due.program);
   search.progress = [&](const MemberStatus& status) {
     progress.show(
         status.states, std::max(status.closed_levels, 1U) - 1, status.finding,
@@ -101,21 +104,22 @@ Stage::Ending check_on_threads(const Stage& stage, const CheckOptions& options, 
                                           status.expected_states),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  const std::shared_ptr<const Model> model = stage.compile({.pulls = !options.small_steps}, children);
-  if (stage.gives_traces() && !options.exhaustive && children.alone) hunt.begin(model, search.limits);
+  const std::shared_ptr<const Model> model = compile_search(due, children);
+  if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) { hunt.work(states); };
   SearchOutcome outcome = search_on_threads(model, search);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
+    outcome.cause = Cause::kStopped;
     outcome.reason = kInterruptedReason;
-    return {stage.for_job(make_result(program, outcome, progress.watch.seconds()))};
+    return plan.cut_short(std::move(outcome));
   }
-  disk.explain(outcome.reason);
+  disk.explain(outcome);
   hunt.finish(outcome, cancel);
   try {
-    return stage.finish(outcome, progress.watch.seconds(), children);
+    return plan.next(outcome, Errands(children));
   } catch (const ChildFailed& error) {
     if (!outcome.violation) throw;
-    return {stage.for_job(unreplayed_result(program, std::move(outcome), progress.watch.seconds(), error))};
+    return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
   }
 }
 
@@ -131,77 +135,73 @@ ReferenceResult search_reference(const Semantics& semantics, const CheckOptions&
     return fmt::format("the search passed its limit of depth {}", options.max_depth);
   };
   const Refusable refusable;
-  return check_reference(
+  ReferenceResult found = check_reference(
       semantics, {.max_states = options.max_states, .all_kinds = options.all_kinds, .why_stop = why_stop});
+  if (found.cause == Cause::kStopped && !interrupted) found.cause = Cause::kDepthLimit;
+  return found;
 }
 
 struct Searched {
-  Result result;
+  JobVerdict verdict;
+  double seconds = 0;
   std::vector<Trace> traces;  // Of the reference checker.
+
+  Result result() const { return result_of(verdict, seconds); }
 };
 
-Searched check_on_reference(const Program& written, const CheckOptions& options, SearchProgress& progress) {
-  // Late receives follow only a `safe`, and one kind may need them while another does not.
-  const Program program = options.all_kinds ? with_bounds(written, all_late_receives(written)) : written;
-  const bool literal = options.literal || options.retransmit;
-  const auto semantics = literal ? literal_semantics(program, {.repaired_losses = options.retransmit})
-                                 : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
+JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
+                                 std::vector<Trace>& traces) {
+  const Program& program = *plan.due().program;
+  const auto semantics = plan.due().engine == Engine::kLiteral
+                             ? literal_semantics(program, {.repaired_losses = options.retransmit})
+                             : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
   const ReferenceResult found = search_reference(*semantics, options, progress);
-  return {make_result(program, found, options.engine(), progress.watch.seconds()), found.traces};
+  JobPlan::Step step = plan.next(found);
+  if (std::holds_alternative<JobVerdict>(step)) traces = found.traces;
+  return step;
 }
 
 // `last_words` gets the result if an interrupt has to end the process.
-Searched search_stages(const Program& program, const CheckOptions& options,
-                       const std::function<ExitStatus(const Result&)>& last_words) {
+Searched search(const Program& program, const CheckOptions& options,
+                const std::function<ExitStatus(const Result&)>& last_words) {
   SearchProgress progress;
-  std::optional<Result> shown;
-  for (StageNote note;;) {
-    const Stage stage(program, chain_options(options), note);
-    LocalHunt hunt(*stage.program(), options.show, progress.watch, shown);
-    const auto cut_short = [&](const std::string& why) {
-      return hunt.with_shown(stage.for_job(progress.cut_short(*stage.program(), options.engine(), why)));
+  std::optional<JobVerdict> shown;
+  std::optional<NextSearch> next;
+  for (JobPlan plan = plan_of(program, options);; plan = plan.after(next.value())) {
+    LocalHunt hunt(plan, options.show, progress.watch, shown);
+    const auto cut_short = [&](Cause cause, const std::string& why) {
+      return Searched{hunt.with_shown(plan.cut_short(progress.cut_short(cause, why), false)),
+                      progress.watch.seconds()};
     };
-    const InterruptDeadline deadline([&] { return last_words(cut_short(kInterruptedReason)); });
+    const InterruptDeadline deadline(
+        [&] { return last_words(cut_short(Cause::kStopped, kInterruptedReason).result()); });
     try {
-      if (options.engine() != "fast") return check_on_reference(program, options, progress);
-      Stage::Ending ending =
-          check_on_threads(stage, options, progress, hunt, catch_interrupts(), {.alone = true});
-      if (ending.next.empty()) return {hunt.with_shown(std::move(ending.result))};
-      note = std::move(ending.next);
+      std::vector<Trace> traces;
+      JobPlan::Step step =
+          plan.due().engine == Engine::kFast
+              ? check_on_threads(plan, options, progress, hunt, catch_interrupts(), {.alone = true})
+              : check_on_reference(plan, options, progress, traces);
+      if (auto* verdict = std::get_if<JobVerdict>(&step))
+        return {hunt.with_shown(std::move(*verdict)), progress.watch.seconds(), std::move(traces)};
+      next = std::get<NextSearch>(std::move(step));
+      if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
-      return {cut_short(error.what())};
+      return cut_short(Cause::kStopped, error.what());
     } catch (const std::bad_alloc&) {
-      return {cut_short(no_room_reason(memory_limit_bytes(), nullptr))};
+      return cut_short(Cause::kNoRoom, no_room_reason(memory_limit_bytes(), nullptr));
+    } catch (const InputError& error) {
+      if (!shown) throw;
+      return cut_short(Cause::kBadVariant, error.what());
     }
   }
 }
 
-// Whether a search of the variant as written has left a default bound to decide its verdict.
-bool rests_on_defaults(const Program& program, const CheckOptions& options, const Result& result) {
-  const nlohmann::json job = parse_result(result.json);
-  Needs needs;
-  const bool is_safe = job.at("verdict") == "safe";
-  if (is_safe) add_needs(needs, program, program, job.at("bounds"));
-  // A `close` waits for late receives, so the first round has runs that `--all-kinds` lacks.
-  if (is_safe && options.all_kinds) needs.late_receives = all_late_receives(program);
-  return options.chooses_steps() && (result.lacks_room || !needs.empty());
-}
-
-// Such a `safe` stands only if the ordinary job, which raises those bounds, is safe too.
-Searched search(const Program& program, const CheckOptions& options,
-                const std::function<ExitStatus(const Result&)>& last_words) {
-  Searched chosen = search_stages(program, options, last_words);
-  if (!rests_on_defaults(program, options, chosen.result)) return chosen;
-  Searched ordinary = search_stages(program, options.with_usual_steps(), last_words);
-  const bool stands = !chosen.result.lacks_room && parse_result(ordinary.result.json).at("verdict") == "safe";
-  return stands ? chosen : ordinary;
-}
-
 // An interrupt only ends the sampling.
-void explain_limit_until_interrupt(Result& result, const Variant& variant) {
+void explain_limit_until_interrupt(JobVerdict& verdict) {
   std::stop_source stop;
-  const std::future<void> explained = std::async(
-      std::launch::async, [&] { explain_limit(result, variant, {.stop = stop.get_token(), .alone = true}); });
+  const std::future<void> explained = std::async(std::launch::async, [&] {
+    explain_limit(verdict, Errands(ChildControl{.stop = stop.get_token(), .alone = true}));
+  });
   while (explained.wait_for(kInterruptPollTime) != std::future_status::ready) {
     if (catch_interrupts()) stop.request_stop();
   }
@@ -228,7 +228,7 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
       result = search(build_program(weakened), own, [&](const Result& cut_short) {
                  record(cut_short);
                  return show();
-               }).result;
+               }).result();
     } catch (const InputError& error) {
       result = make_result(weakened, Stopped{.reason = error.what()});
     }
@@ -298,17 +298,25 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
   std::atomic<bool> cancel = false;
   const std::stop_callback on_stop(stop, [&] { cancel = true; });
   SearchProgress progress(false);
-  std::optional<Result> shown;
-  Stage::Ending ending;
-  do {
-    const Stage stage(program, chain_options(options), ending.next);
-    LocalHunt unused(*stage.program(), options.show, progress.watch, shown);
-    ending = check_on_threads(stage, options, progress, unused, cancel, {.stop = stop});
-  } while (!ending.next.empty() && !cancel);
-  if (cancel || rests_on_defaults(program, options, ending.result)) return {};
-  const nlohmann::json job = parse_result(ending.result.json);
-  if (!job.at("reason").is_null() || (options.assumptions && job.at("verdict") == "safe")) return {};
-  return std::move(ending.result);
+  std::optional<JobVerdict> shown;
+  for (JobPlan plan = plan_of(program, options); !cancel;) {
+    LocalHunt unused(plan, options.show, progress.watch, shown);
+    JobPlan::Step step = check_on_threads(plan, options, progress, unused, cancel, {.stop = stop});
+    if (const auto* next = std::get_if<NextSearch>(&step)) {
+      plan = plan.after(*next);
+      continue;
+    }
+    JobVerdict& verdict = std::get<JobVerdict>(step);
+    if (cancel || verdict.outcome.cause != Cause::kNone ||
+        (options.assumptions && verdict.is(Verdict::kSafe)))
+      break;
+    return result_of(std::move(verdict), progress.watch.seconds());
+  }
+  return {};
+}
+
+JobVerdict verdict_of_check(const Program& program, const CheckOptions& options) {
+  return search(program, options, [](const Result&) { return ExitStatus::kIncomplete; }).verdict;
 }
 
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
@@ -316,12 +324,12 @@ ExitStatus check_variant(const Program& program, const std::string& file, const 
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
-  if (options.engine() == "fast" && searched.result.trace.empty())
-    explain_limit_until_interrupt(searched.result, program.variant);
-  const nlohmann::json job = job_of(searched.result, file);
-  if (options.assumptions && job.at("verdict") == "safe")
+  explain_limit_until_interrupt(searched.verdict);
+  nlohmann::json job = result_json(searched.verdict, searched.seconds);
+  job["file"] = file;
+  if (options.assumptions && searched.verdict.is(Verdict::kSafe))
     return check_assumptions(program, job, options, show);
-  return show(job, searched.result.trace, searched.traces);
+  return show(job, searched.verdict.trace, searched.traces);
 }
 
 }  // namespace ringcheck::cli

@@ -50,16 +50,12 @@ struct CheckOptions {
   bool no_second_search = false;  // add_search_options() explains it.
   ShowOptions show;
 
-  bool chooses_steps() const { return engine() != "fast" || small_steps; }
-  CheckOptions with_usual_steps() const {
-    CheckOptions usual = *this;
-    usual.reference = usual.literal = usual.retransmit = usual.all_kinds = false;
-    usual.small_steps = false;
-    return usual;
-  }
+  bool chooses_steps() const { return engine() != Engine::kFast || small_steps; }
 
-  std::string engine() const {
-    return literal || retransmit ? "reference-literal" : reference || all_kinds ? "reference" : "fast";
+  Engine engine() const {
+    return literal || retransmit    ? Engine::kLiteral
+           : reference || all_kinds ? Engine::kReference
+                                    : Engine::kFast;
   }
 };
 
@@ -81,6 +77,9 @@ using ShowChecked = std::function<ExitStatus(const nlohmann::json& job, const st
 // end the process, `show` is called on another thread, and the process exits with what it gives.
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
                          const ShowChecked& show);
+
+// Only searches it.
+JobVerdict verdict_of_check(const Program& program, const CheckOptions& options);
 
 // Searches it with the fast engine on the calling thread, beside other searches, and shows nothing. Gives the
 // result only if check_variant() would have no more to do, and `stop` was not requested. Thread-safe.

@@ -3,9 +3,6 @@
 #include <fmt/core.h>
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
-
-#include "job/variant_job.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -32,10 +29,9 @@ void LocalHunt::work(uint64_t searched_states) {
   } else if (std::optional<FoundViolation> found = hunt_->take_news()) {
     replayed_ = std::async(std::launch::async, [this, found] {
       try {
-        return finish_job(program_, {.verdict = Verdict::kViolation, .violation = found}, 0,
-                          {stop_.get_token()});
+        return plan_.early(*found, Errands(ChildControl{stop_.get_token()}));
       } catch (const std::exception&) {
-        return Result();  // The search will come to a violation by itself.
+        return std::optional<JobVerdict>();  // The search will come to a violation by itself.
       }
     });
   }
@@ -47,38 +43,36 @@ void LocalHunt::finish(SearchOutcome& outcome, const std::atomic<bool>& interrup
   }
 }
 
-void LocalHunt::show(const Result& result) {
-  if (result.trace.empty()) return;
+bool LocalHunt::keep(JobVerdict early) {
+  const std::lock_guard lock(mutex_);
+  if (shown_ && shown_->violations.at(0).depth < early.violations.at(0).depth) return false;
+  shown_ = std::move(early);
+  return true;
+}
+
+void LocalHunt::show(const std::optional<JobVerdict>& early) {
   const bool first = !shown_;
-  {
-    const std::lock_guard lock(mutex_);
-    shown_ = result;
-  }
-  const nlohmann::json violation = parse_result(result.json).at("violation");
+  if (!early || !keep(*early)) return;
+  const Violated& violation = early->violations.at(0);
   std::string text = fmt::format("Random runs found a violation ({}) at depth {} after {}.",
-                                 violation.at("kind").get<std::string>(), violation.at("depth").dump(),
-                                 duration_text(watch_.seconds()));
+                                 name_of(violation.kind), violation.depth, duration_text(watch_.seconds()));
   if (first && !options_.json) {
     const TextStyle plain;
     text += "\n\n";
-    for (const nlohmann::json& sentence : violation.at("summary"))
-      text += plain.paragraph("  ", sentence.get<std::string>());
-    text += '\n' + events_text(result.trace, options_, plain);
+    for (const std::string& sentence : violation.summary) text += plain.paragraph("  ", sentence);
+    text += '\n' + events_text(early->trace, options_, plain);
   }
-  save_trace(result.trace,
+  save_trace(early->trace,
              {.trace_out = if_rewritable(options_.trace_out), .html = if_rewritable(options_.html)});
   print_note(first ? text + "\nThe search goes on for the shortest trace. Ctrl-C ends it with this one."
                    : text);
 }
 
-Result LocalHunt::with_shown(Result result) const {
+JobVerdict LocalHunt::with_shown(JobVerdict verdict) const {
   const std::lock_guard lock(mutex_);
-  if (!shown_) return result;
-  nlohmann::json json = parse_result(result.json);
-  const nlohmann::json early = parse_result(shown_->json).at("violation");
-  if (!is_behind_early_trace(json, early.at("depth"))) return result;
-  fall_back_on(json, early);
-  return {json_line(json), shown_->trace};
+  if (shown_ && (verdict.violations.empty() || verdict.violations[0].depth > shown_->violations.at(0).depth))
+    verdict.fall_back_on(*shown_);
+  return verdict;
 }
 
 }  // namespace ringcheck::cli

@@ -11,16 +11,16 @@
 #include "cli/show.h"
 #include "cli/terminal.h"
 #include "hunt/hunt.h"
-#include "report/result.h"
+#include "job/plan.h"
 
 namespace ringcheck::cli {
 
 class LocalHunt final : MemberClock {
  public:
   // These must outlive it. `shown` is the last trace that was shown for the job, in any of its searches.
-  LocalHunt(const Program& program, const ShowOptions& options, const Stopwatch& watch,
-            std::optional<Result>& shown)
-      : program_(program), options_(options), watch_(watch), shown_(shown) {}
+  LocalHunt(const JobPlan& plan, const ShowOptions& options, const Stopwatch& watch,
+            std::optional<JobVerdict>& shown)
+      : plan_(plan), options_(options), watch_(watch), shown_(shown) {}
   ~LocalHunt() override { stop_replay(); }
 
   // Without this, the calls below do nothing.
@@ -32,23 +32,25 @@ class LocalHunt final : MemberClock {
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 
-  // Gives a result the last violation that was shown, if any, unless it has one that is no deeper.
+  // Gives a verdict the last violation that was shown, if any, unless it has one that is no deeper.
   // Thread-safe.
-  Result with_shown(Result result) const;
+  JobVerdict with_shown(JobVerdict verdict) const;
+  // Notes a violation that the job keeps, as if it had been shown. False if a shorter one has been.
+  bool keep(JobVerdict early);
 
  private:
   uint64_t now_us() override { return static_cast<uint64_t>(watch_.seconds() * 1e6); }
   void stop_replay();
-  void show(const Result& result);
+  void show(const std::optional<JobVerdict>& early);
 
-  const Program& program_;
+  const JobPlan& plan_;
   const ShowOptions& options_;
   const Stopwatch& watch_;
   std::optional<Hunt> hunt_;
   std::stop_source stop_;
-  std::future<Result> replayed_;
+  std::future<std::optional<JobVerdict>> replayed_;
   mutable std::mutex mutex_;
-  std::optional<Result>& shown_;
+  std::optional<JobVerdict>& shown_;
 };
 
 }  // namespace ringcheck::cli

@@ -14,7 +14,7 @@
 #include "cli/named_files.h"
 #include "cli/terminal.h"
 #include "coordinator/helper_main.h"
-#include "job/variant_job.h"
+#include "job/errands.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::cli {

@@ -35,7 +35,7 @@ void make_attempt(Attempt& attempt, const std::stop_token& stop) {
 }  // namespace
 
 uint64_t lanes_for(const CheckOptions& options) {
-  if (options.engine() != "fast") return 1;
+  if (options.engine() != Engine::kFast) return 1;
   return std::clamp<uint64_t>(memory_limit_bytes() / kLaneBytes, 1, options.workers);
 }
 

@@ -23,6 +23,9 @@ constexpr double kLateShare = 1.0 / 500;
 constexpr double kLimitShare = 1.0 / 100;
 constexpr uint64_t kUsualWidth = 100'000;
 
+// A search with stop points often ends at once, to be repeated with more room, and gets no runs before this.
+constexpr uint64_t kStatesBeforeRuns = 2'000;
+
 // How soon it does that. Most searches end before it begins.
 constexpr uint64_t kWaitUs = 100'000;
 constexpr uint64_t kFreeUs = 80'000;
@@ -34,6 +37,7 @@ constexpr uint64_t kQuietUs = 500'000;  // A search that ends this soon needs no
 Hunt::Hunt(std::shared_ptr<const Model> model, const SearchLimits& limits, MemberClock& clock)
     : model_(std::move(model)),
       states_at_limit_(std::min(limits.max_states, limits.max_depth * kUsualWidth)),
+      states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),
       started_us_(clock.now_us()),
       cost_(*model_),
@@ -69,7 +73,7 @@ void Hunt::advance() {
 }
 
 bool Hunt::work(uint64_t searched_states) {
-  if (!may_work(searched_states)) return false;
+  if (searched_states < states_before_runs_ || !may_work(searched_states)) return false;
   const uint64_t before_us = clock_.now_us();
   const uint64_t age_us = before_us - started_us_;
   if (age_us < kWaitUs || worked_us_ > (shrinker_ ? 2 : 1) * kFreeUs + age_us / kTimeShare) return false;
@@ -89,6 +93,7 @@ std::optional<FoundViolation> Hunt::take_news() {
 }
 
 bool Hunt::finish(SearchOutcome& outcome) {
+  if (outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
   for (const uint64_t end = pack_.work() + kSliceWork;
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
     if (pack_.work() >= end) return false;

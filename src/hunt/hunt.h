@@ -38,6 +38,7 @@ class Hunt {
 
   const std::shared_ptr<const Model> model_;
   const uint64_t states_at_limit_;  // A guess.
+  uint64_t states_before_runs_;
   MemberClock& clock_;
   const uint64_t started_us_;
   uint64_t worked_us_ = 0;

@@ -20,6 +20,7 @@ Simulation simulate(const Model& model, const hunt::RunOptions& options, const S
                         .coverage = {pack.coverage().begin(), pack.coverage().end()},
                         .workers = 1};
   if (!bug) {
+    outcome.cause = Cause::kStopped;
     outcome.reason = "no random run met a violation, but only `ringcheck check` can show that there is none";
     return {outcome, runs.counts()};
   }

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <functional>
 
 #include "base/error.h"
 #include "compiler/compile.h"
@@ -16,9 +16,6 @@ namespace {
 
 constexpr std::string_view kStoresName = "stores";
 constexpr uint32_t kLeastRaisedBound = 8;
-constexpr uint64_t kStatesWhenRaised = 1'000'000;
-constexpr uint64_t kGrowthWhenRaised = 16;
-constexpr uint64_t kLeastGrowthWhenRaised = 8;
 
 std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
   return fmt::format("{}.{}", row.name, pair.name);
@@ -29,15 +26,6 @@ std::string_view pair_name_of(std::string_view bound) { return bound.substr(boun
 const QueuePair* pair_of(const Program& program, std::string_view bound) {
   const auto pair = std::ranges::find(program.queue_pairs, pair_name_of(bound), &QueuePair::name);
   return pair == program.queue_pairs.end() ? nullptr : &*pair;
-}
-
-// How many unreceived notices each of its ends that has a pool can hold, at least.
-uint32_t pooled_places(const Program& program, uint32_t pair) {
-  uint32_t least = UINT32_MAX;
-  for (const EndId end : {2 * pair, 2 * pair + 1}) {
-    if (program.pool_of(end) != kNone) least = std::min(least, program.notice_places(end));
-  }
-  return least;
 }
 
 // Whether it carries only plain writes to words that nothing reads, as a probe does. A run can then place
@@ -56,6 +44,16 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
 }
 
+// A thread that asks `has_room` relies on the real size of the send queue.
+bool tests_room(const Program& program, uint32_t pair) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+      return at.code == Code::kHasRoom &&
+             std::ranges::any_of(at.pick.ids, [&](EndId end) { return end / 2 == pair; });
+    });
+  });
+}
+
 ThreadSet filling_at_once(const Program& program, uint32_t pool) {
   ThreadSet threads;
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
@@ -66,18 +64,19 @@ ThreadSet filling_at_once(const Program& program, uint32_t pool) {
   return threads;
 }
 
-Bounds needed_late_receives(const Program& searched, const nlohmann::json& bounds) {
-  const auto missed = bounds.value("missed_receives", std::vector<std::string>());
+// The pools whose receives take effect at once, and for which `matters` says that this may hide a run.
+Bounds late_receives_where(const Program& searched, const std::vector<bool>& reached, const auto& matters) {
   const Usage usage = find_usage(searched);
   Bounds needed;
   for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
     const QueuePair& pair = searched.queue_pair_of(end);
-    const bool can_miss = searched.cpu == Cpu::kArm ? pair.rnr_fails || pair.is_ud()
-                                                    : std::ranges::count(missed, pair.name) != 0;
+    const bool can_miss = searched.cpu == Cpu::kArm
+                              ? pair.rnr_fails || pair.is_ud()
+                              : reached[searched.points.full(end / 2, Points::kEmptyPool)];
     // A reset empties a pool, and waits only for its own thread's receives.
     const auto can_matter = [&](uint32_t thread) {
       return can_miss || has_other(usage.ends[end].resetters(), thread) ||
-             searched.pools[searched.pool_of(end)].waits_for_stores;
+             matters(searched.pools[searched.pool_of(end)]);
     };
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);
@@ -85,37 +84,34 @@ Bounds needed_late_receives(const Program& searched, const nlohmann::json& bound
   return needed;
 }
 
-Bounds waiting_defaults(const Program& job, const Program& searched, const nlohmann::json& bounds) {
-  const Usage usage = find_usage(job);
-  Bounds waiting;
-  for (const nlohmann::json& wait : bounds.at("waited")) {
-    if (wait.at("bound") == kStoresName) {
-      if (!job.states_stores) waiting.emplace(kStoresName, searched.stores);
+// With no pool, `depth` is how many receives an end has, so stating that states these too.
+void add_notice_bounds(const QueuePair& stated, const Program& searched, const Usage& usage, uint32_t index,
+                       std::vector<DefaultBound>& bounds) {
+  for (const EndId sender : {2 * index, 2 * index + 1}) {
+    const Points::Queue queue = searched.queue_of_notices_from(sender);
+    const bool is_pooled = queue == Points::kPooledNotices;
+    if (stated.states_notices || (!is_pooled && stated.states_depth) || !usage.ends[sender].posts_notices())
       continue;
-    }
-    const auto pair =
-        std::ranges::find(job.queue_pairs, wait.at("queue_pair").get<std::string>(), &QueuePair::name);
-    const auto index = static_cast<uint32_t>(pair - job.queue_pairs.begin());
-    if (wait.at("queue") == "placement" && !pair->states_unplaced && !is_unwatched(job, usage, index))
-      waiting.emplace(bound_of(kUnplacedOfPair, *pair), searched.queue_pairs[index].unplaced);
-    if (wait.contains("pool") && !pair->states_depth)
-      waiting.emplace(bound_of(kNoticesOfPair, *pair), pooled_places(searched, index));
-    if (wait.at("queue") == "stale" && !pair->states_depth)
-      waiting.emplace(bound_of(kStaleOfPair, *pair), searched.queue_pairs[index].most_stale());
+    bounds.push_back({bound_of(kNoticesOfPair, stated), searched.notice_places(peer_of(sender)), index, queue,
+                      searched.points.full(index, queue),
+                      !is_pooled && (stated.rnr_fails || stated.is_ud())});
   }
-  return waiting;
 }
 
-bool can_be_searched(const Program& job, const Bounds& raised) {
+}  // namespace
+
+bool can_be_searched(const Program& written, const Bounds& raised) {
   try {
-    check_state_width(with_bounds(job, raised));
+    check_state_width(with_bounds(written, raised));
     return true;
   } catch (const InputError&) {
     return false;
   }
 }
 
-}  // namespace
+std::string_view setting_of(std::string_view bound) {
+  return kind_of(bound) == kPostsOfPair.name ? "depth" : kind_of(bound);
+}
 
 Variant with_bounds(Variant variant, const Bounds& bounds) {
   for (const auto& [name, value] : bounds)
@@ -123,39 +119,62 @@ Variant with_bounds(Variant variant, const Bounds& bounds) {
   return variant;
 }
 
-Program with_bounds(const Program& written, Bounds bounds) {
-  std::erase_if(bounds, [&](const auto& bound) {
-    return kind_of(bound.first) != bound.first && pair_of(written, bound.first) == nullptr;
+Bounds raised_in(const Program& searched, Bounds raised) {
+  std::erase_if(raised, [&](const auto& bound) {
+    return kind_of(bound.first) != bound.first && pair_of(searched, bound.first) == nullptr;
   });
+  return raised;
+}
+
+Program with_bounds(const Program& written, Bounds bounds) {
+  bounds = raised_in(written, std::move(bounds));
   return bounds.empty() ? written : build_program(with_bounds(written.variant, bounds));
 }
 
-std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
-  const std::string_view kind = kind_of(name);
-  const uint32_t most = kind == kStoresName            ? limits::kStores
-                        : kind == kUnplacedOfPair.name ? limits::kUnplaced
-                                                       : limits::kDepth;
-  return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
-}
-
-void add_needs(Needs& needs, const Program& written, const Program& searched, const nlohmann::json& bounds) {
-  needs.late_receives.merge(needed_late_receives(searched, bounds));
-  for (const auto& [name, value] : waiting_defaults(written, searched, bounds))
-    needs.waiting[name] = std::max(needs.waiting[name], value);
-}
-
-Bounds default_notice_bounds(const Program& searched) {
-  Bounds bounds;
-  for (uint32_t pair = 0; pair < searched.queue_pairs.size(); ++pair) {
-    if (has_default_notice_bound(searched, pair))
-      bounds.emplace(bound_of(kNoticesOfPair, searched.queue_pairs[pair]), pooled_places(searched, pair));
+std::vector<DefaultBound> default_bounds(const Program& written, const Program& searched) {
+  std::vector<DefaultBound> bounds;
+  if (!written.states_stores)
+    bounds.push_back(
+        {.name = std::string(kStoresName), .value = searched.stores, .point = Points::kStoresFull});
+  const Usage usage = find_usage(written);
+  for (uint32_t index = 0; index < written.queue_pairs.size(); ++index) {
+    const QueuePair& stated = written.queue_pairs[index];
+    const QueuePair& pair = searched.queue_pairs[index];
+    const auto add = [&](const SettingRow<QueuePair>& row, uint32_t value, Points::Queue queue) {
+      bounds.push_back({bound_of(row, pair), value, index, queue, searched.points.full(index, queue)});
+    };
+    if (!stated.states_unplaced && !is_unwatched(written, usage, index))
+      add(kUnplacedOfPair, pair.unplaced, Points::kPlacementQueue);
+    if (!stated.states_stale && usage.resets_either_end(2 * index)) {
+      add(kStaleOfPair, pair.most_stale(), Points::kStaleRequests);
+      bounds.back().yields_to_depth = stated.states_depth;
+    }
+    if (!stated.states_depth && !stated.overflows && !tests_room(written, index))
+      add(kPostsOfPair, pair.depth, Points::kSendQueue);
+    add_notice_bounds(stated, searched, usage, index, bounds);
   }
   return bounds;
 }
 
-Needs needs_without_room(const Program& searched) {
-  const bool needs_late = !needed_late_receives(searched, nlohmann::json::object()).empty();
-  return {default_notice_bounds(searched), needs_late ? all_late_receives(searched) : Bounds()};
+void Needs::add(const Needs& more) {
+  late_receives.insert(more.late_receives.begin(), more.late_receives.end());
+  for (const auto& [name, value] : more.waiting) waiting[name] = std::max(waiting[name], value);
+}
+
+Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached,
+               Claimed claim) {
+  Needs needs{.late_receives =
+                  late_receives_where(searched, reached, std::mem_fn(&SharedQueue::waits_for_stores))};
+  for (const DefaultBound& bound : default_bounds(written, searched)) {
+    if (reached[bound.point] && (claim == Claimed::kSafe || !bound.refuses))
+      needs.add({.waiting = {{bound.name, bound.value}}});
+  }
+  return needs;
+}
+
+Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores) {
+  return late_receives_where(searched, reached,
+                             [&](const SharedQueue& pool) { return awaits_stores && pool.waits_for_stores; });
 }
 
 Bounds all_late_receives(const Program& searched) {
@@ -169,43 +188,55 @@ Bounds all_late_receives(const Program& searched) {
   return raise_bounds(searched, bounds, room).value_or(bounds);
 }
 
-std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs) {
+uint32_t most_of(std::string_view name) {
+  if (name == kStoresName) return limits::kStores;
+  const auto* row = std::ranges::find(kBoundsOfPair, kind_of(name), &SettingRow<QueuePair>::name);
+  return row == kBoundsOfPair.end() ? limits::kDepth : row->high;
+}
+
+std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
+  const uint32_t most = most_of(name);
+  return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
+}
+
+std::optional<Bounds> with_larger(const Program& written, Bounds raised, const std::string& name,
+                                  uint32_t value) {
+  uint32_t fits = value;
+  uint32_t too_wide = larger_value(name, value).value_or(value) + 1;
+  for (uint32_t tried = too_wide - 1; tried > fits; tried = (fits + too_wide) / 2) {
+    raised[name] = tried;
+    (can_be_searched(written, raised) ? fits : too_wide) = tried;
+  }
+  raised[name] = fits;
+  return fits > value ? std::optional(raised) : std::nullopt;
+}
+
+std::optional<Bounds> raise_bounds(const Program& written, Bounds raised, const Needs& needs) {
   if (!needs.late_receives.empty()) {
     raised.insert(needs.late_receives.begin(), needs.late_receives.end());
     return raised;
   }
   for (const auto& [name, value] : needs.waiting) {
-    const std::optional<uint32_t> larger = larger_value(name, value);
+    std::optional<Bounds> larger = with_larger(written, std::move(raised), name, value);
     if (!larger) return {};
-    raised[name] = *larger;
+    raised = *std::move(larger);
   }
-  return can_be_searched(job, raised) ? std::optional(raised) : std::nullopt;
+  return raised;
 }
 
-// Each further raise halves it, since it makes a state cost at least twice as much.
-uint64_t budget_of(uint32_t raises, uint64_t first_states) {
-  const uint32_t halvings = std::min(raises - 1, 8U);
-  return std::max(kStatesWhenRaised >> halvings,
-                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states);
+std::string how_to_state(const Program& written, const Bounds& waiting) {
+  const auto& [name, reached] = *waiting.begin();
+  const std::vector<DefaultBound> bounds = default_bounds(written, written);
+  const auto bound = std::ranges::find(bounds, name, &DefaultBound::name);
+  return fmt::format("to accept a bound, state it, as with `{} = {};` in `fabric {{ }}`", setting_of(name),
+                     bound == bounds.end() ? reached : bound->value);
 }
 
-std::string undecided_by(const Program& job, const Bounds& waiting) {
+std::string undecided_by(const Program& written, const Bounds& waiting) {
   const auto& [name, value] = *waiting.begin();
-  std::string reached = fmt::format("`stores = {}`", value);
-  std::string to_state = fmt::format("stores = {}", job.stores);
-  const QueuePair* pair = pair_of(job, name);
-  if (kind_of(name) == kUnplacedOfPair.name) {
-    reached = fmt::format("`unplaced = {}` on {}", value, pair_name_of(name));
-    to_state = fmt::format("unplaced = {}", pair != nullptr ? pair->unplaced : value);
-  } else if (name != kStoresName) {
-    const char* things = kind_of(name) == kStaleOfPair.name ? "stale requests" : "unreceived notices";
-    reached = fmt::format("{} {} on {}", value, things, pair_name_of(name));
-    to_state = fmt::format("depth = {}", pair != nullptr ? pair->depth : value);
-  }
   return fmt::format(
-      "a default bound leaves it undecided: a step still waits with {}; "
-      "to accept a bound, state it, as with `{};` in `fabric {{ }}`",
-      reached, to_state);
+      "a default bound leaves it undecided: a step still waits with `{} = {}`{}; {}", setting_of(name), value,
+      name == kStoresName ? "" : fmt::format(" on {}", pair_name_of(name)), how_to_state(written, waiting));
 }
 
 }  // namespace ringcheck

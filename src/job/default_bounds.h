@@ -1,59 +1,89 @@
-// Hardware has no bounds like `stores` and `unplaced`, so their defaults must not decide a `safe`. Wherever
-// one made a step wait, the job is searched again with more room. Thread-safe.
+// The bounds that hardware lacks and a variant has not stated. Where one makes a step wait, it must decide
+// nothing. docs/design/methods.md has the rule. Thread-safe.
 #pragma once
 
-#include <map>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "language/program.h"
+#include "report/verdict.h"
 
 namespace ringcheck {
 
-// By the name that -D gives them after its prefix: "stores", "unplaced.link[0]" and so on.
-using Bounds = std::map<std::string, uint32_t>;
-
 inline std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
+
+// The setting by which a variant states it.
+std::string_view setting_of(std::string_view bound);
 
 Variant with_bounds(Variant variant, const Bounds& bounds);
 
 // Leaves out the bounds of queue pairs that `written` lacks, as one length of a variant can.
 Program with_bounds(const Program& written, Bounds bounds);
 
-// The value to try next for the bound of that name. Nothing, if it is at the language's limit.
-std::optional<uint32_t> larger_value(std::string_view name, uint32_t value);
+// Those of `raised` that `searched` has.
+Bounds raised_in(const Program& searched, Bounds raised);
 
-// What the safe searches of a round leave open.
+// Whether those bounds keep it within the limits of the language.
+bool can_be_searched(const Program& written, const Bounds& raised);
+
+struct DefaultBound {
+  std::string name;  // As in Bounds.
+  uint32_t value = 0;
+  uint32_t pair = kNone;  // kNone for `stores`.
+  Points::Queue queue = Points::kQueues;
+  uint32_t point = 0;  // That a step reaches if it finds the queue full.
+  // A step that finds the queue full fails, and does not wait. So a violation there stands, but no `safe`.
+  bool refuses = false;
+  // If no room is enough for it, the `depth` that the variant states sets it, as if it were stated too.
+  bool yields_to_depth = false;
+
+  bool holds_notices() const { return queue == Points::kNoticeQueue || queue == Points::kPooledNotices; }
+};
+
+// Those of `searched`, which is `written` with raised bounds, or a part of that.
+std::vector<DefaultBound> default_bounds(const Program& written, const Program& searched);
+
+// What a search leaves open.
 struct Needs {
-  Bounds waiting;  // The unstated bounds that made a step wait, with the values at which they did.
+  Bounds waiting;  // The default bounds that made a step wait, with the values at which they did.
   Bounds late_receives;
 
   bool empty() const { return waiting.empty() && late_receives.empty(); }
+  void add(const Needs& more);
 };
 
-// `bounds` is from the result of a safe search of `searched`, which is `written` with raised bounds.
-void add_needs(Needs& needs, const Program& written, const Program& searched, const nlohmann::json& bounds);
+// What stands between a search, which has reached these points, and each of the claims.
+enum class Claimed : uint8_t { kSafe, kShortest };
+Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached,
+               Claimed claim);
 
-// What a search of `searched` needs after a result that lacks room.
-Needs needs_without_room(const Program& searched);
-
-// The bounds of `searched` on which a result can rest that lacks room.
-Bounds default_notice_bounds(const Program& searched);
+// The late receives that could end a hang, from which these points can be reached.
+Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores);
 
 // What makes every `post_recv` of `searched` late, with a larger default `stores`, since they then fill store
 // buffers.
 Bounds all_late_receives(const Program& searched);
 
+// The language's limit for the bound of that name.
+uint32_t most_of(std::string_view name);
+
+// The value to try next for it. Nothing, if it is at that limit.
+std::optional<uint32_t> larger_value(std::string_view name, uint32_t value);
+
+// `raised`, with a larger value for one bound: twice as much, or as much as a state has room for. Nothing, if
+// there is none.
+std::optional<Bounds> with_larger(const Program& written, Bounds raised, const std::string& name,
+                                  uint32_t value);
+
 // `raised`, with the late receives, or else with a larger value for each bound that is waiting. Nothing, if
-// that would pass a limit of the language.
-std::optional<Bounds> raise_bounds(const Program& job, Bounds raised, const Needs& needs);
+// one has none.
+std::optional<Bounds> raise_bounds(const Program& written, Bounds raised, const Needs& needs);
 
-// The states that a search may have after so many raises, at least one, if it had `first_states` before them.
-uint64_t budget_of(uint32_t raises, uint64_t first_states);
+// How to accept the first of these bounds, as a clause.
+std::string how_to_state(const Program& written, const Bounds& waiting);
 
-// Why a job is undecided, and what to state. `waiting` is from the last search that was safe.
-std::string undecided_by(const Program& job, const Bounds& waiting);
+// Why a job is undecided, and what to state.
+std::string undecided_by(const Program& written, const Bounds& waiting);
 
 }  // namespace ringcheck

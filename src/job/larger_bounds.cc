@@ -1,95 +1,104 @@
 #include "job/larger_bounds.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
-#include "compiler/compile.h"
-#include "job/lone_search.h"
-#include "job/threads.h"
+#include "base/error.h"
+#include "job/round.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
-#include "report/caveats.h"
-#include "report/result.h"
 
 namespace ringcheck {
 namespace {
 
-using nlohmann::json;
-
-constexpr uint64_t kWorkOfAllSearches = 16'000'000;
-constexpr uint64_t kLeastStatesToDecide = 10'000;
+constexpr uint64_t kStatesOfAllSearches = 20'000;
+constexpr std::string_view kDepthName = "depth";
 
 // `-D` gives all queue pairs one value, which must not lower that of any.
-int64_t largest_value(const json& bounds, const std::string& name) {
-  int64_t value = bounds.at("fabric").value(name, 0);
-  for (const json& pair : bounds.at("queue_pairs")) value = std::max<int64_t>(value, pair.value(name, 0));
+uint32_t largest_value(const Program& program, const BoundWait& wait) {
+  uint32_t value = wait.value;
+  for (const auto& row : kQueuePairSettings) {
+    if (row.name != wait.setting) continue;
+    for (const QueuePair& pair : program.queue_pairs) value = std::max<uint32_t>(value, row.field.get(pair));
+  }
   return value;
 }
 
-void raise_if_waited(const json& bounds, const std::string& name, LargerBounds& larger) {
-  const auto is_named = [&](const json& wait) { return wait.at("bound") == name; };
-  const std::optional<uint32_t> value = larger_value(name, largest_value(bounds, name));
-  if (value && std::ranges::any_of(bounds.at("waited"), is_named)) larger.settings[name] = *value;
+// `depth` is a size of the real queue, so the others are judged at the depth that the variant gives.
+std::vector<Bounds> settings_to_try(const JobVerdict& safe) {
+  std::vector<Bounds> searches(2);
+  for (const BoundWait& wait : waits_of(*safe.program, safe.reached())) {
+    if (const auto value = larger_value(wait.setting, largest_value(*safe.program, wait)))
+      searches[wait.setting == kDepthName ? 1 : 0][std::string(wait.setting)] = *value;
+  }
+  std::erase(searches, Bounds());
+  return searches;
+}
+
+// Throws InputError if the settings pass a limit of the language.
+Search search_with(Variant variant, Bounds raised, const Bounds& settings, uint64_t max_states) {
+  for (const auto& [name, value] : settings) {
+    if (name != kDepthName) forget_bounds_of_pairs(variant.defines, name);
+  }
+  std::erase_if(raised,
+                [&](const auto& bound) { return settings.contains(std::string(setting_of(bound.first))); });
+  const auto written =
+      std::make_shared<const Program>(build_program(with_bounds(std::move(variant), settings)));
+  const bool is_proof = has_any_length(*written);
+  return {.written = written,
+          .raised = raised,
+          .program = std::make_shared<const Program>(with_haste(with_bounds(*written, raised))),
+          .limits = {.max_states = max_states, .traces = !is_proof, .stops_at_doubt = true},
+          .aim = is_proof ? Search::Aim::kProve : Search::Aim::kDecide};
+}
+
+// Whether the larger search has a caveat that the job lacks, or a step still waits at a bound that it raised.
+bool adds_a_caveat(const JobVerdict& safe, const JobVerdict& larger, const Bounds& settings) {
+  const Points& points = larger.program->points;
+  std::vector<bool> added = larger.reached();
+  const auto was_raised = [&](const BoundWait& wait) { return settings.contains(std::string(wait.setting)); };
+  if (std::ranges::any_of(waits_of(*larger.program, added), was_raised)) return true;
+  const std::vector<bool> before = safe.reached();
+  for (size_t point = 0; point < std::min(added.size(), before.size()); ++point)
+    added[point] = added[point] && !before[point];
+  for (uint32_t assumption = 0; assumption < points.assumptions.size(); ++assumption) {
+    if (added[points.assumed(assumption, false)]) return true;
+  }
+  return added[Points::kAborted] || added[Points::kDrainedTrue] || !waits_of(*larger.program, added).empty();
+}
+
+LargerSearch try_with(const Search& search, const Bounds& settings, const JobVerdict& safe,
+                      const Errands& errands) {
+  const SmallOutcome outcome = errands.search(search);
+  if (!outcome) return {settings};
+  if (outcome->violation && search.aim == Search::Aim::kDecide)
+    return {settings, Verdict::kViolation, outcome->violation->kind};
+  const JobVerdict found = verdict_of(search.program, *outcome);
+  if (!found.is(Verdict::kSafe) ||
+      !needs_of(*search.written, *search.program, found.reached(), Claimed::kSafe).empty())
+    return {settings};
+  // A variant can break at just one depth, by what `has_room` gives, so a larger one speaks for no other.
+  return {.settings = settings,
+          .verdict = Verdict::kSafe,
+          .clears = !settings.contains(std::string(kDepthName)) && !adds_a_caveat(safe, found, settings)};
 }
 
 }  // namespace
 
-std::vector<LargerBounds> larger_bounds_to_try(const json& result) {
-  if (result.at("verdict") != "safe") return {};
-  // `depth` is a size of the real queue, so the other two are judged at the depth that the variant gives.
-  std::vector<LargerBounds> searches(2);
-  raise_if_waited(result.at("bounds"), "stores", searches[0]);
-  raise_if_waited(result.at("bounds"), "unplaced", searches[0]);
-  raise_if_waited(result.at("bounds"), "depth", searches[1]);
-  std::erase_if(searches, [](const LargerBounds& larger) { return larger.settings.empty(); });
-  for (LargerBounds& larger : searches) larger.work = kWorkOfAllSearches / searches.size();
-  return searches;
-}
-
-json search_with(Variant variant, Bounds raised, const LargerBounds& larger) {
-  if (larger.settings.contains("unplaced")) forget_bounds_of_pairs(variant.defines, "unplaced");
-  std::erase_if(
-      raised, [&](const auto& bound) { return larger.settings.contains(std::string(kind_of(bound.first))); });
-  const Program written = build_program(with_bounds(std::move(variant), larger.settings));
-  const Program program = with_haste(with_bounds(written, raised));
-  const std::shared_ptr<const Model> model = compile(program);
-  LoneSearch search(model);
-  while (search.standing() == LoneSearch::Standing::kSearching) {
-    if (search.work_done() > larger.work) return nullptr;
-    search.work();
+std::vector<LargerSearch> try_larger_bounds(const Program& written, const JobVerdict& safe,
+                                            const Errands& errands) {
+  const std::vector<Bounds> searches = settings_to_try(safe);
+  std::vector<LargerSearch> tried;
+  for (const Bounds& settings : searches) {
+    try {
+      const Search search =
+          search_with(written.variant, safe.raised, settings, kStatesOfAllSearches / searches.size());
+      tried.push_back(try_with(search, settings, safe, errands));
+    } catch (const InputError&) {
+      tried.push_back({settings});
+    }
   }
-  if (search.standing() == LoneSearch::Standing::kSafe) {
-    const json safe = parse_result(make_result(program, search.outcome(), 0).json);
-    Needs needs;
-    add_needs(needs, written, program, safe.at("bounds"));
-    return needs.empty() ? safe : json();
-  }
-  if (has_any_length(program)) return nullptr;  // An alarm is no violation.
-  // To go on past such a state would take work that nothing counts.
-  if (search.standing() == LoneSearch::Standing::kUndecided) return nullptr;
-  // Only the full search decides `stuck`, and gives a path to replay. It need not go much further.
-  ThreadOptions options;
-  options.threads = 1;
-  options.limits.max_states = std::max(2 * search.states(), kLeastStatesToDecide);
-  return parse_result(make_result(program, search_on_threads(model, options), 0).json);
-}
-
-void add_finding(json& result, const LargerBounds& larger, const json& found) {
-  const json verdict = found.is_null() ? json("incomplete") : found.at("verdict");
-  // A raised bound that still makes a step wait has a new caveat, since that names its value.
-  const auto is_old = [&](const json& caveat) {
-    return std::ranges::count(result.at("caveats"), caveat) != 0;
-  };
-  // A variant can break at just one depth, by what `has_room` gives, so a larger one speaks for no other.
-  const bool clears = verdict == "safe" && !larger.settings.contains("depth") &&
-                      std::ranges::all_of(found.at("caveats"), is_old);
-  result["larger_bounds"].push_back(
-      {{"settings", larger.settings},
-       {"verdict", verdict},
-       {"kind", verdict == "violation" ? found.at("violation").at("kind") : json()},
-       {"clears", clears}});
-  result["caveats"] = caveats(result);
+  return tried;
 }
 
 }  // namespace ringcheck

@@ -1,34 +1,29 @@
 #include "job/second_search.h"
 
-#include <fmt/core.h>
-
 #include <map>
-#include <nlohmann/json.hpp>
 
-#include "language/frontend.h"
+#include "job/default_bounds.h"
 #include "language/length/length.h"
 #include "reference/checker/second_search.h"
 
 namespace ringcheck {
 namespace {
 
-using nlohmann::json;
-
-Result with_trace(json result, const Program& program, const Trace& trace,
-                  const json& more = json::object()) {
-  Result found = make_result(program, trace);
-  json violation = parse_result(found.json).at("violation");
-  violation.update(more);
-  fall_back_on(result, std::move(violation));
-  return {json_line(result), std::move(found.trace)};
+bool is_overturned(JobVerdict& safe, const Program& fixed, uint32_t shares) {
+  const std::optional<Trace> trace = search_literally(fixed, shares);
+  if (!trace) return false;
+  safe.fall_back_on(violated_in(fixed, *trace, Violated::kNotSearchedFor), write_trace(*trace));
+  safe.violations[0].raised = raised_in(fixed, safe.raised);
+  return true;
 }
 
 }  // namespace
 
-Result after_second_search(Result safe, const Program& program) {
+JobVerdict after_second_search(JobVerdict safe) {
+  const Program& program = *safe.program;
   if (!has_any_length(program)) {
-    const std::optional<Trace> trace = search_literally(program);
-    return trace ? with_trace(parse_result(safe.json), program, *trace) : safe;
+    is_overturned(safe, program, 1);
+    return safe;
   }
   std::map<int64_t, Program> lengths;
   for (const int64_t length : {least_length(program), least_length(program) + 1, telling_length(program)}) {
@@ -36,11 +31,10 @@ Result after_second_search(Result safe, const Program& program) {
       lengths.emplace(length, std::move(*fixed));
   }
   for (const auto& [length, fixed] : lengths) {
-    if (const std::optional<Trace> trace = search_literally(fixed, lengths.size())) {
-      json result = parse_result(safe.json);
-      result["length"].update({{"searched", length}, {"skipped", true}});
-      return with_trace(result, fixed, *trace,
-                        {{"with", fmt::format("{}={}", length_name(program), length)}});
+    if (is_overturned(safe, fixed, lengths.size())) {
+      safe.length.value().searched = safe.violations[0].length = length;
+      safe.length.value().skipped = true;
+      break;
     }
   }
   return safe;

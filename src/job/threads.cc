@@ -133,7 +133,8 @@ class ThreadGroup {
       const MemberStatus status = leader.status();
       const bool crowded = status.phase == MemberPhase::kNeedsRoom;
       if (crowded && members_ == threads_) {
-        return leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch));
+        return leader.partial_outcome(no_room_reason(options_.memory_bytes, options_.scratch),
+                                      Cause::kNoRoom);
       }
       const bool wide =
           status.states >= options_.spread_after_states && status.phase == MemberPhase::kSearching;

@@ -40,6 +40,7 @@ struct OldRules {
   bool any_error_excuses = false;  // After a fault, it does not matter what error an `abort` follows.
   bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
   bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
+  bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -53,6 +54,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
   old.any_error_excuses = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
+  old.receives_are_depth = version <= 4;
   return old;
 }
 

@@ -132,10 +132,13 @@ struct QueuePair {
   bool reliable = false;
   uint32_t depth = 0;
   bool states_depth = false;    // It is not left to the default.
-  uint32_t pooled_notices = 0;  // The least that an end with a pool can hold. Only -D sets it.
-  uint32_t stale_requests = 0;  // The least that most_stale() gives. Likewise.
-  bool late_receives = false;   // A `post_recv` to one of its pools is a store. Likewise.
-  bool overflows = false;       // when_full = overflow.
+  uint32_t added_posts = 0;     // How much of `depth` is for the send queue alone. Only -D sets it.
+  uint32_t notices = 0;         // See Program::notice_places().
+  uint32_t stale_requests = 0;  // See most_stale().
+  bool states_notices = false;
+  bool states_stale = false;
+  bool late_receives = false;  // A `post_recv` to one of its pools is a store. Only -D sets it.
+  bool overflows = false;      // when_full = overflow.
   bool frees_on_ack = false;
   uint32_t unplaced = 0;
   bool states_unplaced = false;  // It is not left to the default.
@@ -170,7 +173,7 @@ struct QueuePair {
   bool is_loopback() const { return hosts[0] == hosts[1]; }
   // A reset adds to older stale requests only up to this many, with each `imm` as one more. Nor does an
   // end that resets have more atomics that are accepted but have not run.
-  uint32_t most_stale() const { return std::max(2 * depth, stale_requests); }
+  uint32_t most_stale() const { return states_stale ? stale_requests : std::max(2 * depth, stale_requests); }
 };
 
 // A `completions` declaration, which holds its ends' completions; or a pool of `receives`.
@@ -470,16 +473,11 @@ struct Program {
   uint32_t notice_places(EndId end) const {
     const uint32_t pool = pool_of(end);
     const QueuePair& pair = queue_pair_of(end);
-    return pool == kNone ? pair.depth : std::max({pair.depth, pools[pool].size, pair.pooled_notices});
+    const uint32_t depth = pair.depth - pair.added_posts;
+    if (pool == kNone && !pair.states_notices && (pair.states_depth || old.receives_are_depth)) return depth;
+    return std::max({pair.states_notices ? 0 : depth, pool == kNone ? 0 : pools[pool].size, pair.notices});
   }
 };
-
-// Whether an end of the queue pair has a pool, and so a bound on its notices that hardware lacks and the
-// variant does not state.
-inline bool has_default_notice_bound(const Program& program, uint32_t pair) {
-  return !program.queue_pairs[pair].states_depth &&
-         (program.pool_of(2 * pair) != kNone || program.pool_of(2 * pair + 1) != kNone);
-}
 
 // The first queue pair on which a search has met a stray, or null. `reached` is by point.
 const QueuePair* first_with_stray(const Program& program, const auto& reached) {

@@ -14,6 +14,7 @@
 #include "reference/fabric/names.h"
 
 #include "report/model_limits.h"
+#include "report/verdict.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -135,30 +136,23 @@ json bounds_json(const Program& program, const std::vector<bool>& reached) {
   constexpr std::array kQueueNames = {"send", "placement", "notice", "notice", "stale"};
   json queue_pairs = json::array();
   json waited = json::array();
-  if (reached[Points::kStoresFull]) {
-    waited.push_back({{"bound", "stores"}, {"value", program.stores}});
+  for (const BoundWait& wait : waits_of(program, reached)) {
+    json item = {{"bound", wait.setting}, {"value", wait.value}};
     const bool has_devices = std::ranges::any_of(program.arrays, &Array::device);
-    if (program.cpu == Cpu::kArm || has_devices) {
-      waited.back()["what"] =
+    if (wait.pair != kNone) {
+      item.update({{"queue_pair", program.queue_pairs[wait.pair].name}, {"queue", kQueueNames[wait.queue]}});
+      if (wait.queue == Points::kPooledNotices) item["pool"] = true;
+    } else if (program.cpu == Cpu::kArm || has_devices) {
+      item["what"] =
           fmt::format("a store buffer{}{}", program.cpu == Cpu::kArm ? " or a word's old values" : "",
                       has_devices ? " or a device queue" : "");
     }
+    waited.push_back(std::move(item));
   }
-  for (uint32_t q = 0; q < program.queue_pairs.size(); ++q) {
-    const QueuePair& pair = program.queue_pairs[q];
+  for (const QueuePair& pair : program.queue_pairs) {
     queue_pairs.push_back(settings_json(kQueuePairSettings, pair));
     queue_pairs.back()["name"] = pair.name;
     if (pair.has_pieces()) queue_pairs.back()["transport"] = pair.is_srd() ? "srd" : "ud";
-    for (const auto queue : {Points::kSendQueue, Points::kPlacementQueue, Points::kNoticeQueue,
-                             Points::kPooledNotices, Points::kStaleRequests}) {
-      if (!reached[program.points.full(q, queue)]) continue;
-      const bool placement = queue == Points::kPlacementQueue;
-      waited.push_back({{"bound", placement ? "unplaced" : "depth"},
-                        {"value", placement ? pair.unplaced : pair.depth},
-                        {"queue_pair", pair.name},
-                        {"queue", kQueueNames[queue]}});
-      if (queue == Points::kPooledNotices) waited.back()["pool"] = true;
-    }
   }
   json bounds = {
       {"fabric", settings_json(kFabricSettings, program)}, {"queue_pairs", queue_pairs}, {"waited", waited}};

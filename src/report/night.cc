@@ -8,7 +8,6 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <ranges>
-#include <regex>
 #include <set>
 
 #include "base/violation.h"
@@ -50,18 +49,6 @@ std::string outcome_of(const json& job) {
   return job.contains("error") ? "not submitted" : verdict_label(job);
 }
 
-// Whether an `incomplete` comes from the variant and its limits, and not from what befell the job. A reason
-// that is not listed here does not pass.
-bool is_at_its_limits(const json& job) {
-  static const std::regex kOwnReasons(
-      "^the search (passed|reached) its limit of (\\d+ states|depth \\d+)$|^(the|a) search for progress |"
-      "^no proof for every |^a default bound leaves it undecided: |`any` .*has more than |"
-      "^the loops around line \\d+ reach the limit |^no violation was found, but on Arm ");
-  const json& reason = job.at("reason");
-  return !job.contains("level_samples") && reason.is_string() &&
-         std::regex_search(reason.get<std::string>(), kOwnReasons);
-}
-
 void judge_row(NightRow& row, const json& job, bool require_covers) {
   const json& verdict = job.at("verdict");
   const std::vector<std::string_view> kinds = expected_kinds(row.expected);
@@ -80,7 +67,7 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
         verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
     row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
                               row.verdict);
-  } else if (verdict == "incomplete" && !is_at_its_limits(job)) {
+  } else if (verdict == "incomplete" && !is_of_the_variant(cause_in(job))) {
     row.standing = NightRow::kUndecided;
     row.problem = "incomplete, but not at its limits";
   } else if (const std::string why = vacuity(job); !why.empty()) {

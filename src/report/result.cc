@@ -3,27 +3,70 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "base/build_id.h"
-#include "compiler/pull/spell_out.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
-#include "reference/checker/checker.h"
-#include "reference/merged/merged.h"
-#include "reference/trace/narration.h"
+#include "reference/trace/trace.h"
 #include "report/caveats.h"
 #include "report/grounds.h"
+#include "report/profile.h"
 
 namespace ringcheck {
 namespace {
 
 using nlohmann::json;
 
+constexpr std::array kEngineNames = {"fast", "reference", "reference-literal", "simulate", "replay"};
+constexpr std::array kVerdictNames = {"safe", "violation", "incomplete"};
+constexpr std::array kDoubtNames = {"", "not_searched_for", "undecided_hang", "default_bound"};
+constexpr std::array kCauseNames = {"",
+                                    "stopped",
+                                    "max_states",
+                                    "max_depth",
+                                    "stop_point",
+                                    "no_room",
+                                    "bad_variant",
+                                    "failed_check",
+                                    "maybe_stuck",
+                                    "left_out_runs",
+                                    "default_bound",
+                                    "no_proof",
+                                    "no_trace",
+                                    "rejected_trace",
+                                    "missed"};
+static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kMissed) + 1);
+
+// Results before 0.5.0 have only a sentence.
+Cause cause_in_old(const json& result) {
+  static const std::array<std::pair<Cause, std::regex>, 8> kSentences = {{
+      {Cause::kStateLimit, std::regex("^the search passed its limit of \\d+ states$")},
+      {Cause::kDepthLimit, std::regex("^the search (passed|reached) its limit of depth \\d+$")},
+      {Cause::kMaybeStuck, std::regex("^(the|a) search for progress ")},
+      {Cause::kNoProof, std::regex("^no proof for every ")},
+      {Cause::kDefaultBound, std::regex("^a default bound leaves it undecided: ")},
+      {Cause::kBadVariant, std::regex("`any` .*has more than |^the loops around line \\d+ reach the limit ")},
+      {Cause::kLeftOutRuns, std::regex("^no violation was found, but on Arm ")},
+      {Cause::kMissed, std::regex("a bug in ringcheck$")},
+  }};
+  const json reason = result.value("reason", json());
+  if (!reason.is_string()) return Cause::kNone;
+  for (const auto& [cause, sentence] : kSentences) {
+    if (!result.contains("level_samples") && std::regex_search(reason.get<std::string>(), sentence))
+      return cause;
+  }
+  return Cause::kStopped;
+}
+
+const char* name_in(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
+
 // Every key, for a search that found nothing and says nothing.
-json blank_result(const Variant& variant, const std::string& engine, double seconds) {
+json blank_result(const Variant& variant, Engine engine, double seconds) {
   json params = json::object();
   for (const auto& [name, value] : variant.defines) params[name] = param_json(value);
   json result = {{"format", kResultFormatVersion},
@@ -31,8 +74,8 @@ json blank_result(const Variant& variant, const std::string& engine, double seco
                  {"fabric_version", variant.fabric},
                  {"file", variant.files.empty() ? "" : variant.files[0].name},
                  {"params", params},
-                 {"engine", engine},
-                 {"method", engine == "simulate" ? "random" : "breadth-first"},
+                 {"engine", name_in(kEngineNames, engine)},
+                 {"method", engine == Engine::kSimulate ? "random" : "breadth-first"},
                  {"parts", 1},
                  {"state", "finished"},
                  {"verdict", "incomplete"},
@@ -42,7 +85,7 @@ json blank_result(const Variant& variant, const std::string& engine, double seco
                  {"progress_reached", nullptr},
                  {"aborts_reached", false}};
   for (const char* key :
-       {"job", "user", "reason", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
+       {"job", "user", "reason", "cause", "digest", "fingerprint_bits", "violation", "bounds", "coverage"}) {
     result[key] = nullptr;
   }
   for (const char* key : {"states", "depth", "transitions", "recoveries", "collision_probability"})
@@ -65,52 +108,13 @@ json unknown_keys(const json& result, const Program& program, std::vector<bool> 
   return keys;
 }
 
-// Runs that hardware has and the model lacks may hide a violation, so they leave the variant undecided.
-void withhold_safe_for_left_out_runs(json& result, const Program& program, const std::vector<bool>& reached) {
-  if (result["verdict"] != "safe" || !has_left_out_runs(program, reached)) return;
-  result["verdict"] = "incomplete";
-  if (const Points::Statement* held = program.points.first_held_load(reached)) {
-    result["reason"] = fmt::format(
-        "no violation was found, but on Arm the load at {}:{} can run out of order in more ways than the "
-        "model can try; "
-        "put a `load_fence` behind it",
-        program.variant.files[held->where.file].name, held->where.line);
-  } else {
-    result["reason"] = fmt::format(
-        "no violation was found, but after a reset of {} a request can run twice or get another's answer, "
-        "which the model cannot try; use `reuse = fresh`, or let both ends wait for `drained` before either "
-        "resets, and post only once both have",
-        first_with_stray(program, reached)->name);
-  }
-}
-
-// Call it once the verdict is set.
-void add_grounds(json& result, const Program& program, std::vector<bool> reached,
-                 std::span<const uint32_t> unknown = {}) {
-  reached.resize(program.points.count);
-  withhold_safe_for_left_out_runs(result, program, reached);
+void add_grounds(json& result, const Program& program, const std::vector<bool>& reached) {
   result["params"] = params_json(program);
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
   if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);
   result["aborts_reached"] = static_cast<bool>(reached[Points::kAborted]);
   result["bounds"] = bounds_json(program, reached);
   result["assumptions"] = assumptions_json(program, reached);
-  result["coverage"] = coverage_json(program, reached, result["verdict"] == "safe");
-  result["coverage"]["unknown"] = unknown_keys(result, program, reached, unknown);
-  result["caveats"] = caveats(result);
-}
-
-// Replays the trace.
-json violation_json(const Program& program, const Trace& trace, bool minimal) {
-  const Narration narration = summarize(program, trace);
-  const Location where = narration.violation.where;
-  return {{"kind", name_of(narration.violation.kind)},
-          {"depth", trace.depth()},
-          {"minimal", minimal},
-          {"message", narration.violation.message},
-          {"file", where.line == 0 ? json() : json(program.variant.files[where.file].name)},
-          {"line", where.line == 0 ? json() : json(where.line)},
-          {"summary", narration.summary}};
 }
 
 json unreplayed_json(const FoundViolation& found) {
@@ -119,62 +123,91 @@ json unreplayed_json(const FoundViolation& found) {
   return {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
 }
 
-// Returns all of the result but its JSON.
-Result add_violation(json& result, const Program& program, const FoundViolation& found) {
-  std::string obstacle = fmt::format("is larger than {} MiB", kMaxTraceBytes >> 20);
-  bool rejected = false;
-  try {
-    const SpeltPath spelt = spell_out(program, found.path, found.kind);
-    const Trace trace = make_trace(*merged_semantics(program), spelt.steps, found.kind, &spelt.lengths);
-    if (trace.depth() != found.depth) {
-      throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
-    }
-    if (trace.violation.awaits_stores) {
-      result["verdict"] = "incomplete";
-      result["reason"] = "a hang may have a way out in which a `post_recv` takes effect late";
-      return {.lacks_room = true};
-    }
-    if (rests_on_default_bound(program, trace)) {
-      result["verdict"] = "incomplete";
-      result["reason"] = "a default bound on unreceived notices stopped a run; state a larger `depth`";
-      return {.lacks_room = true};
-    }
-    if (std::string file = write_trace(trace); file.size() <= kMaxTraceBytes) {
-      result["violation"] = violation_json(program, trace, found.minimal);
-      return {.trace = std::move(file)};
-    }
-  } catch (const ReplayError& error) {
-    obstacle = fmt::format("does not replay on the reference checker, which is a bug in ringcheck: {}",
-                           error.what());
-    rejected = true;
-  }
-  result["verdict"] = "incomplete";
-  result["reason"] = fmt::format("the search found a violation ({}) at depth {}, but its trace {}",
-                                 name_of(found.kind), found.depth, obstacle);
-  result["unreplayed"] = unreplayed_json(found);
-  return {.rejected = rejected};
+void add_counts(json& result, const JobVerdict& verdict) {
+  const SearchOutcome& outcome = verdict.outcome;
+  result.update({{"parts", outcome.parts},
+                 {"states", outcome.states},
+                 {"depth", outcome.depth},
+                 {"workers", outcome.workers},
+                 {"recoveries", outcome.recoveries},
+                 {"collision_probability", outcome.collision_probability}});
+  if (outcome.parts > 1) result["method"] = "parts";
+  if (verdict.engine == Engine::kFast) result["fingerprint_bits"] = outcome.fingerprint_bits;
+  if (!verdict.is_tallied) return;
+  result.update({{"levels", levels_json(outcome.level_widths)}, {"transitions", outcome.transitions}});
+  if (verdict.engine != Engine::kSimulate) result["digest"] = fmt::format("{:016x}", outcome.digest);
 }
 
-Result finished(const json& result, std::string trace) { return {json_line(result), std::move(trace)}; }
+void add_violations(json& result, const JobVerdict& verdict) {
+  if (verdict.outcome.violation) result["unreplayed"] = unreplayed_json(*verdict.outcome.violation);
+  if (verdict.violations.empty()) return;
+  result["violation"] = violation_json(verdict.violations[0]);
+  // An early trace is stored without the rest of its result.
+  const Violated& first = verdict.violations[0];
+  const std::string with = with_values_of(
+      first.length ? fmt::format("{}={}", verdict.length.value().parameter, *first.length) : "",
+      first.raised);
+  if (!with.empty()) result["violation"]["with"] = with;
+  if (verdict.engine != Engine::kReference && verdict.engine != Engine::kLiteral) return;
+  for (const Violated& violation : verdict.violations)
+    result["violations"].push_back(violation_json(violation));
+}
+
+void add_length(json& result, const JobVerdict& verdict, const LengthFacts& length) {
+  result["length"] = {{"parameter", length.parameter},
+                      {"from", length.from},
+                      {"searched", length.searched ? json(*length.searched) : json()},
+                      {"skipped", length.skipped}};
+  if (!verdict.program->sequences.empty())
+    result["method"] = verdict.outcome.parts > 1 ? "parts+forms" : "forms";
+  for (const uint32_t goal : length.possible_covers)
+    result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
+  for (const json phrase : length.assumptions) {
+    if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
+  }
+}
+
+json larger_json(const LargerSearch& larger) {
+  return {{"settings", larger.settings},
+          {"verdict", name_in(kVerdictNames, larger.verdict)},
+          {"kind", larger.kind ? json(name_of(*larger.kind)) : json()},
+          {"clears", larger.clears}};
+}
+
+json stopped_json(const Variant& variant, const Stopped& stopped) {
+  json result = blank_result(variant, Engine::kFast, stopped.seconds);
+  result.update({{"reason", stopped.reason},
+                 {"cause", name_in(kCauseNames, Cause::kStopped)},
+                 {"states", stopped.states},
+                 {"depth", stopped.depth},
+                 {"workers", stopped.workers},
+                 {"recoveries", stopped.recoveries},
+                 {"collision_probability", stopped.collision_probability},
+                 {"fingerprint_bits", stopped.fingerprint_bits},
+                 {"level_samples", stopped.level_samples}});
+  if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
+  return result;
+}
 
 }  // namespace
 
-// A full queue of notices never drains by itself, so unlike the other bounds this one can cause a violation.
-bool rests_on_default_bound(const Program& program, const Trace& trace) {
-  Variant variant = program.variant;
-  bool has_default = false;
-  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
-    if (has_default_notice_bound(program, pair)) {
-      has_default = true;
-      variant.defines[fmt::format("{}{}.{}", kSettingPrefix, kNoticesOfPair.name,
-                                  program.queue_pairs[pair].name)] = std::to_string(kNoticesOfPair.high);
-    }
-  }
-  try {
-    return has_default && replay(build_program(variant), trace).is_at_default_bound;
-  } catch (const InputError&) {
-    return true;
-  }
+json violation_json(const Violated& violation) {
+  json object = {{"kind", name_of(violation.kind)},
+                 {"depth", violation.depth},
+                 {"minimal", violation.doubt == Violated::kNoDoubt},
+                 {"message", violation.message},
+                 {"file", violation.line == 0 ? json() : json(violation.file)},
+                 {"line", violation.line == 0 ? json() : json(violation.line)},
+                 {"summary", violation.summary}};
+  if (violation.doubt != Violated::kNoDoubt) object["doubt"] = name_in(kDoubtNames, violation.doubt);
+  if (!violation.confirmed_up_to.empty()) object["confirmed_up_to"] = violation.confirmed_up_to;
+  return object;
+}
+
+std::string with_values_of(std::string text, const Bounds& bounds) {
+  for (const auto& [name, value] : bounds)
+    text += fmt::format("{}{}{}={}", text.empty() ? "" : " ", kSettingPrefix, name, value);
+  return text;
 }
 
 json param_json(const std::string& text) {
@@ -190,63 +223,53 @@ json params_json(const Program& program) {
   return params;
 }
 
-Result make_result(const Program& program, const SearchOutcome& outcome, double seconds) {
-  json result = blank_result(program.variant, "fast", seconds);
-  result.update({{"method", outcome.parts > 1 ? "parts" : "breadth-first"},
-                 {"parts", outcome.parts},
-                 {"states", outcome.states},
-                 {"depth", outcome.depth},
-                 {"digest", fmt::format("{:016x}", outcome.digest)},
-                 {"levels", levels_json(outcome.level_widths)},
-                 {"transitions", outcome.transitions},
-                 {"workers", outcome.workers},
-                 {"recoveries", outcome.recoveries},
-                 {"collision_probability", outcome.collision_probability},
-                 {"fingerprint_bits", outcome.fingerprint_bits}});
-  if (!outcome.reason.empty()) result["reason"] = outcome.reason;
-  if (outcome.verdict != Verdict::kIncomplete) {
-    ensure(outcome.violation.has_value() == (outcome.verdict == Verdict::kViolation),
-           "a verdict fits its violation");
-    result["verdict"] = outcome.violation ? "violation" : "safe";
+json result_json(const JobVerdict& verdict, double seconds) {
+  const Program& program = *verdict.program;
+  const std::vector<bool> reached = verdict.reached();
+  json result = blank_result(program.variant, verdict.engine, seconds);
+  result["verdict"] = name_in(kVerdictNames, verdict.outcome.verdict);
+  if (!verdict.outcome.reason.empty()) result["reason"] = verdict.outcome.reason;
+  if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_in(kCauseNames, verdict.outcome.cause);
+  add_counts(result, verdict);
+  add_violations(result, verdict);
+  add_grounds(result, program, reached);
+  if (verdict.is_tallied) {
+    result["coverage"] = coverage_json(program, reached, verdict.is(Verdict::kSafe));
+    result["coverage"]["unknown"] = unknown_keys(result, program, reached, verdict.outcome.unknown_points);
   }
-  Result made = outcome.violation ? add_violation(result, program, *outcome.violation) : Result{};
-  add_grounds(result, program, {outcome.coverage.begin(), outcome.coverage.end()}, outcome.unknown_points);
-  made.json = json_line(result);
-  return made;
+  if (verdict.job) result["params"] = params_json(*verdict.job);
+  if (!verdict.raised.empty()) result["raised"] = verdict.raised;
+  if (verdict.length) add_length(result, verdict, *verdict.length);
+  for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
+  if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
+  result["caveats"] = caveats(result);
+  return result;
 }
 
-Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine,
-                   double seconds) {
-  json result = blank_result(program.variant, engine, seconds);
-  result.update({{"states", found.states},
-                 {"depth", found.depth},
-                 {"digest", fmt::format("{:016x}", found.digest)},
-                 {"levels", found.levels},
-                 {"transitions", found.transitions}});
-  if (found.verdict == ReferenceResult::kSafe) result["verdict"] = "safe";
-  if (found.verdict == ReferenceResult::kViolation) result["verdict"] = "violation";
-  if (!found.reason.empty()) result["reason"] = found.reason;
-  for (const Trace& trace : found.traces) {
-    const bool minimal = trace.depth() <= found.undecided_depth.value_or(UINT64_MAX);
-    result["violations"].push_back(violation_json(program, trace, minimal));
-  }
-  if (!found.traces.empty()) result["violation"] = result["violations"][0];
-  add_grounds(result, program, found.coverage);
-  Result made = finished(result, found.traces.empty() ? "" : write_trace(found.traces[0]));
-  made.lacks_room = !found.traces.empty() && (found.traces[0].violation.awaits_stores ||
-                                              rests_on_default_bound(program, found.traces[0]));
-  return made;
+Result result_of(JobVerdict verdict, double seconds) {
+  std::string line = json_line(result_json(verdict, seconds));
+  return {std::move(line), std::move(verdict.trace)};
 }
 
 Result make_result(const Program& program, const Trace& trace) {
-  json result = blank_result(program.variant, "replay", 0);
-  result.update({{"verdict", "violation"},
-                 {"build", trace.build.empty() ? json() : json(trace.build)},
-                 {"violation", violation_json(program, trace, false)},
-                 {"depth", trace.depth()}});
-  add_grounds(result, program, {});
-  result["coverage"] = nullptr;
-  return finished(result, write_trace(trace));
+  json result = result_json({.program = std::make_shared<const Program>(program),
+                             .outcome = {.verdict = Verdict::kViolation,
+                                         .depth = static_cast<uint32_t>(trace.depth()),
+                                         .workers = 1},
+                             .engine = Engine::kReplay,
+                             .is_tallied = false,
+                             .violations = {violated_in(program, trace, Violated::kNotSearchedFor)}},
+                            0);
+  result["build"] = trace.build.empty() ? json() : json(trace.build);
+  return {json_line(result), write_trace(trace)};
+}
+
+Cause cause_in(const json& result) {
+  const auto named = result.find("cause");
+  if (named == result.end()) return cause_in_old(result);
+  if (!named->is_string()) return Cause::kNone;
+  const auto* name = std::ranges::find(kCauseNames, std::string_view(named->get_ref<const std::string&>()));
+  return name == kCauseNames.end() ? Cause::kStopped : static_cast<Cause>(name - kCauseNames.begin());
 }
 
 bool is_behind_early_trace(const json& result, uint64_t early_depth) {
@@ -255,36 +278,25 @@ bool is_behind_early_trace(const json& result, uint64_t early_depth) {
 
 void fall_back_on(json& result, json violation) {
   if (result.at("verdict") == "safe")
-    result["reason"] = "the search missed this violation, which is a bug in ringcheck";
+    result.update({{"reason", kMissedReason}, {"cause", name_in(kCauseNames, Cause::kMissed)}});
   result["verdict"] = "violation";
   result["violation"] = std::move(violation);
   result["caveats"] = caveats(result);
 }
 
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped) {
-  json result = blank_result(variant, "fast", stopped.seconds);
-  result.update({{"reason", stopped.reason},
-                 {"states", stopped.states},
-                 {"depth", stopped.depth},
-                 {"workers", stopped.workers},
-                 {"recoveries", stopped.recoveries},
-                 {"collision_probability", stopped.collision_probability},
-                 {"fingerprint_bits", stopped.fingerprint_bits},
-                 {"level_samples", stopped.level_samples}});
-  if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
-  return finished(result, "");
+  return {json_line(stopped_json(variant, stopped))};
 }
 
 Result make_result(const Variant& variant, const Stopped& stopped) {
-  json result = json::parse(make_result_without_compiling(variant, stopped).json);
+  json result = stopped_json(variant, stopped);
   try {
     const Program program = build_program(variant);
-    add_grounds(result, program, {});
-    result["coverage"] = nullptr;
+    add_grounds(result, program, std::vector<bool>(program.points.count));
   } catch (const InputError& error) {
     result["error"] = error.what();
   }
-  return finished(result, "");
+  return {json_line(result)};
 }
 
 }  // namespace ringcheck

@@ -1,5 +1,5 @@
-// Turns the end of a search into a job's result: the JSON object of docs/results.md and, for a violation, a
-// trace that has been replayed on the reference checker. These functions keep no state and are thread-safe.
+// Writes a job's result: the JSON object of docs/results.md. These functions keep no state and are
+// thread-safe.
 //
 // `job` and `user` are null, and `file` is the main file's name, for the caller to replace.
 #pragma once
@@ -11,35 +11,21 @@
 #include <utility>
 #include <vector>
 
-#include "language/program.h"
 #include "report/result_text.h"
-#include "search/outcome.h"
+#include "report/verdict.h"
 
 namespace ringcheck {
 
-struct ReferenceResult;  // reference/checker/checker.h
-struct Trace;            // reference/trace/trace.h
-
 inline constexpr int kResultFormatVersion = 1;
+inline constexpr const char* kMissedReason = "the search missed this violation, which is a bug in ringcheck";
 
 struct Result {
-  std::string json;         // One line.
-  std::string trace;        // The trace file; empty if there is none.
-  bool rejected = false;    // The reference checker did not accept the violation's path.
-  bool lacks_room = false;  // The search met a violation that more room, or late receives, may end.
+  std::string json;   // One line.
+  std::string trace;  // The trace file; empty if there is none.
 };
 
-// Whether the violation may be gone with more room for a pool's notices than the default.
-bool rests_on_default_bound(const Program& program, const Trace& trace);
-
-// Takes `workers` and `recoveries` from the outcome. A violation whose path does not replay, or whose trace
-// passes kMaxTraceBytes, gives `incomplete`, with the path under the key `unreplayed`. Takes milliseconds, or
-// up to seconds for a trace of `stuck`.
-Result make_result(const Program& program, const SearchOutcome& outcome, double seconds);
-
-// `engine` names the steps: "reference" or "reference-literal". The trace is the first of `found`.
-Result make_result(const Program& program, const ReferenceResult& found, const std::string& engine,
-                   double seconds);
+nlohmann::json result_json(const JobVerdict& verdict, double seconds);
+Result result_of(JobVerdict verdict, double seconds);
 
 // What replaying a trace shows: its violation, and no counts. Throws ReplayError if it does not replay.
 Result make_result(const Program& program, const Trace& trace);
@@ -64,14 +50,23 @@ Result make_result(const Variant& variant, const Stopped& stopped);
 // The same in no time, with no `bounds` or `assumptions`, and with only the parameters that were set.
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped);
 
-// Whether the result has no violation, or a deeper one than was shown while its search went on.
+// Why a stored result stopped short, whichever release wrote it.
+Cause cause_in(const nlohmann::json& result);
+
+// Whether a stored result has no violation, or a deeper one than was shown while its search went on.
 bool is_behind_early_trace(const nlohmann::json& result, uint64_t early_depth);
 
-// Gives such a result the violation that was shown. Its reason stays.
+// As JobVerdict::fall_back_on(), for a stored result.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);
+
+// The value of a violation's key.
+nlohmann::json violation_json(const Violated& violation);
 
 // The value of `params`: every parameter, as a number or as the name of an enum's value.
 nlohmann::json params_json(const Program& program);
 nlohmann::json param_json(const std::string& text);
+
+// `text` and then the bounds, as "MESSAGES=5 fabric.stores=8".
+std::string with_values_of(std::string text, const Bounds& bounds);
 
 }  // namespace ringcheck

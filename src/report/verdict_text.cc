@@ -9,6 +9,7 @@
 #include "language/tables/settings.h"
 #include "report/caveats.h"
 #include "report/length_text.h"
+#include "report/result.h"
 #include "report/weakenings.h"
 
 namespace ringcheck {
@@ -128,6 +129,17 @@ std::vector<std::string> queue_pair_settings(const json& pairs) {
   return lines;
 }
 
+const char* why_not_minimal(const json& job) {
+  const json& doubt = field(job.at("violation"), "doubt");
+  if (doubt == "default_bound")
+    return "a default bound made a step wait, and more room may allow a shorter one";
+  if (field(job, "engine") == "simulate") return "it comes from a random run";
+  if (job.at("state") != "finished") return "it comes from a random run, and the search goes on";
+  if (cause_in(job) == Cause::kMissed) return "the search did not find it";
+  if (!field(job, "reason").is_null()) return "it comes from a random run, and the search was cut short";
+  return "an earlier state may or may not be stuck";
+}
+
 std::string table_note(const json& job, bool findings) {
   std::string note = field(job, "expected_states").is_null() ? "" : states_text(job);
   if (!findings && field(job, "verdict") == "incomplete") note = plain(job.at("reason"));
@@ -217,14 +229,17 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (const std::string note = other_text_note(job); !note.empty())
     out += style.paragraph("  ! ", note, TextStyle::kYellow);
   if (field(violation, "minimal") == false) {
-    const char* why =
-        field(job, "engine") == "simulate" ? "it comes from a random run"
-        : job.at("state") != "finished"    ? "it comes from a random run, and the search goes on"
-        : plain(field(job, "reason")).ends_with("a bug in ringcheck") ? "the search did not find it"
-        : !field(job, "reason").is_null() ? "it comes from a random run, and the search was cut short"
-                                          : "an earlier state may or may not be stuck";
-    out += style.paragraph("  ! ", fmt::format("This may not be the shortest violation: {}.", why),
+    out += style.paragraph("  ! ",
+                           fmt::format("This may not be the shortest violation: {}.", why_not_minimal(job)),
                            TextStyle::kYellow);
+  }
+  if (const json& room = field(violation, "confirmed_up_to"); !room.is_null()) {
+    out +=
+        style.paragraph("  ! ",
+                        fmt::format("A step of this hang waits for room, however much there is. It is a hang "
+                                    "with {} too; more was not tried.",
+                                    options_of_larger({{"settings", room}})),
+                        TextStyle::kYellow);
   }
   if (!violation.is_null()) {
     out += '\n';

@@ -22,7 +22,7 @@ struct JobSpec {
   uint32_t max_depth = 0;
   uint32_t workers = 0;        // The size of its group; 0 leaves that to the scheduler.
   bool exhaustive = false;     // Only the breadth-first search of all merged steps.
-  std::vector<uint8_t> stage;  // Which of its searches is due, as a StageNote of job/stage.h.
+  std::vector<uint8_t> stage;  // Which of its searches is due, as a PlanNote of job/plan.h.
   uint32_t attempt = 0;        // How often it has begun again because one of its workers was revoked.
 };
 

@@ -330,13 +330,13 @@ std::vector<uint64_t> Member::level_widths_from(uint32_t level) const {
 
 const std::optional<SearchOutcome>& Member::outcome() const { return parts_->outcome; }
 
-SearchOutcome Member::partial_outcome(std::string reason) const {
+SearchOutcome Member::partial_outcome(std::string reason, Cause cause) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
   const search::Knowledge& knowledge = parts_->knowledge;
   if (const std::string finding = finding_in(knowledge); !finding.empty()) {
     reason += "; " + finding;
   }
-  return knowledge.outcome_of({knowledge.ledger.size(), std::move(reason)});
+  return knowledge.outcome_of({knowledge.ledger.size(), std::move(reason), {}, cause});
 }
 
 }  // namespace ringcheck

@@ -62,7 +62,7 @@ class Member {
   const std::optional<SearchOutcome>& outcome() const;
 
   // An `incomplete` outcome over the levels closed so far, for a job that is cancelled or given up.
-  SearchOutcome partial_outcome(std::string reason) const;
+  SearchOutcome partial_outcome(std::string reason, Cause cause = Cause::kStopped) const;
 
  private:
   class Parts;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cause.h"
 #include "base/step_id.h"
 #include "base/violation.h"
 
@@ -18,6 +19,7 @@ struct SearchLimits {
   bool traces = true;  // If not, nothing walks back from a violation, and its path means nothing.
   // Coverage points. The search ends, incomplete, after the first level whose expansion reaches one of them.
   std::vector<uint32_t> stop_points;
+  bool stops_at_doubt = false;  // Likewise after one with a state that may or may not be stuck.
 };
 
 enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
@@ -32,9 +34,8 @@ struct FoundViolation {
 
 struct SearchOutcome {
   Verdict verdict = Verdict::kIncomplete;
-  std::string reason;        // Why it is incomplete, as a sentence for the user; otherwise empty.
-  bool unsound = false;      // That reason is a failed check of the search's own, which bad RAM can cause.
-  bool maybe_stuck = false;  // That reason is a state which may or may not be stuck.
+  Cause cause = Cause::kNone;
+  std::string reason;  // That cause, as a sentence for the user.
 
   // These cover levels 0 to `depth`. Unless the search was stopped from outside or ran out of memory, they,
   // `violation` and `coverage` depend on the variant and the limits alone.
@@ -44,6 +45,7 @@ struct SearchOutcome {
   std::vector<uint64_t> level_widths;
 
   std::optional<FoundViolation> violation;  // Set for kViolation.
+  std::optional<uint32_t> undecided_depth;  // Of the first state that may or may not be stuck.
 
   uint64_t transitions = 0;       // A batch that was refused memory counts twice.
   std::vector<uint8_t> coverage;  // As Expander::coverage(), of the levels that were expanded.

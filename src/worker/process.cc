@@ -14,9 +14,10 @@
 #include "base/memory_limit.h"
 #include "base/printable.h"
 #include "job/final_progress.h"
-#include "job/stage.h"
+#include "job/plan.h"
 #include "language/frontend.h"
 #include "net/secrets.h"
+#include "report/result.h"
 #include "worker/log_folder.h"
 #include "worker/own_secret.h"
 #include "worker/peer_links.h"
@@ -31,41 +32,39 @@ constexpr int64_t kIdleWaitMs = 200;
 constexpr int64_t kTidyMs = 500;
 constexpr uint64_t kProgramBytes = 100 << 20;
 
-Stage stage_of(const JobSpec& job) {
-  Program program = build_program(job.variant);
-  require_goal(program);
+JobPlan plan_of(const JobSpec& job) {
+  auto program = std::make_shared<const Program>(build_program(job.variant));
+  require_goal(*program);
   return {std::move(program),
           {.limits = {job.max_states, job.max_depth}, .exhaustive = job.exhaustive},
           job.stage};
 }
 
-// Of a violation that random runs have found, where the next search is to find the shortest. Blank if there
-// is none, or if it cannot be replayed here, since that search will come to one by itself.
-Result early_result(const Stage& stage, const SearchOutcome& outcome, const ChildControl& control) {
-  if (!outcome.violation || !stage.gives_traces()) return {};
-  try {
-    return stage.finish({.verdict = Verdict::kViolation, .violation = outcome.violation}, 0, control).result;
-  } catch (const ChildFailed&) {
-    return {};
-  }
+JobResult job_result(std::optional<JobVerdict> verdict, double seconds) {
+  Result made = verdict ? result_of(*std::move(verdict), seconds) : Result();
+  return {std::move(made.json), std::move(made.trace)};
 }
 
-JobResult sound_result(const Stage& stage, const SearchOutcome& outcome, double seconds,
+JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double seconds,
                        const ChildControl& control) {
-  auto [made, next, if_too_large, whole] = stage.finish(outcome, seconds, control);
-  if (!next.empty()) {
-    Result early = early_result(stage, outcome, control);
-    return {.json = std::move(early.json),
-            .trace = std::move(early.trace),
-            .next_stage = std::move(next),
-            .stage_if_too_large = std::move(if_too_large),
-            .whole = whole};
+  const auto start = std::chrono::steady_clock::now();
+  const Errands errands(control);
+  JobPlan::Step step = plan.next(outcome, errands);
+  if (auto* next = std::get_if<NextSearch>(&step)) {
+    JobResult result = job_result(std::move(next->early), 0);
+    result.next_stage = std::move(next->note);
+    result.stage_if_too_large = std::move(next->note_if_too_large);
+    result.whole = next->whole;
+    return result;
   }
-  if (!outcome.unsound) explain_limit(made, stage.program()->variant, control);
-  JobResult result{std::move(made.json), std::move(made.trace)};
-  if (made.rejected) throw Unsound("its trace did not replay", result);
-  if (outcome.unsound) throw Unsound(outcome.reason, result);
-  if (outcome.verdict == Verdict::kSafe && !result.trace.empty())
+  JobVerdict& verdict = std::get<JobVerdict>(step);
+  const Cause cause = verdict.outcome.cause;
+  seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  explain_limit(verdict, errands);
+  JobResult result = job_result(std::move(verdict), seconds);
+  if (cause == Cause::kRejected) throw Unsound("its trace did not replay", result);
+  if (outcome.cause == Cause::kUnsound) throw Unsound(outcome.reason, result);
+  if (cause == Cause::kMissed)
     spdlog::error("the second search found a violation that the first missed, which is a bug in ringcheck");
   return result;
 }
@@ -176,23 +175,26 @@ class Process final : public WorkerHost {
   }
 
   Compiled compile(const JobSpec& job, std::stop_token stop) override {
-    const auto stage = std::make_shared<const Stage>(stage_of(job));
-    const std::shared_ptr<const Program>& program = stage->program();
-    const std::shared_ptr<const Model> model = stage->compile({}, patient(stop, false));
+    const auto plan = std::make_shared<const JobPlan>(plan_of(job));
+    const Search& search = plan->due();
+    const std::shared_ptr<const Model> model = compile_search(search, patient(stop, false));
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },
-            [stage, stop](const SearchOutcome& outcome, double seconds) {
-              return sound_result(*stage, outcome, seconds, {stop});
+            [plan, stop](const SearchOutcome& outcome, double seconds) {
+              return sound_result(*plan, outcome, seconds, {stop});
             },
-            stage->gives_traces() && !job.exhaustive,
-            final_progress(*program),
-            stage->limits()};
+            plan->has_random_runs(),
+            final_progress(*search.program),
+            search.limits,
+            [plan, stop](const FoundViolation& found) {
+              return job_result(plan->early(found, Errands(ChildControl{stop})), 0);
+            }};
   }
 
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                    std::stop_token stop) override {
-    return sound_result(stage_of(job), found, seconds, patient(stop, true));
+    return sound_result(plan_of(job), found, seconds, patient(stop, true));
   }
 
   ChildControl patient(const std::stop_token& stop, bool alone) {

@@ -153,7 +153,7 @@ bool Task::work() {
     more = !broken_ && member_->work();
   } catch (const InputError& error) {
     broken_ = true;
-    outcome_ = member_->partial_outcome(error.what());
+    outcome_ = member_->partial_outcome(error.what(), Cause::kBadVariant);
   }
   if (const std::string& check = member_->failed_own_check(); !check.empty()) {
     broken_ = true;
@@ -178,7 +178,7 @@ bool Task::hunt() {
   if (compiled_.hunts && !hunt_ && (leads || outcome_)) hunt_.emplace(compiled_.model, limits(), host_);
   if (outcome_) {
     // A violation would make a result of a search that a bad machine may have stopped.
-    if (hunt_ && !outcome_->unsound && !hunt_->finish(*outcome_)) return true;
+    if (hunt_ && outcome_->cause != Cause::kUnsound && !hunt_->finish(*outcome_)) return true;
     describe(*outcome_);
     return false;
   }
@@ -192,9 +192,9 @@ void Task::show(FoundViolation found) {
   showing_ = true;
   auto result = std::make_shared<JobResult>();
   offload(
-      [result, describe = compiled_.describe, found = std::move(found)] {
+      [result, describe = compiled_.describe_early, found = std::move(found)] {
         try {
-          *result = describe({.verdict = Verdict::kViolation, .violation = found}, 0);
+          *result = describe(found);
         } catch (const std::exception& error) {
           result->json = error.what();
         }
@@ -212,7 +212,7 @@ void Task::show(FoundViolation found) {
 void Task::describe(SearchOutcome outcome) {
   describing_ = true;
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
-  if (!outcome.unsound) {
+  if (outcome.cause != Cause::kUnsound) {
     const bool traced = outcome.violation && limits().traces;
     searched_ = {job_->id, identity_, outcome,
                  traced ? finding_text(outcome.violation->kind, outcome.violation->depth) : ""};

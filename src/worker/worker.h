@@ -38,6 +38,8 @@ struct Compiled {
   bool hunts = false;                  // Its leader makes random runs beside the search.
   uint64_t final_progress = 0;         // As in MemberConfig.
   std::optional<SearchLimits> limits;  // Of this search, if they are not the job's.
+  // For a violation that those runs meet while the search goes on. It has no trace unless that stands.
+  std::function<JobResult(const FoundViolation& found)> describe_early;
 };
 
 // What Compiled::describe throws if the search failed its own checks, or its trace does not replay.

@@ -62,9 +62,10 @@ def test_a_late_bug_is_an_ordinary_violation_at_its_least_length(tmp_path, desig
     ring, trace = EXAMPLES / f"{design}.ring", tmp_path / "a.trace"
     found = check(ring, *defines.split(), status=1, flags=["--trace-out", trace])
     assert (found["length"]["searched"], found["length"]["skipped"]) == (least, False)
-    [fixed] = run_json("check", ring, f"-DMESSAGES={least}", *[f"-D{define}" for define in defines.split()],
-                       "--workers", 2, status=1)
-    assert found["violation"].pop("with") == f"MESSAGES={least}"
+    values = found["violation"].pop("with").split()
+    assert values[0] == f"MESSAGES={least}"
+    [fixed] = run_json("check", ring, *[f"-D{define}" for define in defines.split() + values], "--workers", 2,
+                       status=1)
     assert (found["violation"], found["digest"]) == (fixed["violation"], fixed["digest"])
     assert run_json("replay", trace, status=1)[0]["params"]["MESSAGES"] == least
 

@@ -205,7 +205,8 @@ def test_a_stuck_trace_marks_its_continuation():
 def test_a_changed_trace_does_not_replay(tmp_path):
     trace = tmp_path / "t"
     [found] = run_json("check", BLIND_RETRY, "--trace-out", trace, status=1)
-    assert run_json("replay", trace, status=1)[0]["violation"] == {**found["violation"], "minimal": False}
+    assert run_json("replay", trace, status=1)[0]["violation"] == {
+        **found["violation"], "minimal": False, "doubt": "not_searched_for"}
     assert found["violation"]["minimal"]
     trace.write_text(trace.read_text().replace("loss = 1", "loss = 2"))
     assert run("replay", trace, "--json", status=2).stdout == ""

@@ -1,4 +1,4 @@
-"""The defaults of `stores` and `unplaced` never decide a `safe`."""
+"""A bound that the variant does not state decides no `safe`, no `stuck` and no claim of `minimal`."""
 import pytest
 from cli_support import ROOT, WEAK_SAFE, one_line, run, run_json
 
@@ -101,7 +101,8 @@ def test_the_notices_of_a_pool_are_raised_too(tmp_path, reply):
           for (n in 1..6) { recv(link); if (n == posted && n < 6) { post_recv(pool); posted += 1; } }
         }""" + reply
     assert check(variant(tmp_path, text % ""), status=1)["raised"]["notices.link"] == 8
-    check(variant(tmp_path, text % "depth = 4;"), status=0)
+    check(variant(tmp_path, text % "depth = 4;"), status=1)
+    check(variant(tmp_path, text % "notices = 4;"), status=0)
 
 
 def test_the_stale_requests_of_many_resets_are_raised_too(tmp_path):
@@ -164,7 +165,7 @@ def test_what_only_more_room_reaches_is_covered(tmp_path):
 def test_endless_waiting_is_undecided_until_the_bound_is_stated(tmp_path):
     result = check(variant(tmp_path, HEARTBEAT % ""), status=3)
     assert result["verdict"] == "incomplete" and "state it, as with `unplaced = 5;`" in result["reason"]
-    assert "still waits with `unplaced = 256` on link" in result["reason"]
+    assert "still waits with `unplaced = 320` on link" in result["reason"]
     check(variant(tmp_path, HEARTBEAT % "unplaced = 5;"), status=0)
 
 
@@ -187,14 +188,14 @@ def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
     text = (HEARTBEAT % "").replace("n += 1;", "n = any(0, 1);").replace("await (beat == 1);", """
         var seen: 0..1 = 0; while (beat == 0) { seen = beat; }""")
     result = check(variant(tmp_path, text + "invariant rx.beat < 2;"), status=3)
-    assert "state it, as with `unplaced = 5;`" in result["reason"] and "256" not in result["reason"]
+    assert "state it, as with `unplaced = 5;`" in result["reason"] and "320" not in result["reason"]
 
 
 def test_a_state_that_would_be_too_wide_is_undecided(tmp_path):
     file = variant(tmp_path, """fabric { } host h { mem m[1011]: 0..1000000000; }
         process p on h { for (i in 0..1010) { m[i] = m[1010 - i] + 1; } } invariant h.m[0] != 7;""")
     assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
-    assert "`stores = 2`" in check(file, status=3)["reason"]
+    assert "still waits with `stores = 6`" in check(file, status=3)["reason"]
 
 
 @pytest.mark.parametrize("broken_at", ["MESSAGES == 0", "MESSAGES > 3"])
@@ -290,7 +291,8 @@ process reaper on rx {
 def test_the_default_bound_on_notices_invents_no_violation(tmp_path, transport, options):
     result = check(variant(tmp_path, REAPER % ("", transport)), *options, status=0)
     assert result["raised"]["notices.link"] == 8
-    check(variant(tmp_path, REAPER % ("depth = 4;", transport)), *options, status=1)
+    check(variant(tmp_path, REAPER % ("depth = 4;", transport)), *options, status=0)
+    check(variant(tmp_path, REAPER % ("notices = 4;", transport)), *options, status=1)
 
 
 # The consumer gives each receive back at once, and takes the notices at the end.
@@ -308,8 +310,10 @@ HOARDER = """param K = 6; param BUG = 0; fabric { } host tx { } host rx { mem to
 
 
 def test_a_hang_at_the_most_notices_is_undecided(tmp_path):
-    result = check(variant(tmp_path, HOARDER), "-DK=256", "-Dfabric.notices.link=255", status=3)
-    assert "unreceived notices" in result["reason"]
+    text = """param K = 6; fabric { } host tx { } host rx { } qp link: tx <-> rx;
+        process sender on tx { for (n in 1..K) { send(link, 0); poll(link); } }"""
+    result = check(variant(tmp_path, text), "-DK=5000", "-Dfabric.notices.link=4096", status=3)
+    assert "`notices = 4096` on link" in result["reason"]
 
 
 def test_a_replay_on_the_fix_invents_no_violation(tmp_path):
@@ -413,7 +417,8 @@ def test_the_first_round_lets_a_store_pass_a_load_across_a_receive_on_arm(tmp_pa
         receives pool on rx: 1 = 0; qp link: tx <-> rx { receives = pool; }
         process reader on rx { count = 1; var was: bool = slot; post_recv(pool); freed = true; assert(!was); }
         process writer on rx { await (freed); mfence; slot = true; }"""
-    assert "raised" not in check(variant(tmp_path, text), status=1)
+    assert "raised" not in check(variant(tmp_path, text), "--reference", status=1)
+    check(variant(tmp_path, text), status=1)
 
 
 def test_a_receive_that_passes_a_store_is_no_way_out_of_a_hang(tmp_path):

@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "compiler/compile.h"
-#include "job/parts/parts_round.h"
+#include "job/plan.h"
 #include "job/threads.h"
-#include "job/variant_job.h"
 #include "language/frontend.h"
+#include "report/result.h"
 
 namespace ringcheck {
 namespace {
@@ -18,35 +18,38 @@ std::shared_ptr<const Program> frozen(const std::string& name, const ChainDefine
                                       const std::string& more = "") {
   Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/" + name + ".ring", defines);
   variant.files[0].text += more;
+  variant.defines.insert({{"fabric.unplaced", "5"}, {"fabric.stores", "2"}});  // So that it has one round.
   return std::make_shared<const Program>(with_haste(build_program(variant)));
 }
 
 struct Chain {
   std::vector<std::string> searches;  // Their names, with "short" or "whole" for the program itself.
   std::vector<uint64_t> states;
-  nlohmann::json result;  // Null if the last search found a violation, which a child would replay.
+  nlohmann::json result;
 };
 
-// Each search gets a new Round, which knows only its note, as on a worker that has just taken the job over.
-Chain run_chain(const std::shared_ptr<const Program>& program, uint32_t threads,
-                const ChainOptions& options = {}) {
+// Each search gets a new plan, which knows only its note, as on a worker that has just taken the job over.
+Chain run_chain(const std::shared_ptr<const Program>& program, uint32_t threads, bool exhaustive = false) {
   constexpr uint64_t kShortStates = 100;
+  const PlanOptions options{
+      .exhaustive = exhaustive, .second_search = false, .states_before_parts = kShortStates};
   Chain chain;
-  Round::Ending ending;
-  do {
-    const std::unique_ptr<Round> round = parts_round(program, options, ending.next, kShortStates);
-    const DueSearch& due = round->due();
+  for (PlanNote note;;) {
+    const JobPlan plan(program, options, note);
+    const Search& due = plan.due();
     chain.searches.push_back(!due.name.empty()                       ? due.name
                              : due.limits.max_states == kShortStates ? "short"
                                                                      : "whole");
     const SearchOutcome outcome = search_on_threads(
         compile(*due.program), {.threads = threads, .limits = due.limits, .spread_after_states = 0});
     chain.states.push_back(outcome.states);
-    if (outcome.violation && due.limits.traces) return chain;
-    ending = round->finish(outcome, 0, {});
-  } while (!ending.next.empty());
-  chain.result = nlohmann::json::parse(ending.result.json);
-  return chain;
+    const JobPlan::Step step = plan.next(outcome, Errands());
+    if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
+      chain.result = result_json(*verdict, 0);
+      return chain;
+    }
+    note = std::get<NextSearch>(step).note;
+  }
 }
 
 using testing::ElementsAre;
@@ -57,7 +60,7 @@ TEST(Chain, AVariantOfOnePartHasOneSearch) {
 
 TEST(Chain, AnExhaustiveJobHasOneSearch) {
   const auto program = frozen("credit-ring", {{"RINGS", "2"}, {"MESSAGES", "2"}});
-  EXPECT_THAT(run_chain(program, 2, {.exhaustive = true}).searches, ElementsAre("whole"));
+  EXPECT_THAT(run_chain(program, 2, true).searches, ElementsAre("whole"));
 }
 
 TEST(Chain, ASmallVariantIsDecidedWhole) {
@@ -94,7 +97,7 @@ TEST(Chain, CoversStayExactInParts) {
 TEST(Chain, TheWholeDecidesOnceAPartIsNotSafe) {
   const Chain chain = run_chain(frozen("credit-ring", {{"RINGS", "2"}, {"BUG", "EARLY_CREDIT"}}), 2);
   EXPECT_THAT(chain.searches, ElementsAre("short", "part 1 of 2", "whole"));
-  EXPECT_TRUE(chain.result.is_null());
+  EXPECT_EQ(chain.result.at("verdict"), "violation");
 }
 
 // Each thread is a part, whose states are one line. `ending` follows the second's last step.
@@ -123,26 +126,26 @@ TEST(Chain, PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce) {
 
 TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {
   const auto program = two_counters(9000, 5000, "");
-  const Round::Ending ending =
-      parts_round(program, {}, "")
-          ->finish({.reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7}, 0, {});
-  const Result part = make_result(*program, {.reason = "interrupted", .states = 9, .depth = 8}, 0);
-  const auto stopped = nlohmann::json::parse(parts_round(program, {}, ending.next)->for_round(part).json);
+  const JobPlan plan(program, {});
+  const auto ending = std::get<NextSearch>(
+      plan.next({.cause = Cause::kStateLimit, .reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7},
+                Errands()));
+  const nlohmann::json stopped =
+      result_json(plan.after(ending).cut_short({.reason = "interrupted", .states = 9, .depth = 8}), 0);
   EXPECT_EQ(stopped.at("depth"), 7);
   EXPECT_EQ(stopped.at("states"), ending.whole.states);
   EXPECT_EQ(stopped.at("reason"), "interrupted");
 }
 
 TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
-  const auto program = frozen("credit-ring", {{"RINGS", "2"}});
-  const SearchOutcome hunted{.verdict = Verdict::kViolation,
-                             .reason = "the search passed its limit",
-                             .states = kStatesBeforeParts + 1,
-                             .violation = FoundViolation()};
-  const std::unique_ptr<Round> next =
-      parts_round(program, {}, parts_round(program, {}, "")->finish(hunted, 0, {}).next);
-  EXPECT_EQ(next->due().program, program);
-  EXPECT_EQ(next->due().limits.max_states, SearchLimits().max_states);
+  const JobPlan plan(two_counters(9000, 5, "assert(false);"), {});
+  SearchOutcome hunted = search_on_threads(compile(*plan.due().program), {});
+  hunted.cause = Cause::kStateLimit;
+  hunted.violation.value().minimal = false;
+  const auto next = std::get<NextSearch>(plan.next(hunted, Errands()));
+  EXPECT_TRUE(next.early.has_value());
+  EXPECT_EQ(plan.after(next).due().part, kNone);
+  EXPECT_EQ(plan.after(next).due().limits.max_states, SearchLimits().max_states);
 }
 
 // The analysis would take a minute, so it is enough that it begins.
@@ -152,14 +155,16 @@ TEST(Compiling, ManyShortThreadsAreNotRefused) {
                   fmt::join(std::vector<std::string>(100, "x = y;"), ""));
   std::stop_source stop;
   stop.request_stop();
-  EXPECT_THROW(compile_job(build_program({{{"t.ring", text}}, {}}), {}, {.stop = stop.get_token()}),
-               ChildFailed);
+  EXPECT_THROW(
+      compile_search({.program = std::make_shared<const Program>(build_program({{{"t.ring", text}}, {}}))},
+                     {.stop = stop.get_token()}),
+      ChildFailed);
 }
 
 TEST(Compiling, AStopEndsTheAnalysisThatPrecedesTheChild) {
   std::stop_source stop;
   stop.request_stop();
-  EXPECT_THAT([&] { compile_job(*frozen("standby-replay", {}), {}, {.stop = stop.get_token()}); },
+  EXPECT_THAT([&] { compile_search({.program = frozen("standby-replay", {})}, {.stop = stop.get_token()}); },
               testing::ThrowsMessage<ChildFailed>(testing::StrEq("analysing the variant was stopped")));
 }
 

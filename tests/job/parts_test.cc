@@ -12,6 +12,7 @@
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "random/mutants.h"
+#include "report/result.h"
 #include "shard/shard.h"
 
 namespace ringcheck {
@@ -42,15 +43,17 @@ Program two_writers(const char* settings, const char* ending, const char* more) 
 // The result that the parts give. Nothing, if the round goes back to the whole.
 std::optional<nlohmann::json> prove_by_parts(const Program& program, const SearchLimits& limits = {}) {
   const auto shared = std::make_shared<const Program>(program);
-  const auto round_at = [&](const std::string& note) { return parts_round(shared, {limits}, note, 0); };
-  Round::Ending ending = round_at("")->finish({.reason = "the short search is skipped", .states = 1}, 0, {});
-  while (!ending.next.empty()) {
-    const std::unique_ptr<Round> round = round_at(ending.next);
-    const DueSearch& due = round->due();
+  const auto round_at = [&](const std::string& note) {
+    return parts_round({.written = shared, .program = shared, .limits = limits}, note, 0);
+  };
+  Round::Step step = round_at("")->next({.cause = Cause::kStateLimit, .states = 1}, Errands());
+  while (const auto* goes_on = std::get_if<Round::GoesOn>(&step)) {
+    const std::unique_ptr<Round> round = round_at(goes_on->note);
+    const Search& due = round->due();
     if (due.part == kNone) return {};
-    ending = round->finish(search_on_threads(compile(*due.program), {.limits = due.limits}), 0, {});
+    step = round->next(search_on_threads(compile(*due.program), {.limits = due.limits}), Errands());
   }
-  return std::make_optional(nlohmann::json::parse(ending.result.json));
+  return std::make_optional(result_json(std::get<Round::Ends>(step).verdict, 0));
 }
 
 struct PartsComparison {
@@ -66,7 +69,7 @@ PartsComparison compare_with_whole(const Program& program) {
   if (whole.verdict == Verdict::kIncomplete) return {proof.has_value(), false};
   EXPECT_EQ(proof.has_value(), whole.verdict == Verdict::kSafe);
   if (!proof || whole.verdict != Verdict::kSafe) return {proof.has_value(), true};
-  const nlohmann::json expected = nlohmann::json::parse(make_result(program, whole, 0).json);
+  const nlohmann::json expected = result_json(verdict_of(std::make_shared<const Program>(program), whole), 0);
   for (const char* key :
        {"/done_reached", "/aborts_reached", "/coverage/unreached_statements", "/coverage/covers"}) {
     const nlohmann::json::json_pointer path(key);

@@ -6,15 +6,17 @@
 
 #include "language/frontend.h"
 #include "reference/trace/trace.h"
-#include "search/outcome.h"
+#include "report/result.h"
 
 namespace ringcheck {
 namespace {
 
 // What becomes of a `safe` that the first search has given to this text, rightly or not.
 Result second_opinion(const std::string& text, const std::map<std::string, std::string>& defines = {}) {
-  const Program program = build_program({{{"test.ring", text}}, defines});
-  return after_second_search(make_result(program, SearchOutcome{.verdict = Verdict::kSafe}, 0), program);
+  JobVerdict safe{.program = std::make_shared<const Program>(build_program({{{"test.ring", text}}, defines})),
+                  .outcome = {.verdict = Verdict::kSafe}};
+  if (!defines.empty()) safe.length = {.parameter = defines.begin()->first};
+  return result_of(after_second_search(safe), 0);
 }
 
 void expect_overturned(const Result& result, const std::string& kind) {

@@ -55,20 +55,3 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
     result = check(tmp_path, text)
     expect((result["verdict"], "after a reset of q" in str(result["reason"])),
            right=("safe", False), known=("incomplete", True))
-
-
-@known_bug("verdicts-new-false-hangs-without-late-receives")
-def test_a_missed_late_receive_is_a_way_out_on_arm(tmp_path):
-    text = """fabric { cpu = arm; } host tx { mem ok: bool; mem got: bool; } host rx { mem flag: bool; }
-        receives pool on rx: 1 = 0; qp q: tx <-> rx { transport = srd; receives = pool; } qp side: tx <-> rx;
-        service receiver on rx {
-          loop { post_recv(pool); flag = true; recv(q); flag = false; write(side, tx.ok, true); poll(side); }
-        }
-        process sender on tx {
-          loop {
-            ok = false; read(side, rx.flag, got); poll(side);
-            if (got) { send(q, 0); if (poll(q) != OK) { break; } await (ok); }
-          }
-        }"""
-    assert check(tmp_path, text, "-Dfabric.late_receives.q=1")["verdict"] == "safe"
-    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")

@@ -86,7 +86,7 @@ LengthComparison compare_lengths(const Variant& variant, uint64_t max_states) {
       const SearchOutcome outcome = search_fixed(fixed, max_states);
       if (outcome.verdict == Verdict::kViolation) return {LengthComparison::kBroken, *now.length};
       if (outcome.verdict != Verdict::kSafe) return {LengthComparison::kTooLarge};
-      plan.take_safe_length(fixed, fixed, outcome);
+      plan.take_safe_length(fixed, outcome);
       continue;
     }
     const SearchOutcome outcome =

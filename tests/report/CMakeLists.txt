@@ -1,1 +1,1 @@
-ringcheck_test(report rc_report)
+ringcheck_test(report rc_job)

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "job/plan.h"
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -22,8 +23,15 @@ using testing::Not;
 Program program_of(const std::string& text) { return build_program(Variant{{{"t.ring", text}}, {}}); }
 
 json checked(const std::string& text) {
-  const Program program = program_of(text);
-  return json::parse(make_result(program, check_reference(*merged_semantics(program)), "reference", 0).json);
+  const auto program = std::make_shared<const Program>(program_of(text));
+  const JobPlan::Step step =
+      JobPlan(program, {.chosen = {{Engine::kReference}}}).next(check_reference(*merged_semantics(*program)));
+  const auto* next = std::get_if<NextSearch>(&step);
+  return json::parse(result_of(next != nullptr ? next->chosen.value() : std::get<JobVerdict>(step), 0).json);
+}
+
+Result result_after(const Program& program, const SearchOutcome& outcome) {
+  return result_of(JobPlan(std::make_shared<const Program>(program), {}).only(outcome, Errands()), 1);
 }
 
 std::vector<std::string> caveats_of(const std::string& text) {
@@ -64,7 +72,7 @@ SearchOutcome outcome_of_only_run(const Program& program) {
 
 TEST(Result, AViolationComesWithATraceThatReplays) {
   const Program program = program_of(kDeliversTwice);
-  const Result result = make_result(program, outcome_of_only_run(program), 1);
+  const Result result = result_after(program, outcome_of_only_run(program));
   EXPECT_EQ(json::parse(result.json).at("violation").at("kind"), "duplicate");
   EXPECT_EQ(replay(program, read_trace(result.trace)).kind, ViolationKind::kDuplicate);
 }
@@ -79,7 +87,7 @@ TEST(Result, APathThatDoesNotReplayIsIncompleteAndKept) {
   for (const auto damage : damages) {
     SearchOutcome outcome = outcome_of_only_run(program);
     damage(*outcome.violation);
-    const json result = json::parse(make_result(program, outcome, 1).json);
+    const json result = json::parse(result_after(program, outcome).json);
     EXPECT_EQ(result.at("verdict"), "incomplete");
     EXPECT_THAT(result.at("reason").get<std::string>(), HasSubstr("does not replay"));
     EXPECT_EQ(result.at("unreplayed").at("path").size(), outcome.violation->path.size());
@@ -90,7 +98,7 @@ TEST(Result, SaysWhenAViolationMayNotBeTheShortest) {
   const Program program = program_of(kDeliversTwice);
   SearchOutcome outcome = outcome_of_only_run(program);
   outcome.violation->minimal = false;
-  json result = json::parse(make_result(program, outcome, 1).json);
+  json result = json::parse(result_after(program, outcome).json);
   EXPECT_EQ(result.at("verdict"), "violation");
   EXPECT_THAT(verdict_text(result, {}), HasSubstr("may not be the shortest"));
   result.at("violation").erase("minimal");  // As 0.1.0 wrote it.

@@ -57,7 +57,7 @@ TEST(Checks, ASearchThatKeepsFailingThemIsIncomplete) {
   const SearchOutcome outcome = search_with_bad_spell(100, failed_checks);
   EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
   EXPECT_THAT(outcome.reason, HasSubstr("failed its own checks 4 times"));
-  EXPECT_TRUE(outcome.unsound);
+  EXPECT_EQ(outcome.cause, Cause::kUnsound);
 }
 
 // Only one history, the last lane's, leads to the violation.

@@ -31,8 +31,8 @@ TEST(Ledger, ADoubtTravelsWithItsRowAndOutlastsARewind) {
   ASSERT_TRUE(newcomer.learn(knowledge_of({1, 2, 3, 0}, true).news_from(0), 1));
   EXPECT_FALSE(newcomer.ledger.record(2, {.states = {3, 3}}));
   EXPECT_EQ(newcomer.outcome_of({3}).verdict, Verdict::kIncomplete);
-  EXPECT_TRUE(newcomer.outcome_of({3}).maybe_stuck);
-  EXPECT_FALSE(newcomer.outcome_of({3, "a limit"}).maybe_stuck);
+  EXPECT_EQ(newcomer.outcome_of({3}).cause, Cause::kMaybeStuck);
+  EXPECT_EQ(newcomer.outcome_of({3, "a limit", {}, Cause::kStateLimit}).cause, Cause::kStateLimit);
 }
 
 TEST(Ledger, OnlyLevelsFromOneInitialStateToAnEmptyOneAreSafe) {
@@ -42,7 +42,7 @@ TEST(Ledger, OnlyLevelsFromOneInitialStateToAnEmptyOneAreSafe) {
     const SearchOutcome outcome = knowledge_of(widths).outcome_of({static_cast<uint32_t>(widths.size() - 1)});
     EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
     EXPECT_THAT(outcome.reason, testing::HasSubstr("failed its own checks"));
-    EXPECT_TRUE(outcome.unsound);
+    EXPECT_EQ(outcome.cause, Cause::kUnsound);
   }
 }
 

@@ -135,7 +135,7 @@ TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {
   group.add_members(1);
   group.disk(group.any_member()).garbles = true;
   group.assign();
-  EXPECT_TRUE(group.finish().unsound);
+  EXPECT_EQ(group.finish().cause, Cause::kUnsound);
   EXPECT_TRUE(group.leader().status().disk_unsound);
 }
 

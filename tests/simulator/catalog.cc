@@ -8,8 +8,7 @@
 
 #include "compiler/compile.h"
 #include "hunt/hunt.h"
-#include "job/length/length_round.h"
-#include "job/parts/parts_round.h"
+#include "job/plan.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "reference/checker/checker.h"
@@ -93,25 +92,28 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
   return specimen.outcome();
 }
 
-// A round replays a violation in a child process, so that one result is made here.
 Result add_chain(Specimen& specimen, const Recipe& recipe) {
-  if (has_any_length(specimen.program)) specimen.program.points.goals.clear();  // A child would sample them.
-  const auto program = std::make_shared<const Program>(specimen.program);
-  Round::Ending ending;
-  do {
-    const std::unique_ptr<Round> round =
-        has_any_length(*program) ? length_round(program, {}, program, {recipe.limits}, ending.next)
-                                 : parts_round(program, {recipe.limits}, ending.next, kShortStates);
-    const DueSearch& due = round->due();
-    const std::shared_ptr<const Model> model = compile(*due.program, {.refinement = due.refinement});
+  const PlanOptions options{
+      .limits = recipe.limits, .second_search = false, .states_before_parts = kShortStates};
+  for (JobPlan plan(std::make_shared<const Program>(specimen.program), options);;) {
+    const ringcheck::Search& due = plan.due();
+    const std::shared_ptr<const Model> model = compile(*due.program, due.compile);
     if (recipe.in_full) model->optimise();
-    const SearchOutcome& outcome =
-        add_search(specimen, model, due.limits, recipe.in_full && due.limits.traces);
-    if (outcome.violation && due.limits.traces && outcome.reason.empty())
-      return make_result(*program, outcome, 0);
-    ending = round->finish(outcome, 0, {});
-  } while (!ending.next.empty());
-  return ending.result;
+    JobPlan::Step step = plan.next(
+        add_search(specimen, model, due.limits, recipe.in_full && plan.has_random_runs()), Errands());
+    specimen.searches.back().plan = plan;
+    if (auto* verdict = std::get_if<JobVerdict>(&step)) return result_of(std::move(*verdict), 0);
+    plan = plan.after(std::get<NextSearch>(step));
+  }
+}
+
+Result add_only_search(Specimen& specimen, const Recipe& recipe) {
+  const JobPlan plan(
+      std::make_shared<const Program>(specimen.program),
+      {.limits = recipe.limits, .chosen = {{.compile = {.pulls = false}, .every_step = true}}});
+  const SearchOutcome& outcome =
+      add_search(specimen, compile(specimen.program, plan.due().compile), recipe.limits);
+  return result_of(plan.only(outcome, Errands()), 0);
 }
 
 void hold_against_reference(const Specimen& specimen, const SearchLimits& limits) {
@@ -143,8 +145,7 @@ void prepare(Specimen& specimen, const Recipe& recipe) {
   specimen.program = build_program(specimen.spec.variant);
   // Without pulls, it has the reference's levels.
   const bool pulls = recipe.shelf == Shelf::kDefault;
-  if (!pulls) add_search(specimen, compile(specimen.program, {.pulls = false}), recipe.limits);
-  Result result = pulls ? add_chain(specimen, recipe) : make_result(specimen.program, specimen.outcome(), 0);
+  Result result = pulls ? add_chain(specimen, recipe) : add_only_search(specimen, recipe);
   specimen.result = {std::move(result.json), std::move(result.trace)};
   if (!pulls) hold_against_reference(specimen, recipe.limits);
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "compiler/model.h"
+#include "job/plan.h"
 #include "scheduler/job.h"
 #include "search/outcome.h"
 
@@ -18,6 +19,7 @@ struct Search {
   SearchLimits limits;
   SearchOutcome outcome;  // Of a calm run on one worker.
   bool hunts = false;     // It has random runs beside it.
+  std::optional<JobPlan> plan;
 };
 
 struct Specimen {

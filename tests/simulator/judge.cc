@@ -162,7 +162,6 @@ void Judge::see_scheduler_log(const std::string& line) {
 // A result is a function of the outcome, apart from its statistics, so a right one need not be made again.
 JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome) {
   const Specimen& specimen = specimen_of(job);
-  if (outcome.states == 0) return describe_early(job, outcome);
   world_.log("worker {} has the outcome of job {}", node, job);
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
@@ -177,18 +176,18 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   ended.stage.resize(stage);
   ended_searches_.emplace(job, fleet::identity_of(ended));
   reached_[job] = 0;
-  JobResult next =
-      outcome.violation && specimen.search_at(stage).hunts ? describe_early(job, outcome) : JobResult();
+  JobResult next = outcome.violation && specimen.search_at(stage).hunts
+                       ? describe_early(job, stage, *outcome.violation)
+                       : JobResult();
   next.next_stage.resize(stage + 1);
   return next;
 }
 
-JobResult Judge::describe_early(JobId job, const SearchOutcome& outcome) {
+JobResult Judge::describe_early(JobId job, size_t stage, const FoundViolation& found) {
   const Specimen& specimen = specimen_of(job);
-  Result result =
-      make_result(specimen.program, {.verdict = Verdict::kViolation, .violation = outcome.violation}, 0);
+  Result result = result_of(specimen.search_at(stage).plan.value().early(found, Errands()).value(), 0);
   const std::optional<FoundViolation>& right = specimen.outcome().violation;
-  if (result.trace.empty() || !right || outcome.violation.value().depth < right->depth)
+  if (!right || found.depth < right->depth)
     world_.fail(fmt::format("a wrong answer: job {} has the early result {}", job, result.json));
   return {std::move(result.json), std::move(result.trace)};
 }

@@ -46,6 +46,7 @@ class Judge {
   void see_scheduler_log(const std::string& line);
   // Every outcome must be right, even that of a worker that nobody listens to.
   JobResult describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome);
+  JobResult describe_early(JobId job, size_t stage, const FoundViolation& found);
   void see_saved(JobId job, const JobResult& result);
   void see_voided(JobId job) { saved_.erase(job); }
 
@@ -66,7 +67,6 @@ class Judge {
   const Specimen& specimen_of(JobId job) const { return *scenario_.jobs.at(job - 1).specimen; }
   void see_plan(const std::string& line);
   void note_shortage(JobId job);
-  JobResult describe_early(JobId job, const SearchOutcome& outcome);
   void fail_unless_lenient(const std::string& why);
 
   World& world_;

@@ -198,7 +198,11 @@ fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
                 return cluster_.judge.describe(node, id, stage, outcome);
               },
           .hunts = search.hunts,
-          .limits = search.limits};
+          .limits = search.limits,
+          .describe_early =
+              [this, id = job.id, stage = job.stage.size()](const FoundViolation& found) {
+                return cluster_.judge.describe_early(id, stage, found);
+              }};
 }
 
 JobResult Machine::replay(const JobSpec& job, const SearchOutcome& found, double /*seconds*/,

@@ -7,9 +7,10 @@
 #include "cli/nights.h"
 #include "cli/options.h"
 #include "cli/terminal.h"
-#include "job/variant_job.h"
+#include "job/errands.h"
 #include "language/length/length.h"
 #include "report/profile.h"
+#include "report/result.h"
 #include "report/verdict_text.h"
 
 namespace ringcheck::cli {
@@ -55,7 +56,9 @@ ExitStatus show_profile(const ManifestEntry& entry, const ShowOptions& options) 
   require_fixed_length(program, "--profile");
   nlohmann::json job = {{"file", entry.file}, {"params", params_json(program)}};
   try {
-    job["profile"] = profile_job(program.variant, {.alone = true});
+    const std::optional<Profile> profile =
+        Errands(ChildControl{.alone = true}).profile_or_fail(program.variant);
+    job["profile"] = profile ? profile_json(*profile) : nlohmann::json();
   } catch (const ChildFailed& error) {
     print_note(fmt::format("{}: error: {}", variant_label(job), error.what()));
     return ExitStatus::kIncomplete;

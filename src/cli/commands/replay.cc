@@ -9,11 +9,10 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
-#include "job/default_bounds.h"
+#include "job/replay.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "reference/checker/search_on.h"
-#include "report/grounds.h"
 #include "report/result.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
@@ -76,14 +75,13 @@ Attempt try_with_room(const Program& program, const Trace& trace, const Program&
     SearchedOn found = search_on(other, attempt.tried);
     Needs needs;
     if (const std::optional<Trace>& broken = attempt.tried.trace) {
-      if (rests_on_default_bound(other, *broken)) needs.waiting = default_notice_bounds(other);
-      if (broken->violation.awaits_stores) needs = needs_without_room(other);
+      needs = footing_of(changed, other, *broken).needs;
       attempt.decided = needs.empty();
       if (attempt.decided) return attempt;
       attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
     } else if (found.saw_all) {
       found.reached.resize(other.points.count);
-      add_needs(needs, changed, other, bounds_json(other, found.reached));
+      needs = needs_of(changed, other, found.reached, Claimed::kSafe);
       attempt.decided = needs.empty() && !has_left_out_runs(other, found.reached);
       needs.late_receives.clear();
     }
@@ -102,17 +100,13 @@ bool check_whole(const Program& other, Transplant& tried) {
   // One thread will do for so few states, and many would wait for each other at each level of a deep variant.
   const CheckOptions options{.workers = 1, .max_states = kStatesToCheck, .show = {.json = true}};
   limit_memory_for(options);
-  return check_variant(
-             other, "", options,
-             [&](const nlohmann::json& job, const std::string&, const std::vector<Trace>&) {
-               const bool safe = job.at("verdict") == "safe";
-               tried.explanation +=
-                   safe ? " A check of the whole variant finds it safe."
-                        : fmt::format(
-                              " So one may still follow: a check of the whole variant, up to {}, gives {}.",
-                              counted(kStatesToCheck, "state"), verdict_label(job));
-               return safe ? ExitStatus::kOk : ExitStatus::kIncomplete;
-             }) == ExitStatus::kOk;
+  const JobVerdict verdict = verdict_of_check(other, options);
+  const bool safe = verdict.is(Verdict::kSafe);
+  tried.explanation +=
+      safe ? " A check of the whole variant finds it safe."
+           : fmt::format(" So one may still follow: a check of the whole variant, up to {}, gives {}.",
+                         counted(kStatesToCheck, "state"), verdict_label(result_json(verdict, 0)));
+  return safe;
 }
 
 std::string transplant_text(const Program& program, const Narration& old, const Program& other,
@@ -166,8 +160,9 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
              {"events", old.events.size()},
              {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},
              {"explanation", tried.explanation},
-             {"violation",
-              tried.trace ? json::parse(make_result(other, *tried.trace).json).at("violation") : json()}}) +
+             {"violation", tried.trace
+                               ? violation_json(violated_in(other, *tried.trace, Violated::kNotSearchedFor))
+                               : json()}}) +
         '\n');
   }
   if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried, decided));

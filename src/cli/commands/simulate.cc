@@ -8,9 +8,9 @@
 #include "cli/terminal.h"
 #include "cli/variants.h"
 #include "hunt/simulate.h"
-#include "job/default_bounds.h"
-#include "job/variant_job.h"
+#include "job/plan.h"
 #include "language/length/length.h"
+#include "report/result.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -25,27 +25,24 @@ struct SimulateOptions {
 
 constexpr double kDefaultSimulationS = 10;
 
-ExitStatus show_simulation(const Program& program, const Simulation& simulation,
-                           const SimulateOptions& options, const Stopwatch& watch) {
-  const Result result = finish_job(program, simulation.outcome, watch.seconds(), {.alone = true});
-  nlohmann::json job = nlohmann::json::parse(result.json);
-  job.update({{"file", options.file},
-              {"engine", "simulate"},
-              {"method", "random"},
-              {"digest", nullptr},
-              {"fingerprint_bits", nullptr}});
+ExitStatus show_simulation(const JobPlan& plan, const Simulation& simulation, const SimulateOptions& options,
+                           const Stopwatch& watch) {
+  const JobVerdict verdict = plan.only(simulation.outcome, Errands(ChildControl{.alone = true}));
+  nlohmann::json job = result_json(verdict, watch.seconds());
+  job["file"] = options.file;
   job["runs"] = {{"seed", options.runs.seed},
                  {"started", simulation.runs.started},
                  {"done", simulation.runs.done},
                  {"aborted", simulation.runs.aborted}};
-  return show_result(job, result.trace, options.show);
+  return show_result(job, verdict.trace, options.show);
 }
 
 ExitStatus run_simulate(const SimulateOptions& options) {
   check_outputs(options.show);
-  const Program written = load_program(options.file, parse_defines(options.defines));
-  require_fixed_length(written, "`simulate`");
-  const Program program = with_bounds(written, all_late_receives(written));
+  const auto written =
+      std::make_shared<const Program>(load_program(options.file, parse_defines(options.defines)));
+  require_fixed_length(*written, "`simulate`");
+  const JobPlan plan(written, {.chosen = {{.engine = Engine::kSimulate, .late_receives = true}}});
   const Stopwatch watch;
   const std::atomic<bool>& interrupted = catch_interrupts();
   const bool unbounded = options.seconds == 0 && options.runs.runs == UINT64_MAX;
@@ -53,9 +50,9 @@ ExitStatus run_simulate(const SimulateOptions& options) {
   Simulation found;
   {
     const InterruptDeadline deadline([&] {
-      return show_simulation(program, {{.reason = kInterruptedReason, .workers = 1}}, options, watch);
+      return show_simulation(plan, {{.reason = kInterruptedReason, .workers = 1}}, options, watch);
     });
-    const std::shared_ptr<const Model> model = compile_job(program, {}, {.alone = true});
+    const std::shared_ptr<const Model> model = compile_search(plan.due(), {.alone = true});
     const Stopwatch running;
     ProgressLine progress;
     found = simulate(*model, options.runs, [&](const hunt::RunCounts& counts, bool shrinking) {
@@ -64,7 +61,7 @@ ExitStatus run_simulate(const SimulateOptions& options) {
       return interrupted || (!shrinking && limit_s > 0 && running.seconds() >= limit_s);
     });
   }
-  return show_simulation(program, found, options, watch);
+  return show_simulation(plan, found, options, watch);
 }
 
 Action define_simulate(CLI::App& app) {

@@ -34,7 +34,8 @@ json stand_in(const Blobs& blobs, const Compiling& compiling, const Job& job, co
       fmt::format("it ended as `{}`, but its result is damaged on all three coordinators; submit it again",
                   job.ending->verdict);
   if (result.is_null()) result = bare_result(job.submission, reason);
-  result.update({{"reason", reason}, {"states", job.ending->states}, {"damaged", true}});
+  result.update(
+      {{"reason", reason}, {"cause", "stopped"}, {"states", job.ending->states}, {"damaged", true}});
   return result;
 }
 
@@ -72,6 +73,7 @@ bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const E
   const json file = trace ? json::parse(*trace, is_wanted, false) : json();
   if (!file.contains("build") || file.at("build") == result.value("build", json())) return true;
   if (was_safe) {
+    result["cause"] = "stopped";
     result["reason"] = fmt::format(
         "another build showed this violation, and a later search on version {} of the fabric found none; "
         "submit "

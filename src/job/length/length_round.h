@@ -5,10 +5,8 @@
 
 namespace ringcheck {
 
-// `note` is empty for the first search.
-// `program` is `written` with the `raised` bounds.
-std::unique_ptr<Round> length_round(std::shared_ptr<const Program> written, const Bounds& raised,
-                                    std::shared_ptr<const Program> program, const ChainOptions& options,
-                                    const std::string& note);
+// `whole` is the search of the whole program's forms, within the job's limits. `note` is empty for the first
+// search.
+std::unique_ptr<Round> length_round(Search whole, const std::string& note, bool has_parts);
 
 }  // namespace ringcheck

@@ -1,12 +1,10 @@
 #include "job/length/plan.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "job/length/points.h"
 #include "job/parts/sum.h"
 #include "language/length/length.h"
-#include "report/grounds.h"
 #include "report/model_limits.h"
 
 namespace ringcheck {
@@ -28,7 +26,9 @@ Parts parts_to_prove(const Program& program) {
   return has_step(program, Code::kAbort) ? Parts() : independent_parts(program);
 }
 
-bool is_alarm(const SearchOutcome& outcome) { return outcome.violation || outcome.maybe_stuck; }
+bool is_alarm(const SearchOutcome& outcome) {
+  return outcome.violation || outcome.cause == Cause::kMaybeStuck;
+}
 
 LengthPlan::LengthPlan(const Program& written, const Program& program, uint32_t parts,
                        std::optional<LengthProgress> progress)
@@ -69,11 +69,7 @@ void LengthPlan::choose_search() {
   if (is_last_refinement()) standing_ = Standing::kUndecided;
 }
 
-void LengthPlan::take_safe_length(const Program& written, const Program& fixed,
-                                  const SearchOutcome& outcome) {
-  add_needs(progress_.needs, written, fixed,
-            bounds_json(fixed, {outcome.coverage.begin(), outcome.coverage.end()}));
-  progress_.roomier.reset();
+void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& outcome) {
   progress_.longest_safe = *progress_.length;
   progress_.fixed_states += outcome.states;
   add_points(fixed, outcome.coverage, program_, progress_.witnessed);
@@ -98,7 +94,8 @@ void LengthPlan::take_proof(const SearchOutcome& outcome) {
 // The way to an alarm takes a step for each message, but for those that a form can be ahead of its run.
 void LengthPlan::take_alarm(const SearchOutcome& outcome) {
   progress_.alarm = outcome;
-  progress_.alarm->maybe_stuck |= outcome.violation && outcome.violation->kind == ViolationKind::kStuck;
+  if (outcome.violation && outcome.violation->kind == ViolationKind::kStuck)
+    progress_.alarm->cause = Cause::kMaybeStuck;
   progress_.alarm->violation.reset();
   const int64_t longest = telling_length(program_) + outcome.depth;
   const int64_t likely = (telling_length(program_) << progress_.refinement++) +

@@ -3,23 +3,13 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <vector>
 
-#include "job/default_bounds.h"
 #include "merge/parts.h"
 #include "search/outcome.h"
 
 namespace ringcheck {
-
-// The length that is due was safe, but not without its default bounds, and is searched again with more room.
-struct RoomierLength {
-  Bounds raised;
-  uint32_t raises = 0;
-  uint64_t first_states = 0;
-  bool is_broken = false;  // Random runs have met a violation, so no budget cuts the search short.
-  Bounds safe_at;          // The bounds of the last safe search,
-  SearchOutcome safe;      // and its outcome.
-};
 
 // How far a plan has got.
 struct LengthProgress {
@@ -27,7 +17,6 @@ struct LengthProgress {
   std::optional<int64_t> length;
   uint32_t part = 0;
   uint32_t refinement = 0;
-  std::optional<RoomierLength> roomier;
 
   // The searches of fixed lengths.
   std::optional<int64_t> first_length;
@@ -38,8 +27,7 @@ struct LengthProgress {
   uint64_t fixed_states = 0;
   std::vector<uint8_t> witnessed;    // The coverage points that they reached,
   std::vector<uint8_t> unknown;      // or may have left out.
-  Needs needs;                       // A short length can have code and queue pairs that the forms lack.
-  std::vector<std::string> assumed;  // Likewise what the model assumes of those.
+  std::vector<std::string> assumed;  // What the model assumes of the short ones, whose code the forms lack.
   std::string held;                  // Why one of them is undecided, if runs were left out there.
 
   std::optional<SearchOutcome> proof;  // Of the parts before `part`.
@@ -64,8 +52,8 @@ class LengthPlan {
   const LengthProgress& progress() const { return progress_; }
   Standing standing() const { return standing_; }
 
-  // Each takes the outcome of the search that was due. `written` and `fixed` are as above, at its length.
-  void take_safe_length(const Program& written, const Program& fixed, const SearchOutcome& outcome);
+  // Each takes the outcome of the search that was due. `fixed` is `program` at its length.
+  void take_safe_length(const Program& fixed, const SearchOutcome& outcome);
   void take_proof(const SearchOutcome& outcome);
   void take_alarm(const SearchOutcome& outcome);
 

@@ -2,12 +2,10 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/wire.h"
 #include "job/parts/sum.h"
-#include "job/variant_job.h"
 #include "shard/shard.h"
 
 namespace ringcheck {
@@ -31,16 +29,13 @@ struct PartsProgress {
 
 class PartsRound final : public Round {
  public:
-  PartsRound(std::shared_ptr<const Program> program, const ChainOptions& options, const std::string& note,
-             uint64_t states_before_parts)
-      : program_(std::move(program)),
-        max_states_(options.limits.max_states),
+  PartsRound(Search whole, const std::string& note, uint64_t states_before_parts)
+      : program_(whole.program),
+        max_states_(whole.limits.max_states),
         progress_(wire::decode<PartsProgress>(note).value_or(PartsProgress())) {
-    if (!options.exhaustive && options.limits.max_states > states_before_parts &&
-        progress_.phase != PartsProgress::kWhole) {
+    if (max_states_ > states_before_parts && progress_.phase != PartsProgress::kWhole)
       parts_ = independent_parts(*program_);
-    }
-    due_ = {.program = program_, .limits = options.limits};
+    due_ = std::move(whole);
     if (parts_.programs.empty()) {
       progress_.phase = PartsProgress::kWhole;
     } else if (progress_.phase == PartsProgress::kShort) {
@@ -51,18 +46,16 @@ class PartsRound final : public Round {
       max_states_ -= progress_.proof ? progress_.proof->states : 0;
       const bool is_last = progress_.due.size() + progress_.cut.size() == 1;
       due_.limits.max_states = is_last ? max_states_ : std::min(max_states_, progress_.turn_states);
-      due_.limits.traces = false;
+      due_.aim = Search::Aim::kProve;
       due_.name =
           fmt::format("part {} of {}", due_.part % parts_.programs.size() + 1, parts_.programs.size());
     }
   }
 
-  Ending finish(const SearchOutcome& outcome, double seconds, const ChildControl& control) const override {
-    if (progress_.phase == PartsProgress::kParts) return finish_part(outcome, seconds);
+  Step next(const SearchOutcome& outcome, const Errands& /*errands*/) const override {
+    if (progress_.phase == PartsProgress::kParts) return after_part(outcome);
     if (progress_.phase == PartsProgress::kWhole || !was_cut(outcome))
-      return {finish_job(*program_, outcome, seconds, control)};
-    // If random runs have found a violation, only the whole search can give the shortest.
-    if (outcome.violation) return go_on_with_whole();
+      return Ends{verdict_of(program_, outcome)};
     PartsProgress next{.phase = PartsProgress::kParts,
                        .whole = {outcome.states, outcome.depth},
                        .cut = std::vector<uint32_t>(parts_.programs.size()),
@@ -72,37 +65,28 @@ class PartsRound final : public Round {
   }
 
   // Another part may have a violation at a lesser depth than this one has reached.
-  Result for_round(Result result) const override {
-    if (progress_.phase != PartsProgress::kParts) return result;
-    const auto [states, depth] = progress_.whole;
-    nlohmann::json object = parse_result(result.json);
-    object.update({{"states", states},
-                   {"depth", depth},
-                   {"collision_probability", collision_probability(states)},
-                   {"levels", nlohmann::json::array()},
-                   {"transitions", 0},
-                   {"digest", nullptr},
-                   {"coverage", nullptr}});
-    return {json_line(object)};
+  JobVerdict for_round(JobVerdict verdict) const override {
+    if (progress_.phase != PartsProgress::kParts) return verdict;
+    verdict.outcome.states = progress_.whole.states;
+    verdict.outcome.depth = progress_.whole.depth;
+    verdict.outcome.collision_probability = collision_probability(progress_.whole.states);
+    verdict.is_tallied = false;
+    return verdict;
   }
 
  private:
-  static Ending go_on_with_whole() { return {.next = wire::encode(PartsProgress{PartsProgress::kWhole})}; }
+  static GoesOn go_on_with_whole() { return {wire::encode(PartsProgress{PartsProgress::kWhole})}; }
 
   // The whole may meet a violation in one part long before another part has outgrown the room.
-  static Ending go_on_with_part(PartsProgress progress) {
+  static GoesOn go_on_with_part(PartsProgress progress) {
     if (progress.due.empty()) {
       std::swap(progress.due, progress.cut);
       progress.turn_states = std::min(progress.turn_states, UINT64_MAX / kTurnGrowth) * kTurnGrowth;
     }
-    return {.next = wire::encode(progress),
-            .next_if_too_large = go_on_with_whole().next,
-            .whole = progress.whole};
+    return {wire::encode(progress), go_on_with_whole().note, progress.whole};
   }
 
-  bool was_cut(const SearchOutcome& outcome) const {
-    return !outcome.reason.empty() && outcome.states > due_.limits.max_states;
-  }
+  static bool was_cut(const SearchOutcome& outcome) { return outcome.cause == Cause::kStateLimit; }
 
   // Its `abort` may be all that is left to it once another has failed its path, and yet be put off for ever.
   void take_aborting_part(PartsProgress& next) const {
@@ -111,7 +95,7 @@ class PartsRound final : public Round {
       next.due.push_back(due_.part + parts_.programs.size());
   }
 
-  Ending finish_part(const SearchOutcome& outcome, double seconds) const {
+  Step after_part(const SearchOutcome& outcome) const {
     const bool is_safe = outcome.verdict == Verdict::kSafe;
     if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
     PartsProgress next = progress_;
@@ -129,7 +113,7 @@ class PartsRound final : public Round {
     if (proof.coverage[Points::kDone] != 0 && !finish_together(parts_, next.aborting))
       return go_on_with_whole();
     settle_unknown_points(parts_, proof);
-    return {make_result(*program_, proof, seconds)};
+    return Ends{verdict_of(program_, proof)};
   }
 
   std::shared_ptr<const Program> program_;
@@ -140,9 +124,8 @@ class PartsRound final : public Round {
 
 }  // namespace
 
-std::unique_ptr<Round> parts_round(std::shared_ptr<const Program> program, const ChainOptions& options,
-                                   const std::string& note, uint64_t states_before_parts) {
-  return std::make_unique<PartsRound>(std::move(program), options, note, states_before_parts);
+std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts) {
+  return std::make_unique<PartsRound>(std::move(whole), note, states_before_parts);
 }
 
 }  // namespace ringcheck

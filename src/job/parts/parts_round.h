@@ -10,9 +10,8 @@ namespace ringcheck {
 // A variant of no more states than this is decided as a whole.
 inline constexpr uint64_t kStatesBeforeParts = 50'000;
 
-// `note` is empty for the first search.
-std::unique_ptr<Round> parts_round(std::shared_ptr<const Program> program, const ChainOptions& options,
-                                   const std::string& note,
-                                   uint64_t states_before_parts = kStatesBeforeParts);
+// `whole` is the search of the whole program, within the job's limits. `note` is empty for the first search.
+// With UINT64_MAX states before its parts, it has none.
+std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts);
 
 }  // namespace ringcheck

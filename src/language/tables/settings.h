@@ -22,7 +22,8 @@ inline void forget_bounds_of_pairs(std::map<std::string, std::string>& defines, 
     const size_t dot = name.find('.', kSettingPrefix.size());
     if (!name.starts_with(kSettingPrefix) || dot == name.npos) return false;
     const std::string_view bound = name.substr(kSettingPrefix.size(), dot - kSettingPrefix.size());
-    return bound == setting || (setting == "depth" && (bound == "notices" || bound == "stale"));
+    return bound == setting ||
+           (setting == "depth" && (bound == "notices" || bound == "stale" || bound == "posts"));
   });
 }
 
@@ -92,6 +93,11 @@ constexpr int64_t usual_unplaced(const QueuePair& pair) {
   return pair.frees_on_ack ? pair.depth : std::max<int64_t>(pair.depth, 4) + 1;
 }
 
+inline void make_room_for_posts(QueuePair& pair, int64_t posts) {
+  pair.added_posts = std::max<int64_t>(posts - pair.depth, 0);
+  pair.depth += pair.added_posts;
+}
+
 // A real post never waits. Under `frees = ack`, waiting stands for a sender that paces itself.
 constexpr int64_t usual_when_full(const QueuePair& pair) { return pair.frees_on_ack ? 0 : 1; }
 constexpr int64_t usual_rnr(const QueuePair& pair) { return pair.transport == Transport::kSrd ? 1 : 0; }
@@ -121,6 +127,8 @@ inline constexpr std::array kQueuePairSettings = {
          "with `frees = ack`, an unsignaled request frees its place when it is acknowledged"}},
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .derived_fallback = usual_when_full, .first_fallback = kAlways<0>, .changed_after = 2, .choices = {"wait", "overflow"}},
     Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced},
+    Pair{.name = "notices", .field = kField<&QueuePair::notices>, .low = 1, .high = limits::kUnplaced, .reported = false, .stated = &QueuePair::states_notices},
+    Pair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth, .reported = false, .stated = &QueuePair::states_stale},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early",
          "with `notice = ordered`, a notice comes after the data before it"}},
@@ -139,14 +147,16 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
 
-// `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair.
+// `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair. For `notices`, `stale` and `posts`, that states no bound,
+// but gives the value from which it is raised.
 inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
-inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::pooled_notices>, .low = 1, .high = limits::kDepth};
+inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::notices>, .low = 1, .high = limits::kUnplaced};
 inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth};
+inline constexpr Pair kPostsOfPair{.name = "posts", .field = {[](const QueuePair& pair) -> int64_t { return pair.depth; }, make_room_for_posts}, .low = 1, .high = limits::kDepth};
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.
 inline constexpr Pair kLateReceivesOfPair{.name = "late_receives", .field = kField<&QueuePair::late_receives>, .low = 1, .high = 1, .stated = &QueuePair::late_receives};
-inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kStaleOfPair, kLateReceivesOfPair};
+inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kStaleOfPair, kPostsOfPair, kLateReceivesOfPair};
 // clang-format on
 
 }  // namespace setting_rows
@@ -155,6 +165,7 @@ using setting_rows::kBoundsOfPair;
 using setting_rows::kFabricSettings;
 using setting_rows::kLateReceivesOfPair;
 using setting_rows::kNoticesOfPair;
+using setting_rows::kPostsOfPair;
 using setting_rows::kQueuePairSettings;
 using setting_rows::kStaleOfPair;
 using setting_rows::kUnplacedOfPair;

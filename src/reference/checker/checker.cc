@@ -33,10 +33,12 @@ class BreadthFirstSearch {
     while (!frontier_.empty() && (options_.all_kinds || findings_.empty())) {
       if (result_.states > options_.max_states) {
         result_.reason = fmt::format("the search passed its limit of {} states", options_.max_states);
+        result_.cause = Cause::kStateLimit;
         break;
       }
       result_.reason = options_.why_stop ? options_.why_stop(result_) : "";
       if (!result_.reason.empty()) {
+        result_.cause = Cause::kStopped;
         break;
       }
       if (!try_to_expand_level()) {
@@ -106,10 +108,12 @@ class BreadthFirstSearch {
       return true;
     } catch (const InputError& error) {
       result_.reason = error.what();
+      result_.cause = Cause::kBadVariant;
       step_passed_limit_ = true;
     } catch (const std::bad_alloc&) {
       visited_ = {};
       next_.clear();
+      result_.cause = Cause::kNoRoom;
       result_.reason =
           fmt::format("the search passed its limit of {} MiB of memory", memory_limit_bytes() >> 20);
     }
@@ -183,6 +187,7 @@ class BreadthFirstSearch {
       result_.traces.push_back(make_trace(semantics_, path, kind));
     }
     if (result_.undecided_depth && !step_passed_limit_ && (ordered.empty() || options_.all_kinds)) {
+      result_.cause = Cause::kMaybeStuck;
       result_.reason =
           fmt::format("a search for progress passed the limit of {} states", options_.max_states);
     }

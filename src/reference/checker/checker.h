@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cause.h"
 #include "reference/merged/semantics.h"
 #include "reference/trace/trace.h"
 
@@ -19,7 +20,8 @@ namespace ringcheck {
 struct ReferenceResult {
   enum Verdict : uint8_t { kSafe, kViolation, kIncomplete };
   Verdict verdict = kSafe;
-  std::string reason;  // Why the search stopped short. With all_kinds, a violation can have one too.
+  std::string reason;          // Why the search stopped short. With all_kinds, a violation can have one too.
+  Cause cause = Cause::kNone;  // Of that reason.
   std::vector<uint64_t> levels;  // The new states of each level, 0 to `depth`. The last may be 0.
   uint64_t states = 0;           // Their sum.
   uint64_t depth = 0;

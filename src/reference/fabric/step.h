@@ -33,9 +33,9 @@ constexpr EndId scene_of(Step step) {
 struct Violation {
   ViolationKind kind = ViolationKind::kAssertion;
   std::string message;
-  Location where;                    // Line 0 if no one line is to blame.
-  bool is_at_default_bound = false;  // A hang in which a notice waits at the default bound of a pool's end.
-  bool awaits_stores = false;        // A hang in which a `post_recv` waits for its thread's stores.
+  Location where;              // Line 0 if no one line is to blame.
+  bool awaits_stores = false;  // A hang in which a `post_recv` waits for its thread's stores.
+  uint32_t goal = kAnyGoal;    // That a hang cannot reach.
 };
 
 struct Outcome {

@@ -116,7 +116,7 @@ std::string HangMessage::how_to_share_goal() const {
 
 Violation HangMessage::violation(const State& rest) const {
   const Program& program = fabric_.program();
-  Violation violation{.kind = ViolationKind::kStuck, .awaits_stores = awaits_stores_};
+  Violation violation{.kind = ViolationKind::kStuck, .awaits_stores = awaits_stores_, .goal = goal_};
   std::vector<std::string> clauses;
   // The threads that owe the progress come first.
   const auto owes = [&](uint32_t thread) {
@@ -149,9 +149,8 @@ Violation HangMessage::violation(const State& rest) const {
       }
     };
     add_if(room_tested_[end] && sending_blocked_[end], "send", "depth", pair.depth);
-    add_if(notices_blocked_[end], "notice", "depth", pair.depth);
-    violation.is_at_default_bound |=
-        notices_blocked_[end] && program.pool_of(end) != kNone && !pair.states_depth;
+    add_if(notices_blocked_[end], "notice", pair.notices > 0 ? "notices" : "depth",
+           pair.notices > 0 ? pair.notices : pair.depth);
     add_if(placement_blocked_[end], "placement", "unplaced", pair.unplaced);
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {

@@ -18,10 +18,9 @@ class ProgressSearch {
 
   // `start` is any quiet state that literal steps reach.
   Answer from(const State& start, uint64_t max_states);
+  Answer towards(uint32_t goal, const State& start, uint64_t max_states);  // Only that one.
 
  private:
-  Answer towards(uint32_t goal, const State& start, uint64_t max_states);
-
   const Semantics& semantics_;
   bool has_cuts_;
   std::map<uint32_t, StateSet> hopeful_;  // Keys, by goal.

@@ -181,8 +181,8 @@ double Knowledge::search_us(uint32_t from, uint32_t to, uint32_t members) const 
 
 SearchOutcome Knowledge::outcome_of(const Ending& end) const {
   const Tally states = ledger.states_before(end.levels);
-  SearchOutcome outcome{.reason = end.reason,
-                        .unsound = end.unsound,
+  SearchOutcome outcome{.cause = end.reason.empty() ? Cause::kNone : end.cause,
+                        .reason = end.reason,
                         .states = states.count,
                         .depth = std::max(end.levels, 1U) - 1,
                         .digest = states.digest,
@@ -196,7 +196,7 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
     outcome.level_widths.push_back(ledger[level].states.count);
   }
   // A row tells of the expansion of the level before it.
-  std::optional<uint32_t> undecided_depth;
+  std::optional<uint32_t>& undecided_depth = outcome.undecided_depth;
   for (uint32_t level = 0; level < std::min(end.levels + 1, ledger.size()); ++level) {
     outcome.transitions += ledger[level].transitions;
     if (ledger[level].undecided && !undecided_depth) {
@@ -213,12 +213,12 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
         "the search for progress from a quiet state at depth {} hit its limit, so that state "
         "may or may not be stuck",
         *undecided_depth);
-    outcome.maybe_stuck = true;
+    outcome.cause = Cause::kMaybeStuck;
   }
   if (outcome.reason.empty() && !end.trail && !ran_to_its_end(ledger, outcome.level_widths)) {
     outcome.reason =
         "the search failed its own checks: its levels do not lead from one initial state to an end";
-    outcome.unsound = true;
+    outcome.cause = Cause::kUnsound;
   }
   if (outcome.reason.empty()) {
     outcome.verdict = end.trail ? Verdict::kViolation : Verdict::kSafe;

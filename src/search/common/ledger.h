@@ -85,7 +85,7 @@ struct Ending {
   uint32_t levels = 0;  // How many the outcome covers.
   std::string reason;   // Empty unless the search stopped short.
   std::optional<Trail> trail;
-  bool unsound = false;  // As in SearchOutcome.
+  Cause cause = Cause::kNone;  // Of the reason.
 };
 
 // What has happened to the job, which a new leader inherits. No answer depends on it.

@@ -312,12 +312,12 @@ void Leader::judge_survey() {
   const bool failed_check = failed != nullptr;
   history.failed_checks += failed_check ? 1 : 0;
   if (const Trouble* refused = trouble_of_kind(TroubleKind::kBadVariant)) {
-    knowledge_.ending = {knowledge_.ledger.size(), refused->what};
+    knowledge_.ending = {knowledge_.ledger.size(), refused->what, {}, Cause::kBadVariant};
   } else if (failed_check && history.failed_checks >= kChecksToGiveUp) {
     knowledge_.ending = {.levels = knowledge_.ledger.size(),
                          .reason = fmt::format("the search failed its own checks {} times: {}",
                                                history.failed_checks, failed->what),
-                         .unsound = true};
+                         .cause = Cause::kUnsound};
   }
   wanted_members_ = failed_check ? 0 : members_to_fit();
   const bool searches_again = wanted_members_ > 0 && last_try_ && may_fit_afresh();

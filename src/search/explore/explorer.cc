@@ -355,13 +355,25 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
   }
   if (std::ranges::any_of(limits.stop_points,
                           [&](uint32_t point) { return knowledge_.coverage.has_before(point, level + 1); })) {
-    return Ending{level + 1, fmt::format("the search was stopped at depth {}, as planned", level)};
+    return Ending{level + 1,
+                  fmt::format("the search was stopped at depth {}, as planned", level),
+                  {},
+                  Cause::kStopPoint};
+  }
+  if (limits.stops_at_doubt && all.suspect) {
+    return Ending{level + 1, "a state may or may not be stuck", {}, Cause::kMaybeStuck};
   }
   if (knowledge_.ledger.states_before(level + 1).count > limits.max_states) {
-    return Ending{level + 1, fmt::format("the search passed its limit of {} states", limits.max_states)};
+    return Ending{level + 1,
+                  fmt::format("the search passed its limit of {} states", limits.max_states),
+                  {},
+                  Cause::kStateLimit};
   }
   if (level >= limits.max_depth) {
-    return Ending{level + 1, fmt::format("the search reached its limit of depth {}", limits.max_depth)};
+    return Ending{level + 1,
+                  fmt::format("the search reached its limit of depth {}", limits.max_depth),
+                  {},
+                  Cause::kDepthLimit};
   }
   return std::nullopt;
 }

@@ -1,0 +1,214 @@
+#include "job/errands.h"
+
+#include "base/error.h"
+#include "base/interruption.h"
+#include "base/wire.h"
+#include "job/filling_runs.h"
+#include "job/length/points.h"
+#include "job/shared_reply.h"
+#include "job/threads.h"
+#include "language/frontend.h"
+#include "merge/parts.h"
+
+namespace ringcheck {
+namespace {
+
+// All that a child needs to build the program of a search.
+struct Recipe {
+  Variant variant;
+  uint32_t part = kNone;
+  bool is_hasty = false;
+
+  Program build() const {
+    Program whole = with_haste(build_program(variant), is_hasty);
+    return part == kNone ? whole : independent_parts(whole).at(part);
+  }
+};
+
+Recipe recipe_of(const Search& search) {
+  return {search.program->variant, search.part, search.program->is_hasty};
+}
+
+struct CodeRequest {
+  Recipe program;
+  CodeEffort effort{};
+};
+
+struct CodeReply {
+  std::string object;
+  std::string refusal;
+};
+
+struct ReplayRequest {
+  Variant written;
+  Recipe program;
+  FoundViolation found;
+};
+
+struct EndlessRequest {
+  Variant written;
+  std::string bound;
+};
+
+struct SampleRequest {
+  Variant variant;
+  uint32_t depth = 0;
+};
+
+struct SearchRequest {
+  Variant written;
+  Recipe program;
+  CompileOptions compile;
+  SearchLimits limits;
+};
+
+struct ProfileRequest {
+  Variant variant;
+};
+
+using ChildRequest =
+    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest>;
+
+CodeReply reply_to(const CodeRequest& request) {
+  const Program program = request.program.build();
+  try {
+    return {.object = generate_code(program, request.effort)};
+  } catch (const InputError& error) {
+    return {.refusal = error.what()};
+  }
+}
+
+Replayed reply_to(const ReplayRequest& request) {
+  return replay_found(build_program(request.written), request.program.build(), request.found);
+}
+
+bool reply_to(const EndlessRequest& request) {
+  try {
+    return is_endless(build_program(request.written), request.bound);
+  } catch (const InputError&) {
+    return true;  // A run passes a limit of the language, so the job is not safe either.
+  }
+}
+
+std::vector<uint8_t> reply_to(const SampleRequest& request) {
+  return sample_points(build_program(request.variant), request.depth);
+}
+
+SmallOutcome reply_to(const SearchRequest& request) {
+  try {
+    const Program program = request.program.build();
+    SearchOutcome outcome = search_on_threads(compile(program, request.compile), {.limits = request.limits});
+    if (outcome.violation && request.limits.traces &&
+        !replay_found(build_program(request.written), program, *outcome.violation).violation) {
+      return {};
+    }
+    return outcome;
+  } catch (const InputError&) {
+    return {};
+  } catch (const std::bad_alloc&) {
+    return {};
+  }
+}
+
+std::optional<Profile> reply_to(const ProfileRequest& request) {
+  try {
+    return profile_states(with_haste(build_program(request.variant)));
+  } catch (const InputError&) {
+    return {};
+  }
+}
+
+std::string reply_to_bytes(std::string_view request) {
+  return std::visit([](const auto& chosen) { return wire::encode(reply_to(chosen)); },
+                    wire::decode<ChildRequest>(request).value());
+}
+
+std::string bytes_of(const ChildRequest& request) { return wire::encode(request); }
+
+// The searches of one job run the same code, so it is compiled once for all of them.
+CodeSource code_from_child(const Recipe& program, const ChildControl& control) {
+  const auto code = [&](CodeEffort effort) {
+    return SharedReply::to("compiling the variant", bytes_of(CodeRequest{program, effort}));
+  };
+  return [quick = code(CodeEffort::kQuickToCompile), optimised = code(CodeEffort::kQuickToRun),
+          control](CodeEffort effort) {
+    // A search can do without optimised code, so that never waits long.
+    const std::string bytes =
+        effort == CodeEffort::kQuickToRun ? optimised->get({control.stop}) : quick->get(control);
+    CodeReply reply = wire::decode<CodeReply>(bytes).value();
+    if (!reply.refusal.empty()) throw InputError(reply.refusal);
+    return std::move(reply.object);
+  };
+}
+
+}  // namespace
+
+std::string Errands::ask(std::string_view what, const std::string& request) const {
+  return control_ ? call_child(what, request, *control_) : reply_to_bytes(request);
+}
+
+template <typename Ask>
+auto Errands::unless_too_large(const Ask& ask) const -> decltype(ask()) {
+  try {
+    return ask();
+  } catch (const ChildTooLarge&) {
+    if (!control_.value().alone) throw;  // It is tried again once the search has given back its memory.
+  } catch (const ChildFailed&) {
+    if (!control_.value().stop.stop_requested()) throw;  // A failing machine must not shape the result.
+  }
+  return {};
+}
+
+Replayed Errands::replay(const Search& search, const FoundViolation& found) const {
+  const ReplayRequest request{search.written->variant, recipe_of(search), found};
+  return wire::decode<Replayed>(ask("replaying it", bytes_of(request))).value();
+}
+
+bool Errands::is_endless(const Variant& written, const std::string& bound) const {
+  return wire::decode<bool>(ask("trying a bound", bytes_of(EndlessRequest{written, bound}))).value();
+}
+
+std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
+  return wire::decode<std::vector<uint8_t>>(ask("sampling runs", bytes_of(SampleRequest{variant, depth})))
+      .value();
+}
+
+SmallOutcome Errands::search(const Search& search) const {
+  const SearchRequest request{search.written->variant, recipe_of(search), search.compile, search.limits};
+  return unless_too_large(
+      [&] { return wire::decode<SmallOutcome>(ask("trying larger bounds", bytes_of(request))).value(); });
+}
+
+std::optional<Profile> Errands::profile_or_fail(const Variant& variant) const {
+  return wire::decode<std::optional<Profile>>(ask("sampling the states", bytes_of(ProfileRequest{variant})))
+      .value();
+}
+
+std::optional<Profile> Errands::profile(const Variant& variant) const {
+  return unless_too_large([&] { return profile_or_fail(variant); });
+}
+
+std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control) {
+  try {
+    const Interruptible analysis(control.stop);
+    return compile(*search.program, search.compile, code_from_child(recipe_of(search), control));
+  } catch (const Interrupted&) {
+    throw ChildFailed("analysing the variant was stopped");
+  }
+}
+
+void explain_limit(JobVerdict& verdict, const Errands& errands) {
+  const Cause cause = verdict.outcome.cause;
+  const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit || cause == Cause::kNoRoom;
+  if (is_limit && verdict.is(Verdict::kIncomplete) && verdict.engine == Engine::kFast && !verdict.length)
+    verdict.profile = errands.profile(verdict.program->variant);
+}
+
+void test_children() {
+  const Variant least{{{"test.ring", "fabric { } host h { mem x: 0..1; } process p on h { x = 1; }"}}};
+  call_child("compiling a test variant", bytes_of(CodeRequest{{least}}), {});
+}
+
+void serve_job_child() { serve_as_child(reply_to_bytes); }
+
+}  // namespace ringcheck

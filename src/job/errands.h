@@ -1,0 +1,56 @@
+// The short pieces of work around a job's searches, which are done in place by whoever holds the plan. Each
+// answer depends on the question alone. Code generation and replay have no bound on time or memory, so they
+// run in child processes, and each throws as call_child() does. Thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "job/child_process.h"
+#include "job/replay.h"
+#include "job/search.h"
+
+namespace ringcheck {
+
+// The outcome of a search so small that it is not worth a group. If it aims to decide, a violation is one
+// that has replayed and stands.
+using SmallOutcome = std::optional<SearchOutcome>;
+
+class Errands {
+ public:
+  // Without a control they run in this process, which suits only a variant that is known to be small.
+  explicit Errands(std::optional<ChildControl> control = {}) : control_(std::move(control)) {}
+
+  Replayed replay(const Search& search, const FoundViolation& found) const;
+  bool is_endless(const Variant& written, const std::string& bound) const;
+  std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
+
+  // No verdict rests on these two, so they give nothing if the variant passes a limit of the language, or if
+  // the machine is too small for them even with no search beside them.
+  SmallOutcome search(const Search& search) const;
+  std::optional<Profile> profile(const Variant& variant) const;
+
+  // The same, but it throws if the machine is too small. Takes seconds.
+  std::optional<Profile> profile_or_fail(const Variant& variant) const;
+
+ private:
+  std::string ask(std::string_view what, const std::string& request) const;
+  template <typename Ask>
+  auto unless_too_large(const Ask& ask) const -> decltype(ask());
+
+  std::optional<ChildControl> control_;
+};
+
+// Throws as compile() and call_child() do. Model::optimise() heeds the same stop token.
+std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control);
+
+// Adds a profile to a verdict that is incomplete at a limit of the search.
+void explain_limit(JobVerdict& verdict, const Errands& errands);
+
+// Throws ChildFailed if this machine cannot compile even the smallest variant.
+void test_children();
+
+// The child's side of these.
+[[noreturn]] void serve_job_child();
+
+}  // namespace ringcheck

@@ -1,0 +1,119 @@
+#include "job/filling_runs.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/container_hash/hash.hpp>
+#include <random>
+#include <unordered_map>
+
+#include "language/length/length.h"
+#include "merge/hang_graph.h"
+#include "reference/fabric/sample_steps.h"
+
+namespace ringcheck {
+namespace {
+
+// The queue may fill only after a handshake or a failover, so each run begins with so many steps at random.
+constexpr std::array<uint32_t, 6> kFreeSteps = {0, 10, 30, 100, 500, 2500};
+constexpr uint32_t kMostRuns = 120;
+constexpr uint32_t kFullRuns =
+    6;  // Runs that end early are followed by more, for as many steps as these take.
+constexpr uint32_t kStepsForAPlace = 16;  // For each thread.
+constexpr uint32_t kFaultsWhileFree = 4;  // About so many of the free steps may be one.
+constexpr uint32_t kStepsBetweenLooks = 7;
+// Most queues that can fill at all stop short of this, which is quick to see.
+constexpr uint32_t kFirstRoom = 48;
+constexpr int64_t kLongLength = 100'000;
+
+bool drains(const Fabric& fabric, const State& state, Step step, const DefaultBound& bound) {
+  using enum StepKind;
+  if (bound.pair == kNone) return step.kind == kCommitStore || step.kind == kDrain;
+  if (bound.holds_notices()) {
+    return step.kind == kThread &&
+           needs(fabric.instruction(state, step.actor).code, of(Condition::kNotice)) &&
+           fabric.picked(state, step) / 2 == bound.pair;
+  }
+  if (!is_of_end(step.kind) || step.actor / 2 != bound.pair) return false;
+  if (bound.queue == Points::kStaleRequests) {
+    return step.kind == kAcceptStale || step.kind == kLoseStale || step.kind == kExecute ||
+           step.kind == kExpire || step.kind == kVanish;
+  }
+  if (bound.queue == Points::kSendQueue) return step.kind == kAcknowledge || step.kind == kCompleteAny;
+  return step.kind == kPlace || is_of_datagram(step.kind);
+}
+
+uint64_t steps_to_fill(const State& state, const DefaultBound& bound) {
+  return uint64_t{kStepsForAPlace} * bound.value * (state.threads.size() + 1);
+}
+
+size_t hash_of_threads(const State& state) {
+  size_t hash = 0;
+  for (const ThreadState& thread : state.threads) {
+    boost::hash_combine(hash, thread.pc);
+    boost::hash_range(hash, thread.variables.begin(), thread.variables.end());
+  }
+  return hash;
+}
+
+// Adds the steps that it takes to `spent`.
+Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uint32_t seed,
+                  uint64_t& spent) {
+  std::mt19937_64 random(seed);
+  Coverage reached(fabric.program());
+  const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
+  const uint64_t most = free_steps + steps_to_fill(state, bound);
+  std::unordered_map<size_t, uint64_t> first_seen;
+  uint64_t taken = 0;
+  for (; taken < most && !reached.flags[bound.point]; ++taken, ++spent) {
+    first_seen.emplace(hash_of_threads(state), taken);
+    std::vector<Step> steps = sample_steps(fabric, state, random);
+    const bool is_free = taken < free_steps;
+    if (!is_free || random() % free_steps >= kFaultsWhileFree)
+      std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
+    const auto draining = std::ranges::partition(
+        steps, [&](Step step) { return is_free || !drains(fabric, state, step, bound); });
+    const size_t others = steps.size() - draining.size();
+    if (others == 0 || taken % kStepsBetweenLooks == 0) fabric.observe(state, reached);
+    if (steps.empty()) break;
+    if (!fabric.apply(state, steps[random() % (others > 0 ? others : steps.size())], &reached).ok()) break;
+  }
+  if (!reached.flags[bound.point]) return Filling::kNever;
+  const auto seen = first_seen.find(hash_of_threads(state));
+  return seen != first_seen.end() && seen->second < taken / 2 ? Filling::kInACycle : Filling::kOnce;
+}
+
+// The other defaults have as much room, so that none of them holds the run back.
+bool fills_with(const Program& written, const std::string& name, uint32_t room) {
+  Bounds roomy;
+  for (const DefaultBound& bound : default_bounds(written, written))
+    roomy[bound.name] = std::clamp(room, std::min(bound.value, most_of(bound.name)), most_of(bound.name));
+  const Program program = with_bounds(written, roomy);
+  const Fabric fabric(program);
+  State start;
+  return fabric.start(start).ok() &&
+         std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
+           return bound.name == name && filling_of(fabric, start, bound) != Filling::kNever;
+         });
+}
+
+}  // namespace
+
+Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound) {
+  uint64_t spent = 0;
+  const uint64_t allowed = kFullRuns * steps_to_fill(start, bound);
+  for (uint32_t run = 0; run < kMostRuns && (run < kFreeSteps.size() || spent < allowed); ++run) {
+    if (const Filling filling = run_fills(fabric, start, bound, run, spent); filling != Filling::kNever)
+      return filling;
+  }
+  return Filling::kNever;
+}
+
+bool is_endless(const Program& written, const std::string& name) {
+  if (has_any_length(written)) {
+    const std::optional<Program> fixed = program_at_length(written, kLongLength);
+    return !fixed || is_endless(*fixed, name);
+  }
+  return fills_with(written, name, kFirstRoom) && fills_with(written, name, most_of(name));
+}
+
+}  // namespace ringcheck

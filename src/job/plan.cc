@@ -1,0 +1,392 @@
+#include "job/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/build_id.h"
+#include "base/wire.h"
+#include "job/larger_bounds.h"
+#include "job/length/length_round.h"
+#include "job/second_search.h"
+#include "language/length/length.h"
+#include "language/tables/settings.h"
+#include "reference/checker/checker.h"
+#include "report/result.h"
+
+namespace ringcheck {
+namespace {
+
+bool is_hasty_beside_cuts(const Program& program) {
+  return has_avoidable_end(program) && !keeps_fair_runs(program);
+}
+
+PlanNote note_of(const auto& progress) {
+  const std::string bytes = wire::encode(progress);
+  return {bytes.begin(), bytes.end()};
+}
+
+// Of two that are as deep, one that a search by levels ended at is the better.
+bool is_shorter(const FoundViolation& found, const FoundViolation& other) {
+  return std::pair(found.depth, !found.minimal) < std::pair(other.depth, !other.minimal);
+}
+
+void cast_doubt(JobVerdict& verdict, Violated::Doubt doubt) {
+  for (Violated& violation : verdict.violations) {
+    if (violation.doubt == Violated::kNoDoubt) violation.doubt = doubt;
+  }
+}
+
+JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& found) {
+  JobVerdict verdict =
+      verdict_of(search.program, {.verdict = found.verdict == ReferenceResult::kSafe ? Verdict::kSafe
+                                             : found.traces.empty()                  ? Verdict::kIncomplete
+                                                                                     : Verdict::kViolation,
+                                  .cause = found.cause,
+                                  .reason = found.reason,
+                                  .states = found.states,
+                                  .depth = static_cast<uint32_t>(found.depth),
+                                  .digest = found.digest,
+                                  .level_widths = found.levels,
+                                  .transitions = found.transitions,
+                                  .coverage = {found.coverage.begin(), found.coverage.end()},
+                                  .workers = 1});
+  verdict.engine = search.engine;
+  for (const Trace& trace : found.traces) {
+    const bool minimal = trace.depth() <= found.undecided_depth.value_or(UINT64_MAX);
+    verdict.violations.push_back(
+        violated_in(*search.program, trace, minimal ? Violated::kNoDoubt : Violated::kUndecidedHang));
+  }
+  if (!found.traces.empty()) verdict.trace = write_trace(found.traces[0]);
+  return verdict;
+}
+
+}  // namespace
+
+JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note)
+    : JobPlan(std::move(job), options, progress_in(note, options)) {}
+
+JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress)
+    : job_(std::move(job)),
+      options_(options),
+      progress_(std::move(progress)),
+      round_(make_round()),
+      due_(round_->due()) {
+  const Phase phase = progress_.phase;
+  SearchLimits& limits = due_.limits;
+  due_.name = with_values_of(due_.name, progress_.room.raised);
+  limits.traces = due_.aim != Search::Aim::kProve;
+  if (phase == Phase::kUsual || phase == Phase::kShorten)
+    limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
+  // Once random runs have met a violation, no budget keeps the search from the shortest.
+  if (phase == Phase::kShorten || !progress_.kept)
+    limits.max_states = std::min(limits.max_states, progress_.room.budget());
+  if (phase == Phase::kShorten) {
+    due_.aim = Search::Aim::kShorten;
+    limits.max_depth = std::min(limits.max_depth, progress_.kept.value().outcome.violation.value().depth);
+  }
+}
+
+JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& options) {
+  const auto noted = wire::decode<Progress>(std::string(note.begin(), note.end()));
+  if (noted && noted->build == build_id()) return *noted;
+  return {.build = std::string(build_id()),
+          .phase = options.chosen ? Phase::kChosen : Phase::kUsual,
+          .every_step =
+              options.chosen && (options.chosen->every_step || options.chosen->engine != Engine::kFast)};
+}
+
+std::shared_ptr<const Round> JobPlan::make_round() const {
+  const ChosenSteps steps = progress_.phase == Phase::kChosen ? options_.chosen.value() : ChosenSteps();
+  const Bounds raised = steps.late_receives ? all_late_receives(*job_) : progress_.room.raised;
+  Search whole{.written = job_,
+               .raised = raised,
+               .program = std::make_shared<const Program>(
+                   with_haste(with_bounds(*job_, raised), !progress_.every_step)),
+               .engine = steps.engine,
+               .compile = steps.compile,
+               .limits = options_.limits};
+  const bool has_parts = !options_.exhaustive && progress_.phase != Phase::kChosen;
+  if (has_any_length(*job_) && steps.engine == Engine::kFast)
+    return length_round(std::move(whole), progress_.round, has_parts);
+  // Only the search of the whole can give the shortest violation.
+  const bool may_be_safe = !progress_.kept && progress_.phase != Phase::kLastResort;
+  return parts_round(std::move(whole), progress_.round,
+                     has_parts && may_be_safe ? options_.states_before_parts : UINT64_MAX);
+}
+
+JobPlan JobPlan::after(const NextSearch& next) const {
+  JobPlan plan(job_, options_, next.note);
+  plan.chosen_ = next.chosen ? next.chosen : chosen_;
+  return plan;
+}
+
+JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const {
+  if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
+  Progress next = progress_;
+  if (next.room.endless_raises == 0)
+    next.room.first_states = std::max(next.room.first_states, outcome.states);
+  if (outcome.violation && due_.aim != Search::Aim::kProve)
+    return after_violation(outcome, std::move(next), errands);
+  // After a search of forms, the round first goes on with fixed lengths and further refinements.
+  if (outcome.cause == Cause::kMaybeStuck && !has_any_length(*due_.program) &&
+      is_hasty_beside_cuts(*due_.program)) {
+    next.every_step = true;
+    return go_on(next);
+  }
+  if (next.kept) return with_kept(outcome, std::move(next), {}, errands);
+  return in_round(outcome, std::move(next), errands);
+}
+
+JobPlan::Step JobPlan::next(const ReferenceResult& found) const {
+  JobVerdict verdict = verdict_on_reference(due_, found);
+  bool may_be_false = false;
+  for (size_t index = 0; index < found.traces.size(); ++index) {
+    Footing footing = footing_of(*job_, *due_.program, found.traces[index]);
+    may_be_false |= !footing.needs.empty();
+    verdict.violations[index].confirmed_up_to = std::move(footing.confirmed_up_to);
+  }
+  const Needs needs =
+      needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
+  if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
+  // The first round of the usual steps has runs that a search with late receives lacks.
+  may_be_false |= verdict.is(Verdict::kSafe) && (!needs.empty() || !due_.raised.empty());
+  return after_chosen(std::move(verdict), may_be_false);
+}
+
+JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const {
+  if (!may_be_false) return verdict;
+  NextSearch usual = go_on({.build = progress_.build});
+  if (verdict.is(Verdict::kSafe)) usual.chosen = std::move(verdict);
+  return usual;
+}
+
+NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early) const {
+  const std::optional<Progress> smaller = last_resort(next, "the search fits on no group of workers");
+  if (early) cast_doubt(*early, Violated::kDefaultBound);
+  return {.note = note_of(next),
+          .note_if_too_large = smaller ? note_of(*smaller) : PlanNote(),
+          .early = std::move(early)};
+}
+
+// A round at the defaults may meet a violation long before one with more room would.
+std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now, const std::string& why) const {
+  if (now.phase != Phase::kUsual || now.kept || !now.waiting.empty() || now.room.raised.empty()) return {};
+  const bool has_late = std::ranges::any_of(
+      now.room.raised, [](const auto& bound) { return kind_of(bound.first) == kLateReceivesOfPair.name; });
+  if (has_late) return {};  // The round without them was safe, or had a hang that they may end.
+  return Progress{.build = now.build,
+                  .phase = Phase::kLastResort,
+                  .every_step = now.every_step,
+                  .too_large = fmt::format("with {}, {}", with_values_of("", now.room.raised), why)};
+}
+
+JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
+                                       const Errands& errands) const {
+  const FoundViolation& found = outcome.violation.value();
+  if (next.kept && !is_shorter(found, next.kept->outcome.violation.value()))
+    return with_kept(outcome, std::move(next), {}, errands);
+  Replayed replayed = errands.replay(due_, found);
+  if (replayed.violation) {
+    next.kept = {outcome, next.room.raised, next.every_step};
+    return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
+  }
+  if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
+  if (next.phase == Phase::kChosen) return after_chosen({}, true);
+  if (next.phase != Phase::kLastResort && next.room.raise(due_, replayed.needs, errands)) {
+    // Late receives make another program, of which the round's proofs say nothing.
+    if (!replayed.needs.late_receives.empty() && !next.kept) next.round.clear();
+    if (!replayed.needs.waiting.empty() && next.room.endless_raises > 0)
+      next.waiting = replayed.needs.waiting;
+    return go_on(next);
+  }
+  if (next.kept) {
+    JobVerdict kept = replay_kept(*next.kept, errands);
+    cast_doubt(kept, Violated::kDefaultBound);
+    return kept;
+  }
+  return undecided(cut_short(outcome), replayed.needs.waiting);
+}
+
+// The job has a violation, and all that is left is to find the shortest. `kept` is its verdict, if the search
+// that is due has just found it.
+JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
+                                 const Errands& errands) const {
+  const uint32_t depth = next.kept.value().outcome.violation.value().depth;
+  const bool shortens = next.phase == Phase::kShorten;
+  Needs needs = needs_after(outcome, Claimed::kShortest);
+  if (!shortens && outcome.cause == Cause::kStopPoint) {
+    next.room.raise_or_bear(due_, needs.waiting, errands);
+    return go_on(next, std::move(kept));
+  }
+  if (!shortens && outcome.cause == Cause::kStateLimit && due_.limits.max_states < options_.limits.max_states)
+    return go_on(next, std::move(kept));
+  // Whether it has seen all that is less deep, but for what the default bounds held back.
+  const bool has_seen_all = outcome.cause == Cause::kNone || outcome.cause == Cause::kMaybeStuck ||
+                            (shortens && outcome.cause == Cause::kDepthLimit);
+  const bool may_raise = (shortens || next.phase == Phase::kUsual) && depth > 0;
+  if (may_raise && (has_seen_all || outcome.cause == Cause::kStopPoint) && !needs.empty()) {
+    // The first violation's search sets the budget, whatever was raised to find it.
+    if (!shortens) {
+      next.room.endless_raises = 0;
+      next.room.first_states = outcome.states;
+    }
+    next.phase = Phase::kShorten;
+    if (next.room.raise(due_, needs, errands)) return go_on(next, std::move(kept));
+  }
+  JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
+  if (verdict.violations.empty()) return verdict;
+  if (!shortens && outcome.verdict == Verdict::kSafe) {
+    verdict.outcome.cause = Cause::kMissed;
+    verdict.outcome.reason = kMissedReason;
+  } else if (!shortens) {
+    verdict.outcome.cause = outcome.cause;
+    verdict.outcome.reason = outcome.reason;
+  }
+  if (outcome.undecided_depth.value_or(depth) < depth) cast_doubt(verdict, Violated::kUndecidedHang);
+  if (depth > 0 && (!has_seen_all || !needs.empty())) cast_doubt(verdict, Violated::kDefaultBound);
+  return verdict;
+}
+
+JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const {
+  // A search that meets its first wait in its last level has ended for another reason.
+  const auto is_reached = [&](uint32_t point) {
+    return point < outcome.coverage.size() && outcome.coverage[point] != 0;
+  };
+  if (std::ranges::any_of(due_.limits.stop_points, is_reached)) {
+    // The round's earlier searches stand: where no step waited, more room changes nothing.
+    next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
+    return go_on(next);
+  }
+  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states)
+    return undecided(cut_short(outcome), next.waiting);
+  if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
+  Round::Step step = round_->next(outcome, errands);
+  if (auto* ends = std::get_if<Round::Ends>(&step))
+    return after_round(std::move(*ends), std::move(next), errands);
+  const Round::GoesOn& goes_on = std::get<Round::GoesOn>(step);
+  next.round = goes_on.note;
+  NextSearch search = go_on(next);
+  search.whole = goes_on.whole;
+  if (!goes_on.note_if_too_large.empty()) {
+    next.round = goes_on.note_if_too_large;
+    search.note_if_too_large = note_of(next);
+  }
+  return search;
+}
+
+JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errands& errands) const {
+  JobVerdict verdict = for_job(std::move(ends.verdict));
+  const Cause cause = verdict.outcome.cause;
+  Needs open = std::exchange(next.open, {});
+  next.round.clear();
+  if (ends.maybe_stuck && is_hasty_beside_cuts(*verdict.program)) {
+    next.every_step = true;
+    return go_on(next);
+  }
+  if (cause == Cause::kStateLimit || cause == Cause::kNoRoom) {
+    if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome.reason))
+      return go_on(*smaller);
+  }
+  if (!open.empty() && (verdict.is(Verdict::kSafe) || cause == Cause::kNoProof)) {
+    if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
+    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands))
+      return undecided(std::move(verdict), open.waiting);
+    if (open.late_receives.empty()) next.waiting = open.waiting;
+    return go_on(next);
+  }
+  if (!verdict.is(Verdict::kSafe)) return verdict;
+  if (options_.second_search) verdict = after_second_search(std::move(verdict));
+  if (!verdict.is(Verdict::kSafe)) return verdict;
+  if (chosen_) return *chosen_;
+  if (ends.speaks_for_larger) verdict.larger = try_larger_bounds(*job_, verdict, errands);
+  return verdict;
+}
+
+std::optional<JobVerdict> JobPlan::early(const FoundViolation& found, const Errands& errands) const {
+  Replayed replayed = errands.replay(due_, found);
+  if (!replayed.violation) return {};
+  return violated({.verdict = Verdict::kViolation, .violation = found}, std::move(replayed));
+}
+
+JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
+  if (!outcome.violation) return cut_short(std::move(outcome));
+  Replayed replayed = errands.replay(due_, *outcome.violation);
+  if (replayed.violation) return violated(std::move(outcome), std::move(replayed));
+  if (replayed.needs.empty()) return without_trace(std::move(outcome), replayed.cause, replayed.obstacle);
+  return undecided(cut_short(std::move(outcome)), replayed.needs.waiting);
+}
+
+JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
+  return for_job(round_->for_round({.program = due_.program,
+                                    .outcome = std::move(outcome),
+                                    .engine = due_.engine,
+                                    .is_tallied = is_tallied}));
+}
+
+JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const {
+  const FoundViolation& found = outcome.violation.value();
+  std::string reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
+                                   name_of(found.kind), found.depth, obstacle);
+  JobVerdict verdict = cut_short(std::move(outcome));
+  verdict.withhold(cause, std::move(reason));
+  return verdict;
+}
+
+Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
+  std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
+  reached.resize(due_.program->points.count);
+  for (const DefaultBound& bound : default_bounds(*due_.written, *due_.program)) {
+    if (bound.yields_to_depth && progress_.room.is_endless(due_, bound.name)) reached[bound.point] = false;
+  }
+  return needs_of(*due_.written, *due_.program, reached, claim);
+}
+
+JobVerdict JobPlan::for_job(JobVerdict verdict) const {
+  verdict.job = job_;
+  verdict.raised = progress_.room.raised;
+  if (verdict.length && verdict.length->searched && !progress_.open.empty()) verdict.length->skipped = true;
+  return verdict;
+}
+
+JobVerdict JobPlan::violated(SearchOutcome outcome, Replayed replayed) const {
+  Violated& violation = replayed.violation.value();
+  if (outcome.cause == Cause::kNone && outcome.undecided_depth.value_or(UINT32_MAX) < violation.depth)
+    violation.doubt = Violated::kUndecidedHang;
+  outcome.violation.reset();
+  JobVerdict verdict = cut_short(std::move(outcome));
+  if (verdict.length) violation.length = verdict.length->searched;
+  violation.raised = raised_in(*due_.program, verdict.raised);
+  verdict.violations = {std::move(violation)};
+  verdict.trace = std::move(replayed.trace);
+  return verdict;
+}
+
+// A note has room for a path, but not for a trace.
+JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const {
+  Progress then = progress_;
+  then.room.raised = kept.raised;
+  then.every_step = kept.every_step;
+  then.kept = kept;
+  const JobPlan plan(job_, options_, std::move(then));
+  Replayed replayed = errands.replay(plan.due_, kept.outcome.violation.value());
+  return replayed.violation
+             ? plan.violated(kept.outcome, std::move(replayed))
+             : plan.without_trace(kept.outcome, Cause::kRejected, "its trace did not replay again");
+}
+
+JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
+  std::string reason =
+      waiting.empty() ? "a late `post_recv` leaves it undecided" : undecided_by(*job_, waiting);
+  if (progress_.phase == Phase::kLastResort) {
+    reason =
+        fmt::format("no violation was found within the default bounds, but they made a step wait, and {}{}",
+                    progress_.too_large, waiting.empty() ? "" : "; " + how_to_state(*job_, waiting));
+  }
+  verdict.outcome.violation.reset();
+  verdict.withhold(Cause::kDefaultBound, std::move(reason));
+  return verdict;
+}
+
+}  // namespace ringcheck

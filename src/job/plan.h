@@ -1,0 +1,126 @@
+// Which search of a job comes next, and at last its verdict. Both depend on the variant, the options and the
+// outcomes so far, and on nothing else, so `check` and the workers agree. A JobPlan stands at one search, and
+// all that it knows of the earlier ones is its note. docs/design/methods.md has the rules. Immutable, and so
+// thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "job/parts/parts_round.h"
+#include "job/room.h"
+#include "job/round.h"
+
+namespace ringcheck {
+
+struct ReferenceResult;  // reference/checker/checker.h
+
+// Steps that the user chose, to compare counts. They search only the variant as written, and where a default
+// bound would decide that, the usual searches follow.
+struct ChosenSteps {
+  Engine engine = Engine::kFast;
+  CompileOptions compile;
+  bool every_step = false;  // The search is not hasty.
+  bool late_receives =
+      false;  // All are, from the start, for a search that does not end at the first violation.
+};
+
+struct PlanOptions {
+  SearchLimits limits;
+  bool exhaustive = false;    // It is not split into parts.
+  bool second_search = true;  // A `safe` must survive search_literally().
+  std::optional<ChosenSteps> chosen;
+  uint64_t states_before_parts = kStatesBeforeParts;
+};
+
+using PlanNote = std::vector<uint8_t>;  // It is empty for the first search.
+
+struct NextSearch {
+  PlanNote note;
+  PlanNote note_if_too_large;  // For one who finds no room for that search. If it is empty, the job ends.
+  Reach whole;                 // As in Round::GoesOn.
+  std::optional<JobVerdict> early;   // A violation that stands, to be shown while the job goes on.
+  std::optional<JobVerdict> chosen;  // The `safe` of chosen steps, which stands if the usual ones agree.
+};
+
+class JobPlan {
+ public:
+  // A note of another build counts as empty.
+  JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note = {});
+  JobPlan after(const NextSearch& next) const;
+
+  const Search& due() const { return due_; }
+  bool has_random_runs() const { return due_.aim == Search::Aim::kDecide && !options_.exhaustive; }
+
+  // Each takes the outcome of the search that is due, and throws as the errands do.
+  using Step = std::variant<NextSearch, JobVerdict>;
+  Step next(SearchOutcome outcome, const Errands& errands) const;
+  Step next(const ReferenceResult& found) const;
+
+  // For a violation that random runs have met while that search goes on. Nothing, unless it stands.
+  std::optional<JobVerdict> early(const FoundViolation& found, const Errands& errands) const;
+  // For one who makes no further search.
+  JobVerdict only(SearchOutcome outcome, const Errands& errands) const;
+  // For a job that is ended at that search, which is not safe.
+  JobVerdict cut_short(SearchOutcome outcome, bool is_tallied = true) const;
+  // Likewise, for one who has nowhere to replay the outcome's violation.
+  JobVerdict without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const;
+
+ private:
+  enum class Phase : uint8_t {
+    kChosen,
+    kUsual,       // Each default bound is raised at its first wait.
+    kShorten,     // A search has ended at a violation, but more room may allow a shorter one.
+    kLastResort,  // With more room it was too large, so only a violation at the defaults can still be found.
+  };
+
+  // The shortest violation so far, and the search that it is of.
+  struct Kept {
+    SearchOutcome outcome;
+    Bounds raised;
+    bool every_step = false;
+  };
+
+  struct Progress {
+    std::string build;
+    Phase phase = Phase::kUsual;
+    Room room;
+    bool every_step = false;  // A hasty search has been undecided.
+    std::string round;        // The round's note.
+    Needs open;               // What the round's safe searches have left open.
+    Bounds waiting;           // What the last round that was safe left open. It is empty if there was none.
+    std::string too_large;    // In the last resort: why there is no `safe`.
+    std::optional<Kept> kept;
+  };
+
+  JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress);
+  static Progress progress_in(const PlanNote& note, const PlanOptions& options);
+  std::shared_ptr<const Round> make_round() const;
+
+  NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
+  Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
+  Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
+                 const Errands& errands) const;
+  Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
+  Step after_round(Round::Ends ends, Progress next, const Errands& errands) const;
+  Step after_chosen(JobVerdict verdict, bool may_be_false) const;
+  std::optional<Progress> last_resort(const Progress& now, const std::string& why) const;
+
+  Needs needs_after(const SearchOutcome& outcome, Claimed claim) const;
+  JobVerdict for_job(JobVerdict verdict) const;
+  JobVerdict violated(SearchOutcome outcome, Replayed replayed) const;
+  JobVerdict replay_kept(const Kept& kept, const Errands& errands) const;
+  JobVerdict undecided(JobVerdict verdict, const Bounds& waiting) const;
+
+  std::shared_ptr<const Program> job_;
+  PlanOptions options_;
+  Progress progress_;
+  std::shared_ptr<const Round> round_;
+  Search due_;
+  std::optional<JobVerdict> chosen_;
+};
+
+}  // namespace ringcheck

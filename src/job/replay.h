@@ -1,0 +1,28 @@
+// Turns the path that a search found into a trace, on the reference checker, and asks whether the violation
+// would still be one with more room than the default bounds give. It takes milliseconds, or up to seconds for
+// a hang. Thread-safe.
+#pragma once
+
+#include "job/default_bounds.h"
+
+namespace ringcheck {
+
+struct Replayed {
+  std::optional<Violated> violation;  // If it stands,
+  std::string trace;                  // and then its file.
+  Needs needs;                        // Or else: these may have caused it, so search again with more room.
+  Cause cause = Cause::kNone;         // Or else: why there is no trace,
+  std::string obstacle;               // as a clause.
+};
+
+// `searched` is `written` with raised bounds.
+Replayed replay_found(const Program& written, const Program& searched, const FoundViolation& found);
+
+// What a trace of `searched` rests on.
+struct Footing {
+  Needs needs;             // As in Replayed.
+  Bounds confirmed_up_to;  // As in Violated.
+};
+Footing footing_of(const Program& written, const Program& searched, const Trace& trace);
+
+}  // namespace ringcheck

@@ -1,0 +1,84 @@
+#include "job/room.h"
+
+#include <algorithm>
+
+#include "language/length/length.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kStatesWhenRaised = 1'000'000;
+constexpr uint64_t kGrowthWhenRaised = 16;
+constexpr uint64_t kLeastGrowthWhenRaised = 8;
+constexpr uint32_t kEnoughForEndless = 255;
+
+auto& answers_for(auto& room, const Search& search) {
+  return has_any_length(*search.written) ? room.endless_in_forms : room.endless;
+}
+
+void ask_if_endless(Room& room, const Search& search, const std::string& bound, const Errands& errands) {
+  auto& answers = answers_for(room, search);
+  if (room.raised.contains(bound) && !answers.contains(bound) && !room.is_endless(search, bound))
+    answers[bound] = errands.is_endless(search.written->variant, bound);
+}
+
+}  // namespace
+
+bool Room::is_endless(const Search& search, const std::string& bound) const {
+  const auto says_so = [&](const auto& answers) { return answers.contains(bound) && answers.at(bound); };
+  return says_so(endless) || says_so(answers_for(*this, search));
+}
+
+std::vector<uint32_t> Room::stop_points(const Search& search, bool of_endless) const {
+  std::vector<uint32_t> points;
+  for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
+    if (!bound.refuses && ((of_endless && !bound.yields_to_depth) || !is_endless(search, bound.name)))
+      points.push_back(bound.point);
+  }
+  return points;
+}
+
+// Each further raise halves it, since it makes a state cost at least twice as much.
+uint64_t Room::budget() const {
+  if (endless_raises == 0) return UINT64_MAX;
+  const uint32_t halvings = std::min(endless_raises - 1, 8U);
+  return std::max(kStatesWhenRaised >> halvings,
+                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states);
+}
+
+void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands) {
+  for (const auto& [name, value] : waiting) {
+    if (is_endless(search, name)) continue;
+    ask_if_endless(*this, search, name, errands);
+    if (const auto larger =
+            is_endless(search, name) ? std::nullopt : with_larger(*search.written, raised, name, value)) {
+      raised = *larger;
+    } else {
+      answers_for(*this, search)[name] = true;
+      raised.erase(name);
+    }
+  }
+}
+
+bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
+  if (!needs.late_receives.empty()) {
+    raised.insert(needs.late_receives.begin(), needs.late_receives.end());
+    return can_be_searched(*search.written, raised);
+  }
+  bool raises_endless = false;
+  for (const auto& [name, value] : needs.waiting) {
+    ask_if_endless(*this, search, name, errands);
+    raises_endless |= is_endless(search, name);
+    const bool has_enough = is_endless(search, name) && value >= kEnoughForEndless;
+    const auto larger = has_enough ? std::nullopt : with_larger(*search.written, raised, name, value);
+    if (!larger) {
+      needs.waiting = Bounds{{name, value}};
+      return false;
+    }
+    raised = *larger;
+  }
+  endless_raises += raises_endless ? 1 : 0;
+  return true;
+}
+
+}  // namespace ringcheck

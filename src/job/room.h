@@ -1,0 +1,41 @@
+// How much room a job's default bounds have been given, and what is known of how much they need. Not
+// thread-safe.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "job/errands.h"
+
+namespace ringcheck {
+
+struct Room {
+  Bounds raised;
+  // Whether each is endless: a step waits there however large it is, so the job cannot be safe. Only those
+  // that one raise did not satisfy are asked about.
+  std::map<std::string, bool> endless;
+  // Likewise for the forms of all lengths, where a bound can be endless though each length needs only so
+  // much.
+  std::map<std::string, bool> endless_in_forms;
+  uint32_t endless_raises = 0;  // How often endless ones were raised, only to look for a violation.
+  uint64_t first_states = 0;    // Of the largest search before that.
+
+  bool is_endless(const Search& search, const std::string& bound) const;
+
+  // The points at which a search should end, since it would have to be repeated with more room.
+  std::vector<uint32_t> stop_points(const Search& search, bool of_endless) const;
+
+  // The states that a search may have. Only the raising of an endless bound has a budget.
+  uint64_t budget() const;
+
+  // For a search that ended at its first wait. A bound that proves endless goes back to its default, and ends
+  // no more searches.
+  void raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands);
+
+  // False if one of them cannot be raised, or is endless and has been raised enough. It is then all that is
+  // left in `needs`.
+  bool raise(const Search& search, Needs& needs, const Errands& errands);
+};
+
+}  // namespace ringcheck
