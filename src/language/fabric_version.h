@@ -41,6 +41,8 @@ struct OldRules {
   bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
   bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
   bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
+  bool lock_is_fence = false;         // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
+  bool dependency_is_fence = false;   // A dependent load can be old, unless a fence can stand for its order.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -55,6 +57,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.any_error_excuses = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = version <= 4;
+  old.lock_is_fence = old.dependency_is_fence = version <= 4;
   return old;
 }
 

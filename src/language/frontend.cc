@@ -74,6 +74,9 @@ Program build_loose_program(const Variant& variant) {
   if (has_late_loads) {
     let_stores_pass_loads(program);
     let_tests_pass_loads(program);
+    if (!program.old.dependency_is_fence) {
+      date_loads(program);
+    }
   }
   if (!program.old.verbs_pass_stores) {
     keep_verbs_behind_stores(program);

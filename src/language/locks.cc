@@ -8,14 +8,15 @@ namespace ringcheck {
 namespace {
 
 // By pc: whichever way it came there, the thread holds that lock, or has just tried to take it.
-std::vector<bool> locked_places(const Thread& thread, uint32_t lock) {
-  const auto is_on_it = [&](Pc pc, bool unlocks) {
-    const Instruction& at = thread.code[pc];
-    return at.word.array == lock && (at.code == Code::kStore) == unlocks;
-  };
-  std::vector<bool> places(thread.code.size());
-  for (Pc pc = 0; pc < places.size(); ++pc) places[pc] = pc == 0 || is_on_it(pc, true);
-  places = reached_from(thread, places, [&](Pc pc, Pc) { return !is_on_it(pc, false); });
+std::vector<bool> locked_places(const Program& program, const Thread& thread, uint32_t lock) {
+  const std::vector<Instruction>& code = thread.code;
+  std::vector<bool> places(code.size());
+  for (Pc pc = 0; pc < places.size(); ++pc) {
+    places[pc] = pc == 0 || (code[pc].word.array == lock && code[pc].code == Code::kStore);
+  }
+  places = reached_from(thread, places, [&](Pc pc, Pc) {
+    return code[pc].word.array != lock || !takes_lock(program, code[pc]);
+  });
   places[0] = true;
   places.flip();
   return places;
@@ -24,7 +25,7 @@ std::vector<bool> locked_places(const Thread& thread, uint32_t lock) {
 std::vector<bool> guarded_by(const Program& program, const Thread& self, uint32_t lock) {
   std::vector<bool> guarded(program.arrays.size(), true);
   for (const Thread& thread : program.threads) {
-    const std::vector<bool> is_locked = locked_places(thread, lock);
+    const std::vector<bool> is_locked = locked_places(program, thread, lock);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const Instruction& at = thread.code[pc];
       if (at.code == Code::kPost) {

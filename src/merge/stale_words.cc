@@ -1,6 +1,9 @@
 #include "merge/stale_words.h"
 
+#include <algorithm>
+
 #include "language/flow_graph.h"
+#include "language/locks.h"
 #include "merge/usage.h"
 
 namespace ringcheck {
@@ -17,16 +20,19 @@ std::vector<bool> load_follows(const Thread& thread, uint32_t array, bool across
 
 }  // namespace
 
-StaleWords::StaleWords(const Program& program) : uses_(program.threads.size()) {
+StaleWords::StaleWords(const Program& program)
+    : uses_(program.threads.size()), dates_(program.threads.size()) {
   if (program.cpu != Cpu::kArm) {
     return;
   }
   const Usage usage = find_usage(program);
   for (uint32_t id = 0; id < uses_.size(); ++id) {
     const Thread& thread = program.threads[id];
+    const std::vector<bool> is_guarded = guarded_arrays(program, thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const uint32_t array = thread.code[pc].word.array;
-      if (thread.code[pc].code != Code::kLoad || !usage.arrays[array].changes_under(id)) {
+      if (thread.code[pc].code != Code::kLoad || !usage.arrays[array].changes_under(id) ||
+          is_guarded[array]) {
         continue;
       }
       if (!uses_[id].contains(array)) {
@@ -34,7 +40,19 @@ StaleWords::StaleWords(const Program& program) : uses_(program.threads.size()) {
       }
       uses_[id][array].keeps[pc] = true;
     }
+    std::set<uint32_t> remembered;
+    for (const auto& [array, use] : uses_[id]) {
+      for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+        if (use.remembers[pc] && is_step(thread.code[pc].code)) remembered.insert(array);
+      }
+    }
+    dates_[id] = Dates(program, thread, remembered);
   }
+}
+
+bool StaleWords::is_dated(uint32_t array) const {
+  return std::ranges::any_of(
+      dates_, [&](const Dates& dates) { return dates.lost.contains(array) || dates.born.contains(array); });
 }
 
 uint32_t fixed_load(const Program& program, const Instruction& at) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "language/program.h"
+#include "merge/dates.h"
 
 namespace ringcheck {
 
@@ -23,15 +24,20 @@ class StaleWords {
 
   explicit StaleWords(const Program& program);
 
-  // By array: those that the thread loads and others write. Empty under any other `cpu`.
+  // By array: those that the thread loads and others write, unless a lock guards them. Empty under any other
+  // `cpu`.
   const std::map<uint32_t, Use>& of(uint32_t thread) const { return uses_[thread]; }
   // Whether the step is a load that can give an old value.
   bool can_be_stale(uint32_t thread, const Instruction& at) const {
     return at.code == Code::kLoad && uses_[thread].contains(at.word.array);
   }
+  const Dates& dates(uint32_t thread) const { return dates_[thread]; }
+  // Whether some thread can tell in which order the array's words and others were written.
+  bool is_dated(uint32_t array) const;
 
  private:
   std::vector<std::map<uint32_t, Use>> uses_;
+  std::vector<Dates> dates_;
 };
 
 // The address that the step loads, if it is a load and always of the same word; else kNone.

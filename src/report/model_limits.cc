@@ -90,9 +90,12 @@ class ModelLimits {
                               : "the CPU is sequentially consistent, which is stronger than x86");
     add_if(program_.cpu == Cpu::kArm &&
                (has_step(program_, Code::kCpuFetchAdd) || has_step(program_, Code::kCpuCompareSwap)),
-           "a CPU atomic keeps its order with stores, which a relaxed one need not");
-    add_if(program_.cpu == Cpu::kArm && std::ranges::any_of(program_.arrays, &Array::is_lock),
+           "a CPU atomic keeps its order with stores, which a relaxed one or a failed compare need not");
+    add_if(program_.cpu == Cpu::kArm && program_.old.lock_is_fence &&
+               std::ranges::any_of(program_.arrays, &Array::is_lock),
            "entering an `atomic` block is an `mfence`, which a lock that only acquires is not");
+    add_if(std::ranges::any_of(program_.threads, [](const Thread& thread) { return !thread.dates.empty(); }),
+           "the compiler keeps each index dependent on the loads that it is computed from");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
 

@@ -6,6 +6,7 @@
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --doorbells, for news of a receive that can outrun it;
+// --dates, for dependent loads and locks under `arm`;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
@@ -27,6 +28,7 @@
 #include "random/mutants.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
+#include "random/small_programs.h"
 #include "random/ticket_draws.h"
 #include "support/expectations.h"
 
@@ -63,6 +65,11 @@ Variant reorderings_file(uint64_t seed) {
                            : seed % 3 == 1 ? random_late_loads(seed)
                                            : random_early_tests(seed);
   return {{{"random.ring", text}}, {}};
+}
+Variant dates_file(uint64_t seed) {
+  return {{{"random.ring",
+            seed % 4 == 3 ? small::variant_of(small::random_threads(seed), 2) : random_dated_loads(seed)}},
+          {}};
 }
 Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }
 
@@ -128,6 +135,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--excuses"     ? ringcheck::excuses_file
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
+                          : arguments.back() == "--dates"       ? ringcheck::dates_file
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--loops"       ? ringcheck::loops_file

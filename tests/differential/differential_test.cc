@@ -108,6 +108,16 @@ TEST_P(RandomVariants, EnginesAgreeOnReorderings) {
   }
 }
 
+TEST_P(RandomVariants, EnginesAgreeOnDates) {
+  constexpr int kSeeds = 8;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const std::string text = random_dated_loads(seed);
+    EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
+              "")
+        << text;
+  }
+}
+
 TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
   constexpr int kSeeds = 6;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {

@@ -45,6 +45,7 @@ void SituationRecorder::expand(const State& state, Observer* observer, const Tra
   for (ThreadState& thread : run.state.threads) {
     thread.settle_ahead = thread.settle_atomics = thread.settle_notices = thread.settle_end = 0;
     thread.old_values.clear();
+    std::ranges::fill(thread.dates, 0);
   }
   // With its queues empty, what is dead in a state does not depend on which steps merged.
   std::string bytes;

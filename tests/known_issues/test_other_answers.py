@@ -2,15 +2,6 @@
 from known_bugs import check, expect, known_bug
 
 
-@known_bug("verdicts-new-dependent-load-is-old")
-def test_a_load_that_depends_on_another_gives_no_older_value(tmp_path):
-    text = """fabric { cpu = arm; } host h { mem slot[2]: 0..1; mem index: 0..1; }
-        process producer on h { slot[1] = 1; store_fence; index = 1; }
-        process consumer on h { for (n in 1..2) { var i: 0..1 = index; %s assert(slot[i] == i); } }"""
-    assert check(tmp_path, text % "load_fence;")["verdict"] == "safe"
-    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
-
-
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
 def test_a_hang_is_found_beside_a_clock_that_shares_its_words(tmp_path):
     """The states are wide, so that few fill the search for a way. The very first is stuck."""

@@ -10,12 +10,13 @@ param USE: Use = INDEX;
 
 fabric { cpu = arm; }
 
-host h { mem slot[2]: 0..1; mem index: 0..1; mem flag: bool; }
+host h { mem slot[2]: 0..1; mem spare[2]: 0..1; mem index: 0..1; mem flag: bool; }
 
 process producer on h {
   if (USE == EARLIER) { slot[0] = 1; } else { slot[1] = 1; }
   store_fence;
   if (USE == EARLIER) { flag = true; } else { index = 1; }
+  spare[0] = 1;
 }
 
 process consumer on h {
@@ -25,7 +26,7 @@ process consumer on h {
   if (USE == LATER) { var unused: 0..1 = slot[1 - i]; assert(slot[1] >= i); return; }
   // An index that comes from the thread's own store need not wait for the first load.
   if (USE == FORWARDED) {
-    var unused: 0..1 = slot[i];
+    var unused: 0..1 = spare[i];
     index = 1;
     var own: 0..1 = index;
     assert(slot[own] >= i);

@@ -1,5 +1,7 @@
 #include "random/reorderings.h"
 
+#include <array>
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -55,16 +57,86 @@ std::string early_condition(Dice& dice) {
 }
 
 std::string early_statement(Dice& dice) {
-  return fill(
-      dice.one_of(
-          {"r = $1;", "s = $1;", "await ($1);", "await ($1);", "await ($1);", "await (quiet() && ($1));",
-           "if ($1) { s = 1; }", "while (!($1)) { }", "choose { when ($1) { r = 1; } when ($2) { s = 1; } }",
-           "choose { when (quiet() && ($1)) { r = 1; } when ($2) { } }", "r = cpu_compare_swap(y, 1, 1);",
-           "atomic { r = $1; }", "s = $1; write(q[1], a.asked, 1);", "load_fence;"}),
-      {early_condition(dice), early_condition(dice)});
+  return fill(dice.one_of({"r = $1;", "s = $1;", "await ($1);", "await ($1);", "await ($1);",
+                           "await (quiet() && ($1));", "if ($1) { s = 1; }", "while (!($1)) { }",
+                           "choose { when ($1) { r = 1; } when ($2) { s = 1; } }",
+                           "choose { when (quiet() && ($1)) { r = 1; } when ($2) { } }",
+                           "r = cpu_compare_swap(y, 1, 1);", "atomic { r = $1; }",
+                           "s = $1; atomic { r = $2; }", "s = $1; atomic (inner) { atomic { r = $2; } }",
+                           "s = $1; write(q[1], a.asked, 1);", "load_fence;"}),
+              {early_condition(dice), early_condition(dice)});
+}
+
+std::string under_lock(Dice& dice, const std::string& body, int percent) {
+  return dice.chance(percent) ? fill("atomic $1{ $2} ", {dice.one_of({"", "", "(other) "}), body}) : body;
+}
+
+std::string dated_look(Dice& dice) {
+  return under_lock(dice,
+                    dice.one_of({"i = index; ",
+                                 "i = index; ",
+                                 "i = index; s = slot[i]; ",
+                                 "s = slot[i]; ",
+                                 "r = slot[i]; ",
+                                 "r = slot[1]; ",
+                                 "r = flag; ",
+                                 "await (flag); ",
+                                 "i = slot[i] % 2; ",
+                                 "kept[i] = index; ",
+                                 "r = slot[kept[0]]; ",
+                                 "own = i; i = own; ",
+                                 "i = cpu_fetch_add(index, 0); ",
+                                 "credit = 1; ",
+                                 "await (slot[index] != 2); ",
+                                 "for (k in index..1) { s = slot[k]; } ",
+                                 "load_fence; ",
+                                 "choose { when (slot[i] == 1) { r = 1; } when (true) { i = index; } } ",
+                                 "if (has_notice(q[0])) { s = 2; } ",
+                                 "write(q[1], a.credit, 1); "}),
+                    25);
 }
 
 }  // namespace
+
+std::string random_dated_loads(uint64_t seed) {
+  Dice dice(seed);
+  std::string posts;
+  std::string stores;
+  std::string looks = dice.one_of({"r = flag; ", "i = index; ", "r = slot[0]; ", ""});
+  for (int count = dice.between(2, 4); count > 0; --count) {
+    const auto [word, value] = dice.one_of<std::array<std::string, 2>>({{"slot[1]", "1"},
+                                                                        {"slot[1]", "2"},
+                                                                        {"slot[0]", "1"},
+                                                                        {"index", "1"},
+                                                                        {"index", "1"},
+                                                                        {"index", "0"},
+                                                                        {"flag", "1"}});
+    if (dice.chance(seed % 2 == 0 ? 80 : 30)) {
+      posts += fill("write(q[$1], b.$2, $3$4); ",
+                    {dice.one_of({"0", "0", "1"}), word, value, dice.maybe(15, ", imm = 0")});
+    } else {
+      stores += under_lock(dice, fill("$1 = $2; $3", {word, value, dice.maybe(40, "store_fence; ")}), 40);
+    }
+  }
+  for (int count = dice.between(2, 4); count > 0; --count) looks += dated_look(dice);
+  return fill(
+      "fabric { cpu = arm; stores = $1; }\n"
+      "host a { mem credit: bool; }\n"
+      "host b { mem slot[2]: 0..2; mem index: 0..1; mem flag: bool; mem own: 0..1; mem credit: bool; mem "
+      "seen: 0..17; }\n"
+      "lock other on b;\n"
+      "qp q[n in 2]: a <-> b { depth = 8; $2}\n"
+      "service sender on a { $3}\n"
+      "service writer on b { $4$5}\n"
+      "process reader on b {\n  var i: 0..1; var r: 0..2; var s: 0..2; var kept[2]: 0..1;\n"
+      "  $6\n  seen = 9 * i + 3 * r + s; $7\n}\n",
+      {dice.one_of({"1", "2", "2", "3"}), dice.maybe(15, "placement = any; "), posts,
+       dice.one_of({"", "", "await (flag); ", "await (credit); ", "await (slot[1] != 0); "}),
+       stores + dice.maybe(30, "atomic { } "),
+       dice.chance(15) ? "for (round in 1..2) { " + looks + "}" : looks,
+       dice.maybe(40,
+                  fill("assert(9 * i + 3 * r + s != $1);", {dice.one_of({"3", "9", "12", "10", "15"})}))});
+}
 
 std::string random_relaxed_atomics(uint64_t seed) {
   Dice dice(seed);
@@ -139,11 +211,15 @@ std::string random_early_tests(uint64_t seed, bool as_words) {
             "for (i in 1..3) { poll(q[0]); }"});
   const std::string other = dice.one_of(
       {"", "write(q[1], a.asked, 1);", "await (quiet()); write(q[1], a.asked, 1);",
+       "await (x); atomic { gone = 1; }", "atomic (inner) { write(q[1], a.asked, 1); }",
+       as_words ? "atomic { await (notice[0]); notice[0] = 0; mfence; } gone = 1;"
+                : "atomic { recv(q[0]); mfence; } gone = 1;",
        as_words ? "await (notice[0]); notice[0] = 0; mfence; gone = 1;" : "recv(q[0]); mfence; gone = 1;"});
   return fill(
       "fabric { cpu = arm; }\n"
       "host a { mem asked: bool; }\n"
       "host b { mem x: bool; mem y: bool; mem gone: bool; mem notice[2]: bool; }\n"
+      "lock inner on b;\n"
       "qp q[i in 2]: a <-> b { landing = ordered; }\n"
       "service sender on a { $1 }\n"
       "service receiver on b { var r: bool; var s: bool; var lane: 0..1 = $2; $3 }\n"

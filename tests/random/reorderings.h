@@ -12,6 +12,10 @@ std::string random_relaxed_atomics(uint64_t seed);
 // its parameter NEW. If that is 1, they never change, so it cannot matter when they are loaded.
 std::string random_late_loads(uint64_t seed);
 
+// Under `cpu = arm`, an adapter and a thread write words that another thread loads by computed indices and
+// behind locks.
+std::string random_dated_loads(uint64_t seed);
+
 // Loads and tests under `cpu = arm`, in guards and outside. With `as_words`, a word stands for each notice.
 std::string random_early_tests(uint64_t seed, bool as_words = false);
 

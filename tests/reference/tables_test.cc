@@ -143,6 +143,7 @@ class Audit {
     other.memory = after.memory;
     for (size_t thread = 0; thread < other.threads.size(); ++thread) {
       other.threads[thread].old_values = after.threads[thread].old_values;  // They go with memory.
+      other.threads[thread].dates = after.threads[thread].dates;
     }
     if (!ok || other != after) {
       omissions.insert(fmt::format("{} reads a word", name_));

@@ -41,13 +41,26 @@ TEST(Grounds, NoOrderIsAssumedThatTheModelDoesNotKeep) {
               HasSubstr("before later requests, but for what can overtake on q"));
 }
 
+TEST(Grounds, ArmAssumesADependencyAndNoFenceInALock) {
+  const auto assumed_with = [](const std::string& code) {
+    return assumed_of(build_program({{{"t.ring",
+                                       "fabric { cpu = arm; } host h { mem m[2]: bool; mem i: bool; }"
+                                       "process w on h { m[1] = 1; i = 1; } process r on h { " +
+                                           code + " }"}},
+                                     {}}));
+  };
+  EXPECT_THAT(assumed_with("assert(m[i]);"), HasSubstr("the compiler keeps"));
+  EXPECT_THAT(
+      assumed_with("atomic { assert(m[1]); }"),
+      Not(testing::AnyOf(HasSubstr("the compiler keeps"), HasSubstr("mfence"), HasSubstr("CPU atomic"))));
+}
+
 TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   const std::string plain = assumed_of(two_hosts_with("", "write(q, b.x, 1);"));
   for (const auto& [fabric, code, phrase] :
        {std::array{"placement = any;", "write(q, b.x, 1); fetch_add(q, b.x, 1, y);", "never arrives ahead"},
         std::array{"cpu = arm;", "cpu_fetch_add(y, 1);", "a CPU atomic"},
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
-        std::array{"cpu = arm;", "atomic { y = 1; }", "only acquires"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "base/violation.h"
@@ -93,6 +94,7 @@ class Codegen {
   Emitter& code;
   // What is being written, which decides what a doubt does there. See wide_code.h.
   enum class Writing : uint8_t { kSteps, kScan, kFinals } writing = Writing::kSteps;
+  mutable std::map<uint32_t, Function> renumberings;  // By thread, once written. See date_code.h.
 
  private:
   std::vector<int64_t> wakes_;

@@ -2,6 +2,8 @@
 // threads can still load. See merge/stale_words.h.
 #pragma once
 
+#include <array>
+
 #include "compiler/code/codegen.h"
 
 namespace ringcheck::compiler {
@@ -16,11 +18,16 @@ class OldValues {
 
   Value count(Value index) const { return state_.counts.get(code_, index); }
   Value at_age(Value index, Value age, Value newest) const;
+  Value count_lost_after(Value index, Value date) const;
+  Value birth_at_age(Value index, Value age) const;
   void forget_older(Value index, Value age) const;
   void forget_all() const;
   void before_write(Value index, Value value) const;  // By another.
 
  private:
+  Value by_age(const std::vector<Column>& columns, Value index, Value age, Value newest) const;
+  auto all_columns() const { return std::array{&state_.values, &state_.born, &state_.lost}; }
+
   const Codegen& codegen_;
   Emitter& code_;
   uint32_t thread_;

@@ -1,5 +1,6 @@
 #include "compiler/code/store_buffer.h"
 
+#include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/native_rule.h"
 
@@ -127,6 +128,7 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
       post_receive(codegen_, pool);
     }
   });
+  DateCode(codegen_, thread_).renumber();
   stores.remove(code_, store);
   const Cell wakes = code_.cell(codegen_.wake_thread(thread_));
   if (!sites_.empty()) {

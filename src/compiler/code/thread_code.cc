@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/rounds.h"
@@ -157,6 +158,9 @@ void ThreadWriter::write_rest(Pc pc) {
     }
   }
   forget_old_values(pc);
+  const DateCode dates(codegen_, id_);
+  dates.forget_dead(pc);
+  dates.renumber();
   code_.leave(wakes_.get());
 }
 
@@ -283,6 +287,8 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kLoadFence: break;
     case Code::kStoreFence: buffer_.fence(); break;
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
+    case Code::kAcquire: write_acquire(at); break;
+    case Code::kDate: write_date(at); break;
     case Code::kAny: write_any(at); break;
     case Code::kChoose: return write_choose(at);
   }

@@ -1,11 +1,13 @@
 // The code for each kind of step that a thread can take.
 #include "compiler/code/completion_code.h"
+#include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/scan_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "compiler/code/wide_code.h"
 #include "language/limits.h"
+#include "language/locks.h"
 #include "language/traverse.h"
 #include "merge/action.h"
 
@@ -21,15 +23,21 @@ void ThreadWriter::write_load(const Instruction& at) const {
   const uint32_t array = at.word.array;
   const Value index = value(at.word.index);
   Value loaded = buffer_.load(array, index);
+  const DateCode dates(codegen_, id_);
+  const Value date_of_index = dates.of_operands(at);
+  Value born = dates.birth(array, index);
   if (codegen_.plan.stale.can_be_stale(id_, at)) {  // So it is not eager, and starts the merged step.
     const OldValues old(codegen_, id_, array);
     const Value age = choice_ / kPerAge;
-    code_.leave_if(age > select(buffer_.holds(array, index), 0, old.count(index)), kNotEnabled);
+    code_.leave_if(age > select(buffer_.holds(array, index), 0, old.count_lost_after(index, date_of_index)),
+                   kNotEnabled);
+    born = old.birth_at_age(index, age);
     caught_up_.set(age < old.count(index));
     loaded = old.at_age(index, age, loaded);
     old.forget_older(index, age);
   }
   WideCode(codegen_, codegen_.program.arrays[array].type.sequence).doubt_blank(array, loaded);
+  dates.set_result(at, later(date_of_index, born));
   set(at.variable, loaded);
 }
 
@@ -67,7 +75,11 @@ void ThreadWriter::write_cpu_atomic(Pc pc) const {
   const Value old = codegen_.layout.memory[array].get(code_, index);
   const Value operand = value(at.value);
   const bool adds = at.code == Code::kCpuFetchAdd;
+  const DateCode dates(codegen_, id_);
+  const Value date_of_index = dates.of_operands(at);
+  const Value date = later(date_of_index, dates.birth(array, index));
   const auto write = [&] {
+    dates.set_birth(array, index, adds ? date : date_of_index);
     const Value fitted = codegen_.fit(adds ? old + operand : operand, Range(INT64_MIN, INT64_MAX),
                                       codegen_.program.arrays[array].type);
     write_word(codegen_, array, index, fitted, id_);
@@ -77,7 +89,28 @@ void ThreadWriter::write_cpu_atomic(Pc pc) const {
   }
   const WideCode wide(codegen_, codegen_.program.arrays[array].type.sequence);
   code_.when(adds ? 1 : wide.compare(Op::kEq, old, value(at.last)), write);
+  dates.set_result(at, date);
   set(at.variable, old);
+}
+
+void ThreadWriter::write_acquire(const Instruction& at) const {
+  const uint32_t lock = at.word.array;
+  Value is_releasing = 0;
+  for (const uint32_t array : state_.stored.arrays()) {
+    if (codegen_.program.arrays[array].is_lock) is_releasing = is_releasing || buffer_.holds(array, 0);
+  }
+  const Value found = select(is_releasing, kHeld, codegen_.layout.memory[lock].get(code_));
+  code_.when(!(found & kHeld), [&] {
+    write_word(codegen_, lock, 0, found | value(at.value), id_);
+    if (takes_lock(codegen_.program, at)) DateCode(codegen_, id_).end_values_lost_before_release(lock);
+  });
+  set(at.variable, found);
+}
+
+void ThreadWriter::write_date(const Instruction& at) const {
+  const DateCode dates(codegen_, id_);
+  const Value set = value(at.index);
+  dates.set_result(at, dates.of_operands(at, value(at.value)), set);
 }
 
 void ThreadWriter::write_store(Pc pc) const {
@@ -91,6 +124,8 @@ void ThreadWriter::write_store(Pc pc) const {
   wait_if(full, pc);
   check_ownership(at);
   buffer_.store(at.word.array, value(at.word.index), value(at.value));
+  const DateCode dates(codegen_, id_);
+  dates.set_birth(at.word.array, value(at.word.index), dates.of_operands(at));
 }
 
 void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const {

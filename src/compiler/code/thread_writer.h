@@ -37,6 +37,8 @@ class ThreadWriter {
   void check_ownership(const Instruction& at) const;
   void write_load(const Instruction& at) const;
   void write_cpu_atomic(Pc pc) const;
+  void write_acquire(const Instruction& at) const;
+  void write_date(const Instruction& at) const;
   void write_store(Pc pc) const;
   void write_delivery(const Instruction& at, uint32_t stream) const;
   void write_post(Pc pc, EndId end) const;

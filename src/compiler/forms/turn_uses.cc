@@ -258,7 +258,7 @@ TurnUses::TurnUses(const Plan& plan, const Layout& layout, const Phases& phases,
   UseLister lister(plan, phases, sequence, *this);
   for (uint32_t array = 0; array < plan.program.arrays.size(); ++array) {
     const auto lends = [&](const DirectionLayout& direction) { return direction.lent.has(array); };
-    if (plan.program.arrays[array].device || layout.keeps_old_values(array) ||
+    if (plan.program.arrays[array].device || layout.keeps_old_values(array) || plan.stale.is_dated(array) ||
         std::ranges::any_of(layout.directions, lends)) {
       lister.pin({array});
     }

@@ -43,7 +43,7 @@ uint32_t stream_after(const Program& program, const Thread& thread, Pc load) {
 // Whether anything can tell a word's value but a load or a fetch, which are the two that notice a blank.
 bool has_other_readers(const Plan& plan, const Layout& layout, uint32_t array) {
   const Program& program = plan.program;
-  bool found = program.arrays[array].device || layout.keeps_old_values(array);
+  bool found = program.arrays[array].device || layout.keeps_old_values(array) || plan.stale.is_dated(array);
   for (const Expr& expr : program.exprs) {
     found = found || (expr.op == Op::kWord && expr.value == array);
   }

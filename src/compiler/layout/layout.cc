@@ -398,6 +398,23 @@ void lay_out_old_values(const Plan& plan, uint32_t thread, ThreadLayout& layout,
       packer.add(column, component);
     }
   }
+  // Each date but 0 is that of a loss, and a write can add one more before they are renumbered.
+  const Dates& dates = plan.stale.dates(thread);
+  int64_t losses = 0;
+  for (const uint32_t id : dates.lost) {
+    losses += std::ssize(layout.old_values.at(id).values) * plan.program.arrays[id].size;
+  }
+  const Range range(0, losses == 0 ? 0 : losses + 1);
+  packer.add(layout.dates = Column(range, dates.cells), component);
+  for (auto& [id, old] : layout.old_values) {
+    for (const auto& [columns, is_kept] :
+         {std::pair(&old.born, dates.born.contains(id)), std::pair(&old.lost, dates.lost.contains(id))}) {
+      columns->assign(is_kept ? old.values.size() : 0, Column(range, plan.program.arrays[id].size));
+      for (Column& column : *columns) {
+        packer.add(column, component);
+      }
+    }
+  }
 }
 
 void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer& packer, size_t component) {

@@ -167,6 +167,8 @@ std::vector<std::pair<const ExprId*, Type>> saved_operands(const Program& progra
 struct OldValuesLayout {
   Column counts;               // For each word.
   std::vector<Column> values;  // By age, from 1.
+  std::vector<Column> born;    // Likewise their dates, where the thread keeps those.
+  std::vector<Column> lost;
 };
 
 struct ThreadLayout {
@@ -183,6 +185,7 @@ struct ThreadLayout {
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
   Column blamed;                                   // These two are as in the reference checker's ThreadState.
   Column known_faults;
+  Column dates;  // The cells of its Dates.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
 };

@@ -230,7 +230,10 @@ void PullTable::describe_arrays(std::span<const uint8_t> coverage) {
                                      })
             ? 1
             : 0);
-    is_watched.push_back(program.arrays[array].doorbell_of != kNone ? 1 : 0);
+    // A thread that only acquires can tell whether any of its unlocks is still buffered.
+    const bool is_acquired = program.arrays[array].is_lock && has_step(program, Code::kAcquire);
+    is_watched.push_back(
+        program.arrays[array].doorbell_of != kNone || plan.stale.is_dated(array) || is_acquired ? 1 : 0);
     has_device_memory = has_device_memory || program.arrays[array].device;
   }
   for (const std::vector<Property>* properties : {&program.invariants, &program.covers}) {

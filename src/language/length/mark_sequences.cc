@@ -115,6 +115,7 @@ class Marking {
         return take(at.value, shapes_.truth(at.value));
       case Code::kLoad:
       case Code::kStore:
+      case Code::kAcquire:
       case Code::kCpuCompareSwap:
         store(at.last, words(at.word));
         store(at.value, words(at.word));
@@ -133,6 +134,7 @@ class Marking {
         return;
       case Code::kDeliver:
         return store_in_picked(at, at.value, [&](uint32_t stream) { return cells_.stream(stream); });
+      case Code::kDate:
       case Code::kJump:
       case Code::kFail:
       case Code::kReach:

@@ -16,5 +16,7 @@ inline constexpr std::string_view kSelects = "selects";
 // The text of an assignment that makes one value of the fields of a record, though the source keeps them
 // apart.
 inline constexpr std::string_view kPacks = "packs";
+// The text of the assignment that raises the counter of a `for`. Its `min` always gives the first operand.
+inline constexpr std::string_view kCounts = "counts";
 
 }  // namespace ringcheck::language

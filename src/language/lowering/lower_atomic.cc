@@ -1,7 +1,9 @@
 // An `atomic` block takes a spin lock: a compare-and-swap takes it, and a store releases it.
-// The lock is a word like any other, except that under `cpu = arm` a store to it passes nothing.
+// The lock is a word like any other, except that under `cpu = arm` a store to it passes nothing, and taking
+// it only acquires. See language/locks.h.
 #include <algorithm>
 
+#include "language/locks.h"
 #include "language/lowering/lowering.h"
 #include "language/lowering/resources.h"
 
@@ -29,17 +31,22 @@ void Lowering::atomic(const Statement& statement) {
 void Lowering::take_lock(uint32_t lock, Location where) {
   const Pc spin = out_.label(where);
   const Pc taken = out_.label(where);
-  const uint32_t was_held = out_.temporary();
+  const uint32_t found = out_.temporary();
   out_.place(spin);
-  out_.emit({.code = Code::kCpuCompareSwap,
+  const bool only_acquires = is_apart() && !builder_.program.old.lock_is_fence;
+  const ExprId held = out_.constant(kHeld, where);
+  out_.emit({.code = only_acquires ? Code::kAcquire : Code::kCpuCompareSwap,
              .where = where,
-             .variable = was_held,
-             .value = out_.constant(1, where),
-             .last = out_.constant(0, where),
+             .variable = found,
+             .value = held,
+             .last = only_acquires ? kNone : out_.constant(0, where),
              .word = {lock}});
-  out_.branch(out_.read(was_held, where), spin, taken, where);
+  const ExprId word = out_.read(found, where);
+  out_.branch(only_acquires ? out_.operation(Op::kBitAnd, where, word, held) : word, spin, taken, where);
   out_.place(taken);
-  out_.emit({.code = Code::kLoadFence, .where = where, .text = std::string(kOfLock)});
+  if (!only_acquires) {
+    out_.emit({.code = Code::kLoadFence, .where = where, .text = std::string(kOfLock)});
+  }
 }
 
 void Lowering::unlock(uint32_t lock, Location where) {

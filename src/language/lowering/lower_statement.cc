@@ -1,4 +1,5 @@
 #include "language/intervals.h"
+#include "language/lowering/apart.h"
 #include "language/lowering/lowering.h"
 #include "language/syntax/diagnostics.h"
 
@@ -240,7 +241,11 @@ void Lowering::counted_loop(const Statement& statement) {
   const ExprId below =
       high || excess ? current
                      : out_.operation(Op::kMin, where, current, out_.operation(Op::kSub, where, last, one));
-  out_.assign(counter, out_.operation(Op::kAdd, where, below, one), where);
+  out_.emit({.code = Code::kAssign,
+             .where = where,
+             .variable = counter,
+             .value = out_.operation(Op::kAdd, where, below, one),
+             .text = std::string(kCounts)});
   out_.jump(body);
   out_.place(exit);
 }

@@ -1,5 +1,5 @@
-// Arm runs no load ahead of one from which its address is computed. The fabric knows only fences, which end
-// all of a thread's old values, so this pass adds a `load_fence` where one forbids nothing more than that.
+// Version 4 of the fabric had no dates (dates.cc), and its traces have the steps that this pass adds. It adds
+// a `load_fence` where one forbids nothing more than a dependency does.
 //
 // Let L load a fixed word, and D be the next load, at an index that comes from L. If only loads of L's word
 // stand between the last fence and L, the thread can take L and the new fence at the moment when Arm runs L.

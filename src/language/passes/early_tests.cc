@@ -9,6 +9,10 @@
 // On an end that threads share, the answer can turn again and again. The kept answers then alternate, so the
 // oldest and their number say all. A test takes the oldest that suits it, which leaves most to later tests.
 //
+// A test behind a lock can be as early as that lock's last release. So where a lock can come between, the
+// thread reserves it (language/locks.h) before it takes the test, and counts the answers that it has had
+// under that reservation. Taking the lock leaves it only those, and none if the reservation is gone.
+//
 // A guard can neither keep nor choose anything. So where it would have to, its first try goes on as ordinary
 // code, and leads to the guard itself if it fails. That is enough, since a run can leave out failed tries.
 #include <algorithm>
@@ -17,6 +21,7 @@
 
 #include "language/flow_graph.h"
 #include "language/guards.h"
+#include "language/locks.h"
 #include "language/passes/appender.h"
 #include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
@@ -27,6 +32,8 @@ namespace {
 
 // A thread that has used up so many, and has had to drop more, reaches one of Points::held_loads.
 constexpr int64_t kMostOldAnswers = 8;
+// A thread that would need a higher bit of a lock reaches one too.
+constexpr int64_t kLastReservation = int64_t{1} << 61;
 
 // One question that a thread asks: a kind of test, on one end or one completion queue.
 struct Question {
@@ -77,7 +84,14 @@ struct OldAnswers {
   uint32_t oldest = kNone;
   uint32_t has_dropped = kNone;
 
+  struct AcrossLock {
+    std::vector<bool> follows;  // The lock and then a use can, with no unlock before them.
+    uint32_t fresh = kNone;     // A variable: how many of the newest answers came under the reservation.
+  };
+  std::map<uint32_t, AcrossLock> locks;  // By array.
+
   bool alternates() const { return kinds.size() == 2; }
+  bool passes(uint32_t lock, Pc read) const { return locks.contains(lock) && locks.at(lock).follows[read]; }
 };
 
 class EarlyTests {
@@ -135,6 +149,7 @@ class EarlyTests {
         old.oldest = add_variable(1);
         old.has_dropped = add_variable(1);
       }
+      add_locks(old);
       old_.push_back(std::move(old));
     }
   }
@@ -162,6 +177,36 @@ class EarlyTests {
       const bool can_end = may_be_kept[pc] && use_follows[pc] && old.question.is_asked_by(code[pc]);
       leaves_guard_[pc] = leaves_guard_[pc] || old.is_taken[pc] || old.is_given[pc] || can_end;
     }
+  }
+
+  void add_locks(OldAnswers& old) {
+    const std::vector<Instruction>& code = thread_.code;
+    const auto keeps = [&](const Instruction& at) { return !orders_tests(at); };
+    const std::vector<bool> use_follows =
+        goal_follows(thread_, [&](const Instruction& at) { return old.is_given[&at - code.data()]; }, keeps);
+    std::set<uint32_t> locks;
+    for (const Instruction& at : code) {
+      if (at.code == Code::kAcquire) locks.insert(at.word.array);
+    }
+    for (const uint32_t lock : locks) {
+      const auto takes_it = [&](const Instruction& at) {
+        return at.code == Code::kAcquire && at.word.array == lock && use_follows[&at - code.data()];
+      };
+      std::vector<bool> follows = goal_follows(
+          thread_, takes_it, [&](const Instruction& at) { return keeps(at) && !around_.is_unlock(at); });
+      for (Pc pc = 0; pc < code.size(); ++pc) follows[pc] = follows[pc] && old.is_taken[pc];
+      if (std::ranges::count(follows, true) == 0) continue;
+      old.locks[lock] = {std::move(follows), add_variable(old.alternates() ? kMostOldAnswers : 1)};
+      add_reservation(lock);
+    }
+  }
+
+  void add_reservation(uint32_t lock) {
+    int64_t& most = program_.arrays[lock].type.high;
+    if (reservations_.contains(lock)) return;
+    const int64_t bit = most < kLastReservation ? most + 1 : 0;
+    most += bit;
+    reservations_[lock] = {bit, add_variable(INT64_MAX)};
   }
 
   // First tries. Such a copy stays a guard up to an instruction that `leaves_guard_`.
@@ -228,6 +273,8 @@ class EarlyTests {
         for (size_t index = 0; index < old_.size(); ++index) {
           if (ends_answer[index][pc]) {
             forget(old_[index], code[pc].where);
+          } else if (is_on_lock(program_, code[pc])) {
+            follow_lock(old_[index], code[pc]);
           } else if (!code[pc].in_guard) {
             follow(old_[index], code[pc], old_[index].is_given[origin_[pc]]);
           }
@@ -259,18 +306,102 @@ class EarlyTests {
     const Pc again = out_.label();
     out_.jump(again);
     out_.resume(again);
+    for (const auto& [lock, reservation] : reservations_) {
+      if (std::ranges::any_of(old_, [&, id = lock](const OldAnswers& old) { return old.passes(id, read); })) {
+        reserve(lock, where);
+      }
+    }
     for (const OldAnswers& old : old_) {
       if (!old.is_taken[read]) continue;
       const Pc done = out_.label();
-      take_early(old, done, where);
+      take_early(old, read, done, where);
       out_.jump(repeats ? again : done);
       out_.resume(done);
     }
   }
 
+  void reserve(uint32_t lock, Location where) {
+    const auto [bit, found] = reservations_.at(lock);
+    if (bit == 0) {
+      out_.note_held(where);
+      assign(found, kHeld, where);
+    } else {
+      out_.emit({.code = Code::kAcquire,
+                 .where = where,
+                 .variable = found,
+                 .value = out_.constant(bit, where),
+                 .word = {lock}});
+    }
+    for (const OldAnswers& old : old_) {
+      if (old.locks.contains(lock))
+        set(old.locks.at(lock).fresh, fresh_answers(old, lock, found, where), where);
+    }
+  }
+
+  // How many there still are, now that the lock's word has been `found`.
+  ExprId fresh_answers(const OldAnswers& old, uint32_t lock, uint32_t found, Location where) {
+    const int64_t bit = reservations_.at(lock).bit;
+    const ExprId lasts =
+        with(Op::kEq, with(Op::kBitAnd, value_of(found, where), bit | kHeld, where), bit, where);
+    return either_of(lasts, value_of(old.locks.at(lock).fresh, where), out_.constant(0, where), where);
+  }
+
+  ExprId is_reserved(uint32_t lock, Location where) {
+    return with(Op::kEq, with(Op::kBitAnd, value_of(reservations_.at(lock).found, where), kHeld, where), 0,
+                where);
+  }
+
+  // The newest answer that is kept has just been had, and `more` of them are new.
+  void count_fresh(const OldAnswers& old, Pc read, ExprId more, Location where) {
+    for (const auto& [lock, across] : old.locks) {
+      if (!across.follows[read]) continue;
+      const ExprId sum = both(Op::kAdd, value_of(across.fresh, where), more, where);
+      const ExprId fresh =
+          with(Op::kMin, with(Op::kMax, sum, 1, where), old.alternates() ? kMostOldAnswers : 1, where);
+      set(across.fresh, either_of(is_reserved(lock, where), fresh, out_.constant(0, where), where), where);
+    }
+  }
+
+  // No lock is taken ahead of the thread's own release of another.
+  void follow_lock(const OldAnswers& old, const Instruction& at) {
+    const Location where = at.where;
+    if (around_.is_unlock(at)) return forget_fresh(old, where);
+    const Pc done = out_.label();
+    go_on_if(with(Op::kBitAnd, value_of(at.variable, where), kHeld, where), 0, done, where);
+    if (old.locks.contains(at.word.array)) {
+      keep_only(old, fresh_answers(old, at.word.array, at.variable, where), where);
+    } else {
+      forget(old, where);
+    }
+    out_.jump(done);
+    out_.resume(done);
+  }
+
+  void keep_only(const OldAnswers& old, ExprId newest, Location where) {
+    const ExprId count = value_of(old.count, where);
+    const ExprId kept = both(Op::kMin, count, newest, where);
+    if (old.alternates()) {
+      const Pc is_whole = out_.label();
+      go_on_if(value_of(old.has_dropped, where), 1, is_whole, where);
+      out_.note_held(where);
+      assign(old.has_dropped, 0, where);
+      out_.jump(is_whole);
+      out_.resume(is_whole);
+      const ExprId skipped =
+          both(Op::kAdd, value_of(old.oldest, where), both(Op::kSub, count, kept, where), where);
+      set(old.oldest, both(Op::kMin, kept, with(Op::kBitAnd, skipped, 1, where), where), where);
+    }
+    set(old.count, kept, where);
+  }
+
   // It goes to `done` unless it keeps one more answer.
-  void take_early(const OldAnswers& old, Pc done, Location where) {
-    go_on_if(value_of(old.alternates() ? old.has_dropped : old.count, where), 0, done, where);
+  void take_early(const OldAnswers& old, Pc read, Pc done, Location where) {
+    ExprId has_all = value_of(old.alternates() ? old.has_dropped : old.count, where);
+    for (const auto& [lock, across] : old.locks) {
+      if (across.follows[read] && !old.alternates())
+        has_all = both(Op::kMin, has_all, value_of(across.fresh, where), where);
+    }
+    go_on_if(has_all, 0, done, where);
     out_.emit({.code = old.question.code,
                .where = where,
                .variable = answer_,
@@ -278,13 +409,20 @@ class EarlyTests {
     const ExprId answer = value_of(answer_, where);
     if (!old.alternates()) {
       go_on_if(answer, old.kinds.front(), done, where);
+      if (!old.locks.empty()) {
+        count_fresh(old, read, out_.constant(0, where), where);
+        go_on_if(value_of(old.count, where), 0, done, where);
+      }
       return assign(old.count, 1, where);
     }
     const ExprId count = value_of(old.count, where);
     const ExprId oldest = value_of(old.oldest, where);
-    set(old.oldest, out_.add({.op = Op::kCond, .a = count, .b = oldest, .c = answer, .where = where}), where);
+    set(old.oldest, either_of(count, oldest, answer, where), where);
     const ExprId new_answer = with(Op::kBitAnd, both(Op::kAdd, oldest, count, where), 1, where);
-    go_on_if(both(Op::kEq, answer, new_answer, where), 1, done, where);
+    const ExprId is_new = both(Op::kEq, answer, new_answer, where);
+    count_fresh(old, read, both(Op::kMin, is_new, with(Op::kLt, count, kMostOldAnswers, where), where),
+                where);
+    go_on_if(is_new, 1, done, where);
     set(old.has_dropped, with(Op::kEq, count, kMostOldAnswers, where), where);
     set(old.count, with(Op::kMin, with(Op::kAdd, count, 1, where), kMostOldAnswers, where), where);
   }
@@ -353,6 +491,11 @@ class EarlyTests {
     for (const uint32_t variable : {old.count, old.oldest, old.has_dropped}) {
       if (variable != kNone) assign(variable, 0, where);
     }
+    forget_fresh(old, where);
+  }
+
+  void forget_fresh(const OldAnswers& old, Location where) {
+    for (const auto& [lock, across] : old.locks) assign(across.fresh, 0, where);
   }
 
   uint32_t add_variable(int64_t most) {
@@ -364,6 +507,9 @@ class EarlyTests {
   }
   ExprId both(Op op, ExprId a, ExprId b, Location where) {
     return out_.add({.op = op, .a = a, .b = b, .where = where});
+  }
+  ExprId either_of(ExprId condition, ExprId yes, ExprId no, Location where) {
+    return out_.add({.op = Op::kCond, .a = condition, .b = yes, .c = no, .where = where});
   }
   ExprId with(Op op, ExprId a, int64_t b, Location where) {
     return both(op, a, out_.constant(b, where), where);
@@ -380,14 +526,20 @@ class EarlyTests {
     out_.resume(then);
   }
 
-  const Program& program_;
+  struct Reservation {
+    int64_t bit = 0;         // 0 if none was left.
+    uint32_t found = kNone;  // A variable: the lock's word, when the thread last reserved it.
+  };
+
+  Program& program_;
   Thread& thread_;
   const Surroundings around_;
   Appender out_;
   std::vector<OldAnswers> old_;
-  std::vector<bool> leaves_guard_;  // By pc: the pass has work there, which no guard can do.
-  std::vector<Pc> origin_;          // By pc: what it is a copy of, or itself.
-  std::vector<bool> is_plain_;      // By copy: it is not part of a guard.
+  std::map<uint32_t, Reservation> reservations_;  // By lock.
+  std::vector<bool> leaves_guard_;                // By pc: the pass has work there, which no guard can do.
+  std::vector<Pc> origin_;                        // By pc: what it is a copy of, or itself.
+  std::vector<bool> is_plain_;                    // By copy: it is not part of a guard.
   std::map<std::pair<Pc, bool>, Pc> copies_;
   uint32_t answer_ = kNone;  // Of every early test.
 };

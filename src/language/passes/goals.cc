@@ -89,7 +89,7 @@ bool always_loops(const Program& program, const Thread& thread) {
 
 // No other thread can keep it waiting for its own store buffer, but each can win the lock before it.
 bool may_be_kept(const Program& program, const Instruction& at) {
-  if (is_on_lock(program, at)) return is_cpu_atomic(at.code);
+  if (is_on_lock(program, at)) return at.code != Code::kStore;
   return may_stay(at) && (!is_step(at.code) || is_on_end(at.code) || at.code == Code::kFinishRevoke);
 }
 

@@ -8,13 +8,14 @@
 // 1. Something is *wanted*, and needs it. A branch of a statement, an address, a post and an atomic want
 //    their operands. What is wanted runs one instruction at a time, and each waits only for the scalars that
 //    it names and for older steps on its own cell, which the run finds by comparing indices.
-//    The end of an `atomic` block needs all before it.
+//    The end of an `atomic` block needs all before it, and the next lock wants that end.
 // 2. No store can follow before the next fence, and the stores that were put off have run, in any order.
 // 3. The thread chooses so, and can also choose otherwise.
 // 4. The model cannot go on as Arm could. The run then reaches one of Points::held_loads, and no `safe`
 //    stands.
 //
 // A load need never run sooner, since it can give an old value, and a test an old answer (early_tests.cc).
+// Taking a lock can end those, so there the thread can choose to run any load first.
 // The result is a program like any other, so no engine and no reduction knows of this. It has every run that
 // it had, since each choice can be declined. It has no false hang: a guard that fails in a copy runs all that
 // is left, each round of a loop can, and a post waits with no store left. docs/fabric.md, "Late loads", has
@@ -325,15 +326,17 @@ class LateLoads {
   }
 
   // Any store that was put off can run next. Unless all `must`, the thread can also go on with none.
-  void offer_stores(Place place, bool must) {
-    const std::vector<size_t> stores = items_with(place, Code::kStore);
-    for (const size_t store : stores) {
-      if (must && store == stores.back()) {
-        return go(wanting(place, store));
+  void offer_stores(const Place& place, bool must) { offer(place, items_with(place, Code::kStore), must); }
+
+  void offer(Place place, const std::vector<size_t>& items, bool must) {
+    for (const size_t index : items) {
+      if (must && index == items.back()) {
+        return go(wanting(place, index));
       }
+      const Instruction& at = code_[place.backlog[index].pc];
       const Pc otherwise = out_.label();
-      out_.either("runs a store that it has put off", label_of(wanting(place, store)), otherwise,
-                  code_[place.backlog[store].pc].where);
+      out_.either(fmt::format("runs a {} that it has put off", at.code == Code::kStore ? "store" : "load"),
+                  label_of(wanting(place, index)), otherwise, at.where);
       out_.resume(otherwise);
     }
     place.phase = kDecided;
@@ -353,10 +356,27 @@ class LateLoads {
     go(wanting(place, index));
   }
 
+  void acquire(const Place& place) {
+    std::vector<size_t> accesses;
+    for (size_t index = 0; index < place.backlog.items().size(); ++index) {
+      const Item& item = place.backlog.items()[index];
+      if (around_.is_unlock(code_[item.pc])) {
+        return wait_for(place, index);
+      }
+      if (has_late_load(item) || code_[item.pc].code == Code::kStore) {
+        accesses.push_back(index);
+      }
+    }
+    place.phase == kDecided ? take_now(place) : offer(place, accesses, false);
+  }
+
   // The instruction at the place's pc.
   void take(Place place) {
     using enum Code;
     const Instruction& at = code_[place.pc];
+    if (at.code == kAcquire) {
+      return acquire(place);
+    }
     if (Surroundings::orders_stores(at.code) && !items_with(place, kStore).empty()) {
       return offer_stores(place, true);
     }
@@ -466,10 +486,10 @@ class LateLoads {
     run_item(place, index);
   }
 
-  void compare_indices(Place place, size_t index, size_t older) {
-    const Location where = code_[place.backlog[index].pc].where;
+  ExprId both_indices(const Place& place, size_t index, size_t older, Op op) {
+    const Location where = code_[place.backlog.items()[index].pc].where;
     const auto index_of = [&](size_t each) {
-      const Item& item = place.backlog[each];
+      const Item& item = place.backlog.items()[each];
       const Cell touched = cell(code_[item.pc]);
       const ExprId first = out_.constant(touched.first, where);
       return touched.index == kNone ? first
@@ -478,18 +498,23 @@ class LateLoads {
                                                 .b = first,
                                                 .where = where});
     };
+    return out_.add({.op = op, .a = index_of(older), .b = index_of(index), .where = where});
+  }
+
+  void compare_indices(Place place, size_t index, size_t older) {
+    const Location where = code_[place.backlog[index].pc].where;
     const auto knowing = [&](bool is_same) {
       place.backlog[index].clashes[older] = is_same;
       return label_of(place);
     };
-    const ExprId equal =
-        out_.add({.op = Op::kEq, .a = index_of(older), .b = index_of(index), .where = where});
+    const ExprId equal = both_indices(place, index, older, Op::kEq);
     const Pc same = knowing(true);
     out_.branch(equal, same, knowing(false), where);
   }
 
   // `older` is the newest item on the same cell. If that writes it, a read needs only the value. A load may
-  // also wait for the store, and then see what others write behind it.
+  // also wait for the store, and then see what others write behind it. A value that is forwarded depends
+  // on both indices too, which its `last` tells dates.cc.
   void follow(Place place, size_t index, size_t older) {
     const Item& item = place.backlog.items()[index];
     const Item& other = place.backlog.items()[older];
@@ -515,9 +540,14 @@ class LateLoads {
       return bring_forward(place, *giver);
     }
     const ExprId value = out_.renamed(write.value, other.names);
-    place.backlog.run(
-        out_, index,
-        {.code = Code::kAssign, .where = at.where, .next = at.next, .variable = at.variable, .value = value});
+    const bool is_dated = !program_.old.dependency_is_fence;
+    place.backlog.run(out_, index,
+                      {.code = Code::kAssign,
+                       .where = at.where,
+                       .next = at.next,
+                       .variable = at.variable,
+                       .value = value,
+                       .last = is_dated ? both_indices(place, index, older, Op::kAdd) : kNone});
     go(place);
   }
 
@@ -554,7 +584,9 @@ class LateLoads {
 
 void let_stores_pass_loads(Program& program) {
   for (Thread& thread : program.threads) {
-    order_dependent_loads(program, thread);
+    if (program.old.dependency_is_fence) {
+      order_dependent_loads(program, thread);
+    }
     LateLoads(program, thread).run();
   }
 }

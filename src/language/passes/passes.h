@@ -81,6 +81,9 @@ void keep_closes_behind_receives(Program& program);
 // Fills Program::doorbells. It must come before buffer_receives().
 void find_outrun_doorbells(Program& program);
 
+// For `cpu = arm`: sets Thread::dates and their uses. It must follow the passes that copy code.
+void date_loads(Program& program);
+
 // Sets QueuePair::strays.
 void find_strays(Program& program);
 

@@ -68,7 +68,7 @@ void Surroundings::note_other(const Instruction& at) {
 
 bool Surroundings::is_seen_store(const Instruction& at) const {
   return at.code == Code::kPost || at.code == Code::kPostRecv ||
-         (writes_word(at.code) && is_shared_[at.word.array] && !is_unlock(at)) ||
+         (writes_word(at.code) && is_shared_[at.word.array] && !is_on_lock(program_, at)) ||
          pool_rung_by(program_, at) != kNone;
 }
 
@@ -89,7 +89,7 @@ bool Surroundings::orders_loads(const Instruction& at) const {
   using enum Code;
   constexpr std::array kCodes = {kEnd,   kRetry, kFail,  kCut,         kAbort,
                                  kQuiet, kClose, kReset, kBeginSettle, kBeginRevoke};
-  return kInstructions[at.code].orders_loads || (is_on_lock(program_, at) && !is_unlock(at)) ||
+  return kInstructions[at.code].orders_loads || (is_on_lock(program_, at) && is_cpu_atomic(at.code)) ||
          std::ranges::count(kCodes, at.code) != 0;
 }
 

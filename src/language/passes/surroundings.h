@@ -17,7 +17,7 @@ class Surroundings {
   // A test such as `has_notice` is a load too.
   bool can_be_late(const Instruction& at) const { return can_be_old(at) || is_test(at.code); }
   bool is_unlock(const Instruction& at) const { return at.code == Code::kStore && is_on_lock(program_, at); }
-  // Ringing a doorbell is a store too. An unlock passes nothing, and does not count.
+  // Ringing a doorbell is a store too. An unlock passes nothing, and nothing sees that a lock was taken.
   bool is_seen_store(const Instruction& at) const;
   // Whether one can come at that pc or later, ahead of the next fence for loads.
   bool store_follows(Pc pc) const { return store_follows_[pc]; }

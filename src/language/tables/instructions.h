@@ -21,6 +21,8 @@ enum class Code : uint8_t {
   kRound,  // Counts a round of loop `number`: see rounds.h. Every step zeroes the count, so it is not state.
   kAwait,  // Marks the start of an await's condition. A thread rests here only if it can never pass.
   kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
+  kDate,   // Element `index` of `date` = the latest of `after`, and of element `value` of an array among
+           // those.
   kEnd,    // The thread has ended, and rests here.
 
   // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
@@ -52,8 +54,11 @@ enum class Code : uint8_t {
   kStoreFence,
   kCpuFetchAdd,     // variable = `word`, and `word` += `value`.
   kCpuCompareSwap,  // variable = `word`, and if that is `last`, `word` = `value`.
-  kAny,             // variable = any of `value`..`last`, which is not empty.
-  kChoose,          // To any one of `arms`, each the start of a guard.
+  // On a lock under `arm`, which is held while its lowest bit is set. variable = `word`, or 1 while the store
+  // buffer holds an unlock. If that is even, `word` |= `value`. See language/locks.h.
+  kAcquire,
+  kAny,     // variable = any of `value`..`last`, which is not empty.
+  kChoose,  // To any one of `arms`, each the start of a guard.
 };
 
 struct InstructionRow {
@@ -110,6 +115,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kRound: return own("round");
     case kAwait: return own("await");
     case kRetry: return own("retry");
+    case kDate: return own("date");
     case kEnd: return own("end");
     case kLoad: return {.name = "load", .gives = kWord, .words = {Access::kOperand, 0},
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "loads"};
@@ -159,6 +165,8 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a store_fence"};
     case kCpuFetchAdd: return cpu_atomic("cpu_fetch_add", "runs a cpu_fetch_add, which finds");
     case kCpuCompareSwap: return cpu_atomic("cpu_compare_swap", "runs a cpu_compare_swap, which finds");
+    case kAcquire: return {.name = "acquire", .gives = kWord, .words = {Access::kOperand, Access::kOperand},
+        .enables = of(), .disables = of(), .commutes = kUnlessTheyClash};
     case kAny: return own("any", kChoice, "picks any value");
     case kChoose: return own("choose", kNothing, "tries a guard");
   }
@@ -182,7 +190,7 @@ constexpr bool is_undeclared(Code code) { return kInstructions[code].commutes ==
 constexpr bool reads_word(Code code) { return (kInstructions[code].words.reads & Access::kOperand) != 0; }
 constexpr bool writes_word(Code code) { return (kInstructions[code].words.writes & Access::kOperand) != 0; }
 constexpr bool is_cpu_atomic(Code code) {
-  return !is_undeclared(code) && reads_word(code) && writes_word(code);
+  return !is_undeclared(code) && reads_word(code) && writes_word(code) && code != Code::kAcquire;
 }
 constexpr bool is_fence(Code code) { return code >= Code::kFence && code <= Code::kStoreFence; }
 constexpr bool needs(Code code, Guards any_of) { return (kInstructions[code].needs() & any_of) != 0; }

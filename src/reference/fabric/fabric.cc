@@ -108,6 +108,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
       variables.insert(variables.end(), variable.size, variable.type.low);
     }
     state.threads.back().known_faults.resize(thread.is_witness ? program_.ends() : 0);
+    state.threads.back().dates.resize(stale_.dates(state.threads.size() - 1).cells);
   }
   rules::Move move{*this, program_, state, observer};
   for (uint32_t thread = 0; thread < program_.threads.size() && move.outcome.ok(); ++thread) {

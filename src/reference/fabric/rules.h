@@ -69,11 +69,24 @@ void check_ownership(Move& move, uint32_t thread);
 void end_loans(Move& move);
 
 // Loads under `arm`, in stale_rules.cc. The value in memory has the age 0, the one before it 1, and so on.
-uint32_t greatest_age(const ThreadState& thread, uint32_t address);
+uint32_t greatest_age(const ThreadState& thread, uint32_t address, uint32_t date);
 // Gives the value of that age, and forgets all older ones.
 int64_t load_at_age(State& state, uint32_t thread, uint32_t address, uint32_t age);
 void remember_old_value(const Move& move, uint32_t address, int64_t new_value, uint32_t writer);
 void forget_dead_old_values(const Move& move, uint32_t thread);
+uint32_t birth_at_age(const Move& move, uint32_t thread, uint32_t address, uint32_t age);
+
+// date_rules.cc
+// Of the word's newest value, for that thread. Null if it keeps none.
+uint32_t* birth_of(const Fabric& fabric, State& state, uint32_t thread, uint32_t address);
+uint32_t latest_date(const ThreadState& thread);
+// These two are of the instruction that the thread is at. `element` is of an array that it reads, or sets.
+uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thread, int64_t element = 0);
+void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t element = 0);
+void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t writer);  // `lock` is an array,
+void end_values_lost_before_release(const Move& move, uint32_t thread,
+                                    uint32_t lock);  // and here an address.
+void renumber_dates(const Move& move, uint32_t thread);
 
 // The index of the request that is next to be transmitted and past its fence, or kNone.
 uint32_t next_to_transmit(const EndState& end);

@@ -210,6 +210,9 @@ struct BufferedStore {
 struct OldValue {
   uint32_t address = 0;
   int64_t value = 0;
+  uint32_t born = 0;  // Its dates, or 0 where the thread keeps none. See merge/dates.h.
+  uint32_t lost = 0;
+  bool is_lost_by(uint32_t date) const { return lost != 0 && lost <= date; }
   bool operator==(const OldValue&) const = default;
 };
 
@@ -236,7 +239,8 @@ struct ThreadState {
   std::vector<OldValue> old_values;  // By address, and then the newest first.
   bool blamed = false;               // The last error that it saw was the protocol's doing.
   std::vector<uint8_t>
-      known_faults;  // Of a witness, by end: it has seen the error that a fault caused there.
+      known_faults;             // Of a witness, by end: it has seen the error that a fault caused there.
+  std::vector<uint32_t> dates;  // The cells of its Dates.
   bool is_settling() const { return settle_ahead + settle_atomics + settle_notices != 0; }
   bool operator==(const ThreadState&) const = default;
 };

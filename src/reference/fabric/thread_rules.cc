@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "language/frontend.h"
+#include "language/locks.h"
 #include "merge/usage.h"
 #include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
@@ -130,7 +131,7 @@ class ThreadRun {
       case Code::kProgress: mark_progress(at); break;
       case Code::kEnterLoop: rounds_.enter_loop(at); break;
       case Code::kRound: rounds_.count_round(); break;
-      case Code::kLoad: move_.outcome.loads_old = which != 0; give(at, load(address(at.word), which)); break;
+      case Code::kLoad: move_.outcome.loads_old = which != 0; run_load(at, which); break;
       case Code::kStore: store(address(at.word), value(at.value)); break;
       case Code::kPost: post(at, id); break;
       case Code::kPoll: poll(at, id); break;
@@ -151,6 +152,8 @@ class ThreadRun {
       case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
       case Code::kStoreFence: fence_stores(); break;
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
+      case Code::kAcquire: acquire(at); break;
+      case Code::kDate: date(at); break;
       case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
@@ -186,6 +189,31 @@ class ThreadRun {
     }
   }
 
+  void date(const Instruction& at) {
+    const int64_t set = at.index == kNone ? 0 : value(at.index);
+    const int64_t read = at.value == kNone ? 0 : value(at.value);
+    if (move_.outcome.ok()) {
+      date_result(move_, index_, date_of_operands(move_.fabric, state_, index_, read), set);
+    }
+  }
+
+  uint32_t date_of_read(uint32_t address, uint32_t age) const {
+    return std::max(date_of_operands(move_.fabric, state_, index_),
+                    birth_at_age(move_, index_, address, age));
+  }
+
+  void date_own_write(uint32_t address, uint32_t date) {
+    if (uint32_t* birth = birth_of(move_.fabric, state_, index_, address)) {
+      *birth = date;
+    }
+  }
+
+  void run_load(const Instruction& at, uint32_t age) {
+    const uint32_t word = address(at.word);
+    date_result(move_, index_, date_of_read(word, age));
+    give(at, load(word, age));
+  }
+
   int64_t load(uint32_t address, uint32_t age) const {
     const int64_t in_memory = load_at_age(state_, index_, address, age);
     const auto newest = std::find_if(self_.stores.rbegin(), self_.stores.rend(),
@@ -196,6 +224,7 @@ class ThreadRun {
   void store(uint32_t address, int64_t stored) {
     if (move_.program.cpu != Cpu::kSc) {
       self_.stores.push_back({address, stored});
+      date_own_write(address, date_of_operands(move_.fabric, state_, index_));
     } else {
       move_.write(address, stored);
     }
@@ -209,16 +238,33 @@ class ThreadRun {
 
   void run_cpu_atomic(const Instruction& at) {
     const uint32_t word = address(at.word);
+    const uint32_t date_of_index = date_of_operands(move_.fabric, state_, index_);
+    const uint32_t date = date_of_read(word, 0);
     const int64_t old = load(word, 0);
     const int64_t operand = value(at.value);
     if (at.code == Code::kCpuFetchAdd || old == value(at.last)) {
       const int64_t update = at.code == Code::kCpuFetchAdd ? *apply(Op::kAdd, old, operand) : operand;
       if (const auto fitted =
               move_.fitted(word, update, fmt::format("a {}", kInstructions[at.code].name), at.where)) {
+        date_own_write(word, at.code == Code::kCpuFetchAdd ? date : date_of_index);
         move_.write(word, *fitted, index_);
       }
     }
+    date_result(move_, index_, date);
     give(at, old);
+  }
+
+  void acquire(const Instruction& at) {
+    const uint32_t lock = address(at.word);
+    const bool is_releasing = std::ranges::any_of(self_.stores, [&](const BufferedStore& store) {
+      return move_.program.arrays[move_.fabric.array_of(store.address)].is_lock;
+    });
+    const int64_t found = is_releasing ? kHeld : state_.memory[lock];
+    if ((found & kHeld) == 0) {
+      move_.write(lock, found | value(at.value), index_);
+      if (takes_lock(move_.program, at)) end_values_lost_before_release(move_, index_, lock);
+    }
+    give(at, found);
   }
 
   void deliver(const Instruction& at, uint32_t index, int64_t message) {
@@ -445,7 +491,8 @@ uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread) 
            static_cast<uint64_t>(fabric.operand(state, thread, at.value));
   }
   if (fabric.stale().can_be_stale(thread, at)) {
-    return greatest_age(state.threads[thread], fabric.address(state, thread, at.word));
+    return greatest_age(state.threads[thread], fabric.address(state, thread, at.word),
+                        date_of_operands(fabric, state, thread));
   }
   if (polls_shared_queue(at)) {
     return at.pick.ids.size() - 1;
@@ -471,6 +518,7 @@ bool can_commit(const Fabric& fabric, const ThreadState& thread, uint32_t store)
 void commit_store(Move& move, uint32_t thread, uint32_t store) {
   ThreadState& self = move.state.threads[thread];
   move.write(self.stores[store].address, self.stores[store].value, thread);
+  renumber_dates(move, thread);
   if (const uint32_t pool = move.program.arrays[move.fabric.array_of(self.stores[store].address)].doorbell_of;
       pool != kNone) {
     post_receive(move, thread, pool);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "language/frontend.h"
+#include "language/locks.h"
 #include "merge/usage.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
@@ -35,7 +36,7 @@ void HangMessage::add(const State& state) {
       room_tested_[fabric_.picked(state, thread)] = true;
     }
     activity.only_polls = activity.only_polls && guard;
-    activity.only_spins = activity.only_spins && is_on_lock(fabric_.program(), at) && is_cpu_atomic(at.code);
+    activity.only_spins = activity.only_spins && takes_lock(fabric_.program(), at);
     if (activity.where.line == 0 ||
         std::pair(!guard, at.where.line) < std::pair(!activity.where_is_guard, activity.where.line)) {
       activity.where = at.where;

@@ -4,16 +4,21 @@
 
 #include <algorithm>
 
+#include "language/locks.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck {
 namespace {
 
-std::string words_for_lock(const std::string& lock, const Instruction& at, int64_t found) {
-  const std::string named = lock == kHostsLock ? "" : " " + lock;
+std::string words_for_lock(const Program& program, const State& before, const Instruction& at,
+                           int64_t found) {
+  const Array& lock = program.arrays[at.word.array];
+  const std::string named = lock.name == kHostsLock ? "" : " " + lock.name;
   if (at.code == Code::kStore) return named.empty() ? "leaves its atomic block" : "releases the lock" + named;
-  if (found != 0) return fmt::format("finds the lock{} taken", named);
+  if ((before.memory[lock.first] & kHeld) != 0) return fmt::format("finds the lock{} taken", named);
+  if ((found & kHeld) != 0) return "waits for its own release of a lock";
+  if (!takes_lock(program, at)) return fmt::format("finds the lock{} free, ahead of its turn", named);
   return named.empty() ? "enters an atomic block" : "takes the lock" + named;
 }
 
@@ -43,7 +48,7 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     return {"posts a receive to " + program.pools[pool].name, ", which waits in its store buffer"};
   }
   if (is_on_lock(program, at)) {
-    return {words_for_lock(program.arrays[at.word.array].name, at, result)};
+    return {words_for_lock(program, before, at, result)};
   }
   if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "language/frontend.h"
+#include "language/locks.h"
 #include "language/traverse.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
@@ -166,7 +167,7 @@ void Summary::remember(const Event& event, uint32_t index) {
       holding.disturbed |= arrays[fabric_.array_of(lock)].host == array.host &&
                            !(is_of_thread(event.step.kind) && event.step.actor == holding.holder);
     }
-    if (array.is_lock && write.before == 0) {
+    if (array.is_lock && (write.before & kHeld) == 0) {
       holdings_[write.address] = {event.step.actor};
     }
   }
@@ -181,7 +182,7 @@ std::string Summary::intrusion(ViolationKind kind, const State& last) const {
     const bool is_neighbours =
         last_step_.kind == StepKind::kThread && !is_holders &&
         program.threads[last_step_.actor].host == program.arrays[fabric_.array_of(lock)].host;
-    if (last.memory[lock] != 0 &&
+    if ((last.memory[lock] & kHeld) != 0 &&
         (kind == ViolationKind::kInvariant || is_neighbours || (is_holders && holding.disturbed))) {
       const std::string& name = program.arrays[fabric_.array_of(lock)].name;
       return fmt::format(

@@ -1,0 +1,185 @@
+// Arm runs no load ahead of one from which its address is computed. A load can have run as soon as the value
+// that it gave was written, so that moment is the value's *date*. What is computed from values has the latest
+// of their dates, and a load gives no old value that was lost by the date of its index. A word that the
+// thread has stored has the date of that store's operands, since a load can take it from the store buffer.
+//
+// The fabric keeps the dates, as merge/dates.h describes. This pass gives one to each variable that needs it,
+// and tells each instruction which it reads and sets. It does so before ranges are known, so an index still
+// depends on a load where small parameters leave it only one value.
+//
+// A comparison, `!`, `min` and `max` pass on no date. They compile to a branch or a conditional select, and
+// Arm orders only stores behind those.
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "language/flow_graph.h"
+#include "language/lowering/apart.h"
+#include "language/passes/passes.h"
+#include "language/passes/surroundings.h"
+
+namespace ringcheck::language {
+namespace {
+
+class Dating {
+ public:
+  Dating(const Program& program, Thread& thread)
+      : program_(program),
+        thread_(thread),
+        around_(program, thread),
+        is_needed_(thread.code.size()),
+        holds_dates_(program.arrays.size()),
+        date_of_(thread.variables.size(), kNone) {
+    for (const Instruction& at : thread.code) sources_.push_back(sources_of(at));
+  }
+
+  void run() {
+    find_needs();
+    while (spread_dates()) {
+    }
+    std::vector<Instruction> code;
+    std::vector<Pc> moved_to;
+    for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+      moved_to.push_back(code.size());
+      add_with_dates(pc, code);
+    }
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      for_each_target(code[pc], [&](Pc& target) { target = moved_to[target]; });
+      if (code[pc].code == Code::kDate) code[pc].next = pc + 1;
+    }
+    thread_.code = std::move(code);
+  }
+
+ private:
+  using Variables = std::set<uint32_t>;
+
+  void add_sources(ExprId id, bool counts, Variables& sources) const {
+    if (id == kNone) return;
+    const Expr& expr = program_.exprs[id];
+    const bool selects = expr.op == Op::kNot || (expr.op >= Op::kMin && expr.op <= Op::kCond);
+    if (expr.op == Op::kVar) sources.insert(expr.value);
+    if (!selects || counts) add_sources(expr.a, counts, sources);
+    if (!selects) add_sources(expr.b, counts, sources);
+  }
+
+  // The variables whose dates its result takes. The fields of a record that it packs were apart.
+  Variables sources_of(const Instruction& at) const {
+    Variables sources;
+    add_sources(at.word.index, false, sources);
+    if (at.code == Code::kStore) add_sources(at.value, false, sources);
+    if (at.code == Code::kAssign && at.text != kPacks) {
+      for_each_operand(at, [&](ExprId operand) { add_sources(operand, at.text == kCounts, sources); });
+    }
+    return sources;
+  }
+
+  // Works back from each index to the instructions that make it. A fence is later than every date.
+  void find_needs() {
+    const std::vector<Instruction>& code = thread_.code;
+    const std::vector<std::vector<Pc>> before = predecessors(thread_);
+    std::set<std::pair<Pc, uint32_t>> needed;  // A variable's date, ahead of an instruction.
+    std::vector<std::pair<Pc, uint32_t>> work;
+    const auto need = [&](Pc pc, uint32_t variable) {
+      if (needed.emplace(pc, variable).second) work.emplace_back(pc, variable);
+    };
+    const auto need_sources = [&](Pc pc) {
+      for (const uint32_t variable : sources_[pc]) need(pc, variable);
+    };
+    std::vector<bool> is_read(program_.arrays.size());
+    const auto need_result = [&](Pc pc) {
+      is_needed_[pc] = true;
+      need_sources(pc);
+      const uint32_t array = code[pc].word.array;
+      if (array == kNone || is_read[array]) return;
+      is_read[array] = true;
+      for (Pc store = 0; store < code.size(); ++store) {
+        if (code[store].word.array == array && writes_word(code[store].code)) {
+          is_needed_[store] = is_needed_[store] || code[store].code == Code::kStore;
+          need_sources(store);
+        }
+      }
+    };
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      if (around_.can_be_old(code[pc])) need_sources(pc);
+    }
+    while (!work.empty()) {
+      const auto [pc, variable] = work.back();
+      work.pop_back();
+      for (const Pc earlier : before[pc]) {
+        const Instruction& at = code[earlier];
+        if (kInstructions[at.code].orders_loads) continue;
+        if (at.variable == variable) need_result(earlier);
+        if (at.variable != variable || at.index != kNone) need(earlier, variable);
+      }
+    }
+  }
+
+  std::vector<uint32_t> dates_before(Pc pc) const {
+    std::vector<uint32_t> dates;
+    for (const uint32_t variable : sources_[pc]) {
+      if (date_of_[variable] != kNone) dates.push_back(date_of_[variable]);
+    }
+    return dates;
+  }
+
+  bool reads_dated_word(const Instruction& at) const {
+    return around_.can_be_old(at) || is_cpu_atomic(at.code) ||
+           (at.code == Code::kLoad && holds_dates_[at.word.array]);
+  }
+
+  // Gives whether one more variable or array has turned out to hold dates.
+  bool spread_dates() {
+    bool has_spread = false;
+    for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+      const Instruction& at = thread_.code[pc];
+      if (writes_word(at.code) && !holds_dates_[at.word.array] &&
+          (is_cpu_atomic(at.code) || (is_needed_[pc] && !dates_before(pc).empty()))) {
+        has_spread = holds_dates_[at.word.array] = true;
+      }
+      if (is_needed_[pc] && at.variable != kNone && date_of_[at.variable] == kNone &&
+          (reads_dated_word(at) || !dates_before(pc).empty())) {
+        date_of_[at.variable] = thread_.dates.size();
+        thread_.dates.push_back(thread_.variables[at.variable].size);
+        has_spread = true;
+      }
+    }
+    return has_spread;
+  }
+
+  void add_with_dates(Pc pc, std::vector<Instruction>& code) const {
+    Instruction at = thread_.code[pc];
+    const uint32_t date = is_needed_[pc] && at.variable != kNone ? date_of_[at.variable] : kNone;
+    const std::vector<uint32_t> after = dates_before(pc);
+    if (reads_dated_word(at) || at.code == Code::kStore) {
+      at.date = date;
+      if (is_needed_[pc] || at.code != Code::kStore) at.after = after;
+    } else if (date != kNone && (after != std::vector{date} || thread_.dates[date] > 1)) {
+      const Expr* read = at.code == Code::kAssign ? &program_.exprs[at.value] : nullptr;
+      code.push_back({.code = Code::kDate,
+                      .where = at.where,
+                      .in_guard = at.in_guard,
+                      .date = date,
+                      .after = after,
+                      .index = at.index,
+                      .value = read != nullptr && read->op == Op::kVar ? read->a : kNone});
+    }
+    if (at.code == Code::kAssign) at.last = kNone;
+    code.push_back(std::move(at));
+  }
+
+  const Program& program_;
+  Thread& thread_;
+  const Surroundings around_;
+  std::vector<Variables> sources_;  // By pc.
+  std::vector<bool> is_needed_;     // By pc: an index may come of its result, or of what it stores.
+  std::vector<bool> holds_dates_;   // By array: by the thread's own writes.
+  std::vector<uint32_t> date_of_;   // By variable.
+};
+
+}  // namespace
+
+void date_loads(Program& program) {
+  for (Thread& thread : program.threads) Dating(program, thread).run();
+}
+
+}  // namespace ringcheck::language

@@ -1,0 +1,50 @@
+#include "merge/dates.h"
+
+#include <algorithm>
+
+#include "language/flow_graph.h"
+#include "language/locks.h"
+
+namespace ringcheck {
+namespace {
+
+std::vector<bool> places_that_need(const Thread& thread, uint32_t date) {
+  const auto reads = [&](const Instruction& at) { return std::ranges::count(at.after, date) != 0; };
+  std::vector<bool> live = goal_follows(
+      thread, reads, [&](const Instruction& at) { return at.date != date || at.index != kNone; });
+  for (Pc pc = 0; pc < live.size(); ++pc) live[pc] = live[pc] || reads(thread.code[pc]);
+  return live;
+}
+
+}  // namespace
+
+Dates::Dates(const Program& program, const Thread& thread, const std::set<uint32_t>& remembered) {
+  const std::vector<Instruction>& code = thread.code;
+  std::vector<bool> acquires(code.size());
+  for (Pc pc = 0; pc < code.size(); ++pc) {
+    acquires[pc] = code[pc].code == Code::kAcquire && takes_lock(program, code[pc]);
+  }
+  const std::vector<bool> is_behind_lock =
+      reached_from(thread, acquires, [&](Pc pc, Pc) { return !kInstructions[code[pc].code].orders_loads; });
+  for (Pc pc = 0; pc < code.size(); ++pc) {
+    const Instruction& at = code[pc];
+    if (at.code == Code::kLoad && remembered.contains(at.word.array) &&
+        (is_behind_lock[pc] || !at.after.empty())) {
+      lost.insert(at.word.array);
+    }
+  }
+  if (lost.empty()) return;
+  for (uint32_t date = 0; date < thread.dates.size(); ++date) {
+    of_variables.push_back(cells);
+    cells += thread.dates[date];
+    live.push_back(places_that_need(thread, date));
+  }
+  for (Pc pc = 0; pc < code.size(); ++pc) {
+    const uint32_t array = code[pc].word.array;
+    if ((acquires[pc] || (array != kNone && code[pc].date != kNone)) && born.emplace(array, cells).second) {
+      cells += program.arrays[array].size;
+    }
+  }
+}
+
+}  // namespace ringcheck

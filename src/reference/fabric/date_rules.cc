@@ -1,0 +1,83 @@
+// The dates by which a dependency or a lock rules out old values under `cpu = arm`. See merge/dates.h.
+#include <algorithm>
+#include <set>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+
+uint32_t* birth_of(const Fabric& fabric, State& state, uint32_t thread, uint32_t address) {
+  const uint32_t array = fabric.array_of(address);
+  const std::map<uint32_t, uint32_t>& born = fabric.stale().dates(thread).born;
+  if (!born.contains(array)) return nullptr;
+  return &state.threads[thread].dates[born.at(array) + address - fabric.program().arrays[array].first];
+}
+
+uint32_t latest_date(const ThreadState& thread) {
+  uint32_t latest = 0;
+  for (const OldValue& old : thread.old_values) latest = std::max({latest, old.lost, old.born});
+  for (const uint32_t date : thread.dates) latest = std::max(latest, date);
+  return latest;
+}
+
+uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thread, int64_t element) {
+  const Dates& dates = fabric.stale().dates(thread);
+  if (dates.empty()) return 0;
+  uint32_t latest = 0;
+  for (const uint32_t date : fabric.instruction(state, thread).after) {
+    const bool is_array = fabric.program().threads[thread].dates[date] > 1;
+    latest =
+        std::max(latest, state.threads[thread].dates[dates.of_variables[date] + (is_array ? element : 0)]);
+  }
+  return latest;
+}
+
+void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t element) {
+  const Dates& dates = move.fabric.stale().dates(thread);
+  const Instruction& at = move.fabric.instruction(move.state, thread);
+  if (dates.empty() || at.date == kNone) return;
+  std::fill_n(move.state.threads[thread].dates.begin() + dates.of_variables[at.date] + element,
+              at.index == kNone ? move.program.threads[thread].dates[at.date] : 1, date);
+}
+
+// A lock is taken no sooner than the thread's own release of any other is visible.
+void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t writer) {
+  ThreadState& self = move.state.threads[thread];
+  for (const auto& [array, cell] : move.fabric.stale().dates(thread).born) {
+    if (array == lock || (thread == writer && move.program.arrays[array].is_lock)) {
+      self.dates[cell] = latest_date(self);
+    }
+  }
+}
+
+void end_values_lost_before_release(const Move& move, uint32_t thread, uint32_t lock) {
+  if (const uint32_t* released = birth_of(move.fabric, move.state, thread, lock)) {
+    std::erase_if(move.state.threads[thread].old_values,
+                  [&](const OldValue& old) { return old.is_lost_by(*released); });
+  }
+}
+
+void renumber_dates(const Move& move, uint32_t thread) {
+  const Dates& dates = move.fabric.stale().dates(thread);
+  ThreadState& self = move.state.threads[thread];
+  if (dates.empty()) return;
+  for (uint32_t date = 0; date < dates.live.size(); ++date) {
+    if (dates.live[date][self.pc]) continue;
+    std::fill_n(self.dates.begin() + dates.of_variables[date], move.program.threads[thread].dates[date], 0);
+  }
+  std::vector<uint32_t*> others;
+  for (uint32_t& date : self.dates) others.push_back(&date);
+  for (OldValue& old : self.old_values) others.push_back(&old.born);
+  std::set<uint32_t> last_losses;  // Before each of the others.
+  for (const uint32_t* date : others) {
+    uint32_t last = 0;
+    for (const OldValue& old : self.old_values) last = std::max(last, old.is_lost_by(*date) ? old.lost : 0);
+    if (last != 0) last_losses.insert(last);
+  }
+  for (uint32_t* date : others) *date = std::distance(last_losses.begin(), last_losses.upper_bound(*date));
+  for (OldValue& old : self.old_values) {
+    if (old.lost != 0) old.lost = 1 + std::distance(last_losses.begin(), last_losses.lower_bound(old.lost));
+  }
+}
+
+}  // namespace ringcheck::rules
