@@ -45,6 +45,12 @@ Dates::Dates(const Program& program, const Thread& thread, const std::set<uint32
       cells += program.arrays[array].size;
     }
   }
+  for (const Instruction& at : code) {
+    if (is_cpu_atomic(at.code) && born.contains(at.word.array) &&
+        written.emplace(at.word.array, cells).second) {
+      cells += program.arrays[at.word.array].size;
+    }
+  }
 }
 
 }  // namespace ringcheck

@@ -31,8 +31,11 @@ struct Dates {
   std::set<uint32_t> lost;  // The arrays whose old values have the date of their loss.
   // The other dates lie in a row of cells, but for the births of old values.
   uint32_t cells = 0;
-  std::vector<uint32_t> of_variables;   // The first cell of each of Thread::dates.
-  std::map<uint32_t, uint32_t> born;    // By array: the first cell of its words' newest values.
+  std::vector<uint32_t> of_variables;  // The first cell of each of Thread::dates.
+  std::map<uint32_t, uint32_t> born;   // By array: the first cell of its words' newest values.
+  // Likewise for their last writes, where the thread has a CPU atomic. A value that is written again keeps
+  // its birth, since a load can have given the first, but an atomic cannot.
+  std::map<uint32_t, uint32_t> written;
   std::vector<std::vector<bool>> live;  // For each of Thread::dates, by pc. It is 0 elsewhere.
 };
 

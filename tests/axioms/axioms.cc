@@ -66,7 +66,7 @@ class Candidate {
       last_thread = thread_of_[index];
       // The order among the readers of one write is of no account, so only the ascending one is tried.
       const bool can_read = access.value == value && (tail.readers >> index).none();
-      if (access.is_write ? !access.is_update || tail.readers[index - 1] : can_read) {
+      if ((access.is_write || can_read) && (!access.is_update || tail.readers[index - 1])) {
         place(tail, index, Accesses(placed).set(index));
       }
     }

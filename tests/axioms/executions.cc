@@ -7,9 +7,10 @@
 //   writes.
 // - All follows an acquiring read. A releasing write follows all, and a later acquiring read follows it.
 //
-// A lock is an acquiring read of 0, a write of 1 and, at the end of the block, a releasing write of 0. A CPU
-// atomic stands between two store fences, as docs/fabric.md says, and so a failed compare writes back what it
-// read.
+// A lock is an acquiring read of 0, a write of 1 and, at the end of the block, a releasing write of 0.
+//
+// A CPU atomic has the orders that docs/fabric.md assumes. It stands between two store fences, and a load
+// fence orders both its halves. The second half of a failed compare only reads, but is ordered like a write.
 #include "axioms/executions.h"
 
 #include <span>
@@ -60,7 +61,7 @@ class Runner {
       case Statement::kLocked:
         return locked(statement);
       case Statement::kLoadFence:
-        before_all_ |= made_ & ~writes_;
+        before_all_ |= (made_ & ~writes_) | updates_;
         return;
       case Statement::kStoreFence:
         before_writes_ |= writes_;
@@ -80,8 +81,14 @@ class Runner {
     } else if (const Value value = evaluate(statement.value, kValues); old.number == 0) {
       update(word, value);
     } else {
-      update(word, {old.number, old.computed_from, old.decided_by | value.decided_by});
+      writes_.set(execution.accesses.size());
+      add({.word = word.number,
+           .value = old.number,
+           .is_update = true,
+           .follows = before_writes_ | value.decided_by},
+          word);
     }
+    updates_.set(execution.accesses.size() - 1);
     before_writes_ |= writes_;
     keep(statement.target, old);
   }
@@ -173,6 +180,7 @@ class Runner {
   std::array<Accesses, kWords + kLocks> forwarded_;  // What decided the thread's last write of each word.
   Accesses made_;
   Accesses writes_;
+  Accesses updates_;  // Of CPU atomics.
   Accesses releases_;
   Accesses before_all_;     // Each access from now on follows these,
   Accesses before_writes_;  // and each write these too.

@@ -14,7 +14,7 @@ struct Access {
   bool is_write = false;
   int word = 0;  // The locks follow the words.
   int value = 0;
-  bool is_update = false;  // The write of an atomic, whose read comes just before it.
+  bool is_update = false;  // The second half of an atomic, whose read comes just before it.
   Accesses follows;        // The earlier ones that it is ordered behind.
   Accesses operands;       // Of a write: the reads from which its address and value are computed.
 };

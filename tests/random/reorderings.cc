@@ -103,7 +103,20 @@ std::string random_dated_loads(uint64_t seed) {
   std::string posts;
   std::string stores;
   std::string looks = dice.one_of({"r = flag; ", "i = index; ", "r = slot[0]; ", ""});
-  for (int count = dice.between(2, 4); count > 0; --count) {
+  // The reader has seen a write that may have come after the one that dates its next load.
+  const bool is_aimed = dice.chance(35);
+  if (is_aimed) {
+    posts = "write(q[0], b.slot[1], 1); write(q[0], b.flag, 1); ";
+    if (dice.chance(50)) {
+      posts += "write(q[1], b.index, 1); ";
+    } else {
+      stores = under_lock(dice, "index = 1; ", 60);
+    }
+    looks = dice.one_of({"await (flag); ", "r = flag; "});
+    looks += dice.one_of({"i = index; s = slot[i]; ", "atomic { i = index; s = slot[1]; } "});
+  }
+  const int fewer = is_aimed ? 2 : 0;
+  for (int count = dice.between(2, 4) - fewer; count > 0; --count) {
     const auto [word, value] = dice.one_of<std::array<std::string, 2>>({{"slot[1]", "1"},
                                                                         {"slot[1]", "2"},
                                                                         {"slot[0]", "1"},
@@ -118,7 +131,7 @@ std::string random_dated_loads(uint64_t seed) {
       stores += under_lock(dice, fill("$1 = $2; $3", {word, value, dice.maybe(40, "store_fence; ")}), 40);
     }
   }
-  for (int count = dice.between(2, 4); count > 0; --count) looks += dated_look(dice);
+  for (int count = dice.between(2, 4) - fewer; count > 0; --count) looks += dated_look(dice);
   return fill(
       "fabric { cpu = arm; stores = $1; }\n"
       "host a { mem credit: bool; }\n"

@@ -1,4 +1,4 @@
-// The files are those that 0.3.0 wrote, one for each rule that version 4 of the fabric changed.
+// The files are those that old releases wrote, one for each rule that the next version of the fabric changed.
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -11,16 +11,26 @@
 namespace ringcheck {
 namespace {
 
-Trace trace_of_0_3_0(const std::string& name) {
+Trace trace_of(const std::string& release, const std::string& name) {
   std::ostringstream text;
-  text << std::ifstream(RINGCHECK_SOURCE_DIR "/tests/reference/traces-of-0.3.0/" + name + ".trace").rdbuf();
+  text << std::ifstream(RINGCHECK_SOURCE_DIR "/tests/reference/traces-of-" + release + "/" + name + ".trace")
+              .rdbuf();
   return read_trace(text.str());
 }
 
 TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
   for (const char* name : {"long-loop", "record-named-as-host", "field-update", "progress-never-runs",
                            "waiting-atomic", "load-in-order", "assume-in-one-round"}) {
-    Trace trace = trace_of_0_3_0(name);
+    Trace trace = trace_of("0.3.0", name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+    trace.variant.fabric = kFabricVersion;
+    EXPECT_THROW(replay(build_program(trace.variant), trace), std::runtime_error) << name;
+  }
+}
+
+TEST(OldTraces, KeepTheirFencesOnArm) {
+  for (const char* name : {"dependency-is-a-fence", "dependent-load-is-old", "lock-is-a-fence"}) {
+    Trace trace = trace_of("0.4.0", name);
     EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
     trace.variant.fabric = kFabricVersion;
     EXPECT_THROW(replay(build_program(trace.variant), trace), std::runtime_error) << name;
@@ -29,7 +39,7 @@ TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
 
 TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
   for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
-    const Trace trace = trace_of_0_3_0(name);
+    const Trace trace = trace_of("0.3.0", name);
     EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
   }
 }

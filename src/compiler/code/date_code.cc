@@ -32,8 +32,14 @@ Value DateCode::birth(uint32_t array, Value index) const {
   return has_births(array) ? state_.dates.get(code_, index + dates_.born.at(array)) : 0;
 }
 
-void DateCode::set_birth(uint32_t array, Value index, Value date) const {
-  if (has_births(array)) state_.dates.set(code_, index + dates_.born.at(array), date);
+void DateCode::note_write(uint32_t array, Value index, Value date, Value is_birth) const {
+  if (!has_births(array)) return;
+  code_.when(is_birth, [&] { state_.dates.set(code_, index + dates_.born.at(array), date); });
+  if (dates_.written.contains(array)) state_.dates.set(code_, index + dates_.written.at(array), date);
+}
+
+void DateCode::catch_up(uint32_t array, Value index) const {
+  if (has_births(array)) note_write(array, index, state_.dates.get(code_, index + dates_.written.at(array)));
 }
 
 Value DateCode::latest() const {
@@ -47,7 +53,7 @@ Value DateCode::latest() const {
 void DateCode::note_release(uint32_t lock, bool is_own) const {
   const Value now = latest();
   for (const auto& [array, cell] : dates_.born) {
-    if (array == lock || (is_own && codegen_.program.arrays[array].is_lock)) set_birth(array, 0, now);
+    if (array == lock || (is_own && codegen_.program.arrays[array].is_lock)) note_write(array, 0, now);
   }
 }
 

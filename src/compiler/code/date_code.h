@@ -18,7 +18,8 @@ class DateCode {
 
   bool has_births(uint32_t array) const { return dates_.born.contains(array); }
   Value birth(uint32_t array, Value index) const;  // Of the newest value; 0 if it has none.
-  void set_birth(uint32_t array, Value index, Value date) const;
+  void note_write(uint32_t array, Value index, Value date, Value is_birth = 1) const;
+  void catch_up(uint32_t array, Value index) const;  // With its last write, as a CPU atomic does.
   Value latest() const;
 
   void note_release(uint32_t lock, bool is_own) const;

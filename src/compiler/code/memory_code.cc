@@ -8,14 +8,14 @@
 namespace ringcheck::compiler {
 namespace {
 
-// A value that is written again keeps its date, and one that the thread has buffered hides the others.
+// A value that the thread has buffered hides those of others.
 void date_write(const Codegen& codegen, uint32_t thread, uint32_t array, Value index, Value value) {
   const DateCode dates(codegen, thread);
   if (dates.has_births(array)) {
     const WideCode wide(codegen, codegen.program.arrays[array].type.sequence);
     const Value changes = wide.compare(Op::kNe, codegen.layout.memory[array].get(codegen.code, index), value);
-    codegen.code.when(changes && !StoreBuffer(codegen, thread).holds(array, index),
-                      [&] { dates.set_birth(array, index, dates.latest()); });
+    codegen.code.when(!StoreBuffer(codegen, thread).holds(array, index),
+                      [&] { dates.note_write(array, index, dates.latest(), changes); });
   }
 }
 

@@ -77,9 +77,10 @@ void ThreadWriter::write_cpu_atomic(Pc pc) const {
   const bool adds = at.code == Code::kCpuFetchAdd;
   const DateCode dates(codegen_, id_);
   const Value date_of_index = dates.of_operands(at);
+  dates.catch_up(array, index);
   const Value date = later(date_of_index, dates.birth(array, index));
   const auto write = [&] {
-    dates.set_birth(array, index, adds ? date : date_of_index);
+    dates.note_write(array, index, adds ? date : date_of_index);
     const Value fitted = codegen_.fit(adds ? old + operand : operand, Range(INT64_MIN, INT64_MAX),
                                       codegen_.program.arrays[array].type);
     write_word(codegen_, array, index, fitted, id_);
@@ -125,7 +126,7 @@ void ThreadWriter::write_store(Pc pc) const {
   check_ownership(at);
   buffer_.store(at.word.array, value(at.word.index), value(at.value));
   const DateCode dates(codegen_, id_);
-  dates.set_birth(at.word.array, value(at.word.index), dates.of_operands(at));
+  dates.note_write(at.word.array, value(at.word.index), dates.of_operands(at));
 }
 
 void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const {

@@ -241,11 +241,11 @@ void PullTable::describe_arrays(std::span<const uint8_t> coverage) {
       for_each_part(program, property.holds, [&](const Expr& part) {
         if (part.op == Op::kWord && (property.point == kNone || coverage[property.point] == 0)) {
           is_watched[part.value] = 1;
-          watches = true;
         }
       });
     }
   }
+  watches = std::ranges::count(is_watched, 1) != 0;
 }
 
 }  // namespace ringcheck::compiler

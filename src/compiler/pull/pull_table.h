@@ -156,8 +156,8 @@ struct PullTable {
   bool has_device_memory = false;
   std::vector<uint32_t> array_of;       // For each word.
   std::vector<uint8_t> is_only_loaded;  // For each array: no adapter reads it.
-  std::vector<uint8_t> is_watched;  // For each array: an invariant reads it, or a cover that is not reached.
-  bool watches = false;             // Some array.
+  std::vector<uint8_t> is_watched;      // For each array: each event on it is visible.
+  bool watches = false;                 // Some array.
 
   BitSet buffered;  // The sizes of all store buffers.
 

@@ -5,12 +5,30 @@
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
+namespace {
 
-uint32_t* birth_of(const Fabric& fabric, State& state, uint32_t thread, uint32_t address) {
+uint32_t* cell_of(const Fabric& fabric, const std::map<uint32_t, uint32_t>& firsts, ThreadState& thread,
+                  uint32_t address) {
   const uint32_t array = fabric.array_of(address);
-  const std::map<uint32_t, uint32_t>& born = fabric.stale().dates(thread).born;
-  if (!born.contains(array)) return nullptr;
-  return &state.threads[thread].dates[born.at(array) + address - fabric.program().arrays[array].first];
+  if (!firsts.contains(array)) return nullptr;
+  return &thread.dates[firsts.at(array) + address - fabric.program().arrays[array].first];
+}
+
+}  // namespace
+
+uint32_t* birth_of(const Move& move, uint32_t thread, uint32_t address) {
+  return cell_of(move.fabric, move.fabric.stale().dates(thread).born, move.state.threads[thread], address);
+}
+
+uint32_t* last_write_of(const Move& move, uint32_t thread, uint32_t address) {
+  return cell_of(move.fabric, move.fabric.stale().dates(thread).written, move.state.threads[thread], address);
+}
+
+void date_write(const Move& move, uint32_t thread, uint32_t address, uint32_t date, bool is_birth) {
+  for (uint32_t* cell :
+       {last_write_of(move, thread, address), is_birth ? birth_of(move, thread, address) : nullptr}) {
+    if (cell != nullptr) *cell = date;
+  }
 }
 
 uint32_t latest_date(const ThreadState& thread) {
@@ -51,7 +69,7 @@ void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t wri
 }
 
 void end_values_lost_before_release(const Move& move, uint32_t thread, uint32_t lock) {
-  if (const uint32_t* released = birth_of(move.fabric, move.state, thread, lock)) {
+  if (const uint32_t* released = birth_of(move, thread, lock)) {
     std::erase_if(move.state.threads[thread].old_values,
                   [&](const OldValue& old) { return old.is_lost_by(*released); });
   }

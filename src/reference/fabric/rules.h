@@ -77,8 +77,10 @@ void forget_dead_old_values(const Move& move, uint32_t thread);
 uint32_t birth_at_age(const Move& move, uint32_t thread, uint32_t address, uint32_t age);
 
 // date_rules.cc
-// Of the word's newest value, for that thread. Null if it keeps none.
-uint32_t* birth_of(const Fabric& fabric, State& state, uint32_t thread, uint32_t address);
+// Two dates of the word's newest value, for that thread. Null if it keeps none.
+uint32_t* birth_of(const Move& move, uint32_t thread, uint32_t address);
+uint32_t* last_write_of(const Move& move, uint32_t thread, uint32_t address);
+void date_write(const Move& move, uint32_t thread, uint32_t address, uint32_t date, bool is_birth = true);
 uint32_t latest_date(const ThreadState& thread);
 // These two are of the instruction that the thread is at. `element` is of an array that it reads, or sets.
 uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thread, int64_t element = 0);

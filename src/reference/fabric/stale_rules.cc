@@ -37,7 +37,7 @@ uint32_t greatest_age(const ThreadState& thread, uint32_t address, uint32_t date
 }
 
 uint32_t birth_at_age(const Move& move, uint32_t thread, uint32_t address, uint32_t age) {
-  const uint32_t* newest = birth_of(move.fabric, move.state, thread, address);
+  const uint32_t* newest = birth_of(move, thread, address);
   if (newest == nullptr) return 0;
   return age == 0 ? *newest : old_values_of(move.state.threads[thread], address)[age - 1].born;
 }
@@ -49,8 +49,7 @@ int64_t load_at_age(State& state, uint32_t thread, uint32_t address, uint32_t ag
   return value;
 }
 
-// A value that is written again keeps its date, since a load can have given the first. A writer renumbers its
-// own dates, once its step is over.
+// A writer renumbers its own dates, once its step is over.
 void remember_old_value(const Move& move, uint32_t address, int64_t new_value, uint32_t writer) {
   const uint32_t array = move.fabric.array_of(address);
   for (uint32_t id = 0; id < move.state.threads.size(); ++id) {
@@ -61,11 +60,10 @@ void remember_old_value(const Move& move, uint32_t address, int64_t new_value, u
     } else if (changes) {
       keep_old_value(move, id, address);
     }
-    uint32_t* birth = birth_of(move.fabric, move.state, id, address);
     if (move.program.arrays[array].is_lock) {
       if (new_value == 0) date_release(move, id, array, writer);
-    } else if (birth != nullptr && changes && !is_buffered(thread, address)) {
-      *birth = latest_date(thread);
+    } else if (id != writer && !is_buffered(thread, address)) {
+      date_write(move, id, address, latest_date(thread), changes);
     }
     if (id != writer) renumber_dates(move, id);
   }

@@ -202,12 +202,6 @@ class ThreadRun {
                     birth_at_age(move_, index_, address, age));
   }
 
-  void date_own_write(uint32_t address, uint32_t date) {
-    if (uint32_t* birth = birth_of(move_.fabric, state_, index_, address)) {
-      *birth = date;
-    }
-  }
-
   void run_load(const Instruction& at, uint32_t age) {
     const uint32_t word = address(at.word);
     date_result(move_, index_, date_of_read(word, age));
@@ -224,7 +218,7 @@ class ThreadRun {
   void store(uint32_t address, int64_t stored) {
     if (move_.program.cpu != Cpu::kSc) {
       self_.stores.push_back({address, stored});
-      date_own_write(address, date_of_operands(move_.fabric, state_, index_));
+      date_write(move_, index_, address, date_of_operands(move_.fabric, state_, index_));
     } else {
       move_.write(address, stored);
     }
@@ -238,6 +232,9 @@ class ThreadRun {
 
   void run_cpu_atomic(const Instruction& at) {
     const uint32_t word = address(at.word);
+    if (const uint32_t* written = last_write_of(move_, index_, word)) {
+      date_write(move_, index_, word, *written);
+    }
     const uint32_t date_of_index = date_of_operands(move_.fabric, state_, index_);
     const uint32_t date = date_of_read(word, 0);
     const int64_t old = load(word, 0);
@@ -246,7 +243,7 @@ class ThreadRun {
       const int64_t update = at.code == Code::kCpuFetchAdd ? *apply(Op::kAdd, old, operand) : operand;
       if (const auto fitted =
               move_.fitted(word, update, fmt::format("a {}", kInstructions[at.code].name), at.where)) {
-        date_own_write(word, at.code == Code::kCpuFetchAdd ? date : date_of_index);
+        date_write(move_, index_, word, at.code == Code::kCpuFetchAdd ? date : date_of_index);
         move_.write(word, *fitted, index_);
       }
     }
