@@ -35,11 +35,10 @@ void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string 
   state.unsaved.insert({Record::kNote, job.id()});
 }
 
-// Nothing that the group made is kept. The members whose own checks failed share the blame with the leader.
+// Nothing that the group made is kept. The members that met a failed check share the blame with the leader.
 void start_afresh(State& state, JobEntry& job, WorkerEntry& leader, const std::string& why) {
   for (const MemberEntry& member : job.members) {
-    const std::string& trouble = member.report.status.last_trouble;
-    if (!trouble.empty() && why.ends_with(trouble))
+    if (member.report.status.met_failed_check)
       job.note.strikes.add(Strike::kCharge, member.worker->name, why, state.now_ms);
   }
   lose_member(state, job, leader, why);

@@ -62,6 +62,7 @@ struct TaskReport {
   bool searched = false;   // It has the search's outcome, and is making the result.
   MemberStatus status;
   std::optional<Failed> failure;
+  uint32_t saved_names = 0;  // As in Group.
 };
 
 struct Report {
@@ -95,6 +96,7 @@ struct Finished {
   JobId job = 0;
   std::string identity;
   JobResult result;
+  uint32_t saved_names = 0;  // As in Group.
 };
 
 // A search has ended, and what is left is to make its result. Sent again after each Hello, unless it has
@@ -158,6 +160,8 @@ struct Group {
   bool trial = false;  // The job is not known to be large.
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;  // How long the job has run so far.
+  // How many of the job's workers its saved note names. A scheduler that knows of fewer has lost the note.
+  uint32_t saved_names = 0;
 };
 
 struct Assign {

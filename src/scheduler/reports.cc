@@ -83,13 +83,16 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
 void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   JobEntry* job = state.find(task.job);
   if (job == nullptr) return state.order(worker, Forget{task.job});
+  if (job->note.identity == task.identity) {
+    if (task.leader) state.note_finding(*job, task.status.finding);
+    begin_again_if_unnamed(state, *job, task.saved_names);
+  }
   if (job->note.identity != task.identity) {
     if (job->member_on(worker) != nullptr) return;
     // It may be a later search, whose note was not saved. The job may need this worker even if it drains.
     state.order(worker, Stop{task.job});
     return state.add_holder(*job, worker);
   }
-  if (task.leader) state.note_finding(*job, task.status.finding);
   if (task.failure && worker.recruit.member == task.member) state.add_member(*job, worker);
   if (Recruit& recruit = worker.recruit; recruit.job == job) {
     if (recruit.member != task.member || !task.compiled || recruit.ready_ms > 0) return;
@@ -256,6 +259,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
   JobEntry* job = state.find(finished.job);
   if (job == nullptr) return state.order(worker, Forget{finished.job});
   if (job->note.identity != finished.identity) return;
+  if (finished.result.trace.empty() && begin_again_if_unnamed(state, *job, finished.saved_names)) return;
   worker.failed_jobs = 0;
   job->note.searched_by.insert(worker.identity());
   acquit(state, *job);

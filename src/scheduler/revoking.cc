@@ -30,6 +30,13 @@ void expel_revoked(State& state) {
   }
 }
 
+bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names) {
+  if (saved_names <= job.note.searched_by.size() || job.result || !job.note.finding.empty()) return false;
+  state.host.log(fmt::format("job {} begins again, as the names of its workers are lost", job.id()));
+  begin_again(state, job);
+  return true;
+}
+
 bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
   if (!state.revoked.covers(worker)) return false;
   state.turned_away[worker] = state.now_ms;
@@ -49,6 +56,7 @@ std::set<WorkerIdentity> find_workers(const State& state, const std::set<std::st
   };
   for (const auto& [name, worker] : state.workers) look_at(worker.identity());
   for (const auto& [worker, heard_ms] : state.turned_away) look_at(worker);
+  for (const auto& [name, heard_ms] : state.other_builds) look_at({.name = name});
   for (const auto& [id, job] : state.jobs) std::ranges::for_each(job.note.searched_by, look_at);
   return found;
 }

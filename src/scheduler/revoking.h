@@ -9,6 +9,10 @@ namespace ringcheck::fleet {
 // Acts on State::revoked: puts those workers out, and begins their jobs again.
 void expel_revoked(State& state);
 
+// For a worker's word on the job's present search. If it shows that the job's note was lost, nobody knows
+// whose work is in that search, so the job begins again. False if it goes on.
+bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names);
+
 // Refuses the worker if it is revoked, and says whether it did.
 bool turn_away(State& state, LinkId link, const WorkerIdentity& worker);
 

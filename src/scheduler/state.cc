@@ -300,7 +300,7 @@ void State::forget_holders(JobEntry& job) {
   while (!job.holders.empty()) forget(job, *job.holders.begin()->second.worker);
 }
 
-std::shared_ptr<const Group> State::next_group(JobEntry& job, double losses) {
+std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   if (std::ranges::all_of(job.members, &MemberEntry::leaving)) {
     for (MemberEntry& member : job.members) member.leaving = false;
   }
@@ -343,6 +343,7 @@ void State::publish(JobEntry& job) {
   if (job.unsent == nullptr) return;
   const bool shares_work = job.members.size() > 1 || job.only_describes();
   const bool waits = shares_work && job.saved_names < job.note.searched_by.size();
+  job.unsent->saved_names = job.saved_names;
   for (MemberEntry& member : job.members) {
     if (!std::exchange(member.started, true))
       order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt});

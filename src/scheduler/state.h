@@ -219,8 +219,8 @@ struct JobEntry : SearchEntry {
   MemberId leader = 0;
   uint64_t term = 0;
   GroupChange change = GroupChange::kNone;
-  std::shared_ptr<const Group> unsent;  // That of `term`, while it waits for the note to be saved.
-  double told_losses = 0;               // See Assignment::losses_per_worker_s.
+  std::shared_ptr<Group> unsent;  // That of `term`, while it waits for the note to be saved.
+  double told_losses = 0;         // See Assignment::losses_per_worker_s.
   uint32_t peak_workers = 0;
 
   // These are found anew for each plan: see candidates.h and failures.h.
@@ -393,7 +393,7 @@ struct State {
  private:
   // Higher than any that this scheduler or an earlier one has given: for terms and members.
   uint64_t next_number();
-  std::shared_ptr<const Group> next_group(JobEntry& job, double losses);
+  std::shared_ptr<Group> next_group(JobEntry& job, double losses);
 
   uint32_t counter_ = 0;
 };

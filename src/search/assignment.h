@@ -110,9 +110,10 @@ struct MemberStatus {
 
   uint32_t recoveries = 0;
   uint32_t failed_checks =
-      0;                      // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
-  std::string last_trouble;   // For the operator's log: why this member last gave up an epoch by itself.
-  bool disk_unsound = false;  // Damage on this member's disk has kept it from a level again and again.
+      0;                     // Levels or audits that did not add up. Faults cause none; bugs and bad RAM do.
+  std::string last_trouble;  // For the operator's log: why this member last gave up an epoch by itself.
+  bool met_failed_check = false;  // That was one of `failed_checks`.
+  bool disk_unsound = false;      // Damage on this member's disk has kept it from a level again and again.
   // The search has passed SearchTuning::large_states or large_us, so Model::optimise() is worth calling, off
   // this thread.
   bool large = false;

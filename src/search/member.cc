@@ -258,6 +258,7 @@ MemberStatus Member::Parts::status() const {
       .recoveries = knowledge.history.recoveries,
       .failed_checks = knowledge.history.failed_checks,
       .last_trouble = follower.last_trouble(),
+      .met_failed_check = follower.met_failed_check(),
       .disk_unsound = follower.disk_unsound(),
       .large = setup.is_large(knowledge)};
   const search::EpochWork* current = follower.epoch_work();

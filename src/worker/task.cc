@@ -73,7 +73,8 @@ void Task::attempt(std::function<Product()> work) {
         if (std::holds_alternative<std::monostate>(*product)) return;
         if (auto* compiled = std::get_if<Compiled>(product.get())) return begin(std::move(*compiled));
         if (auto* result = std::get_if<JobResult>(product.get()))
-          return finish_({job_->id, identity_, std::move(*result)});
+          return finish_(
+              {job_->id, identity_, std::move(*result), group_ == nullptr ? 0 : group_->saved_names});
         fail(std::get<Failed>(std::move(*product)));
       });
 }
@@ -263,6 +264,7 @@ TaskReport Task::report() const {
   report.group_size = group_->peers.size();
   report.leader = group_->assignment.leader == self_;
   report.recoveries = group_->recoveries;
+  report.saved_names = group_->saved_names;
   report.elapsed_ms = elapsed_ms();
   report.idle_ms = static_cast<int64_t>(idle_us_ / 1000);
   report.status = status_;

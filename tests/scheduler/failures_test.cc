@@ -454,6 +454,17 @@ TEST_F(Blame, AnUnsoundSearchStartsAfreshElsewhere) {
   EXPECT_EQ(saved[job], "unreplayed");
 }
 
+TEST_F(Blame, AMemberThatMetAFailedCheckSharesTheLeadersCharge) {
+  add_workers({4, 4, 4, 4, 4});
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 3});
+  run_for(300);
+  reports[2].tasks.at(0).status.met_failed_check = true;
+  run_for(100);
+  reports[1].tasks.at(0).failure = Failed{Failed::kUnsound, "it broke"};
+  run_for(500);
+  for (const LinkId link : {1, 2, 3, 4, 5}) EXPECT_EQ(worker(link).state, link <= 2 ? "idle" : "busy");
+}
+
 TEST(FailingDisk, AJobOfFixedSizeLeavesItOrElseWaitsForIt) {
   for (const size_t workers : {4, 3}) {
     ModelFleet fleet(workers);

@@ -57,6 +57,24 @@ TEST_F(Revoking, AJobBeginsAgainThoughItsRevokedWorkerHasLeftIt) {
   EXPECT_THAT(named(), ElementsAre("2"));
 }
 
+TEST_F(Revoking, AJobWhoseNoteIsLostBeginsAgain) {
+  add_workers({4, 4});
+  for (const bool has_ended : {false, true}) {
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
+    run_for(300);
+    const TaskReport last = task();
+    reports[1].tasks.clear();
+    if (has_ended) reports[2].tasks.clear();
+    note.clear();
+    change_scheduler();
+    if (has_ended) scheduler->receive(2, Finished{job, last.identity, {"safe", ""}, last.saved_names});
+    run_for(5000);
+    EXPECT_EQ(placed.back().start.job->attempt, 1);
+    EXPECT_FALSE(saved.contains(job));
+    finish();
+  }
+}
+
 TEST_F(Revoking, AFoundViolationIsReplayedElsewhere) {
   add_workers({4, 4});
   submit();

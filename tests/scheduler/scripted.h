@@ -31,6 +31,7 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
     } else if (const auto* assign = std::get_if<Assign>(&message)) {
       tasks.at(0).term = assign->group->assignment.term;
       tasks.at(0).group_size = 1;
+      tasks.at(0).saved_names = assign->group->saved_names;
       tasks.at(0).leader = tasks.at(0).trial = tasks.at(0).guest = true;
     } else {
       tasks.clear();

@@ -302,5 +302,16 @@ TEST_F(OneWorker, AJobThatIsForgottenWhileItCompilesLeavesNothing) {
   EXPECT_THAT(folders, ElementsAre(99));
 }
 
+TEST_F(OneWorker, OnceRevokedItDropsAllThatItHolds) {
+  worker.receive(1, Beat{1});
+  start(1, 5, 4);
+  run(200);
+  ASSERT_EQ(sent_on<Finished>(1).size(), 1);
+  worker.receive(1, Refusal{"it is revoked", true});
+  worker.receive(2, Beat{2});
+  EXPECT_TRUE(worker.idle() && folders.empty());
+  EXPECT_TRUE(sent_on<Finished>(2).empty());
+}
+
 }  // namespace
 }  // namespace ringcheck::fleet

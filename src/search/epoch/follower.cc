@@ -114,6 +114,7 @@ void Follower::give_up(Trouble trouble) {
     failed_own_check_ = trouble.what;
   }
   last_trouble_ = trouble.what;
+  met_failed_check_ = trouble.kind == TroubleKind::kFailedCheck;
   last_.trouble = std::move(trouble);
   halt();
   if (!survey_) {

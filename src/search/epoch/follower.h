@@ -32,6 +32,7 @@ class Follower {
   uint64_t memory_bytes() const { return share_ ? share_->memory_bytes() : 0; }
   const std::string& last_trouble() const { return last_trouble_; }
   const std::string& failed_own_check() const { return failed_own_check_; }
+  bool met_failed_check() const { return met_failed_check_; }
   bool disk_unsound() const { return disk_unsound_; }
 
   void enter(Epoch epoch, MemberId leader);
@@ -87,6 +88,7 @@ class Follower {
   std::vector<MemberId> last_members_;
   std::string last_trouble_;
   std::string failed_own_check_;
+  bool met_failed_check_ = false;
   bool disk_unsound_ = false;
   std::map<uint32_t, uint32_t> damages_;  // By the number of levels that had been closed or walked back.
 };
