@@ -1,6 +1,6 @@
 # `check` wrote a trace that `replay` refused
 
-State: partly fixed
+State: fixed
 
 Found by a review of the code (a model). A run of 28,000 wide writes gave a file of over 64 MiB.
 
@@ -14,5 +14,16 @@ parsed a second time.
 
 **Test.** `TraceFile.OneOfOver64MiBIsReadBack`.
 
-**What is left.** A violation whose trace passes 512 MiB still has none. Some limit must remain: a trace lists every literal step, a variant can make as many as it likes, and
-each coordinator must hold the trace whole. A denser format would only move the limit, and was not tried. The reason names the violation's kind and depth, and the result has its path. No test shows that, since writing such a trace takes gigabytes.
+## Past 512 MiB
+
+The violation then ended `incomplete`. A run of 77,000 rounds of wide writes showed it, after several minutes and 3.1 GiB.
+
+The proposal was to store the search's path, which had 1.6 MB. But a path means something only to the build that found it, and a trace must replay in every later release. So a trace still lists
+literal steps, and from 2,000,000 on it packs them with zstd as they are made. Spelling out, making, replaying and telling are all streams, so the memory is that of one block.
+
+The story of a run keeps a record for each request, so it cannot be a stream. A packed trace tells only its first faults and last steps. That is less than 0.4.0 told of traces between 2 and 40 million
+steps. I chose the lower threshold since those took up to 3 GiB, and a violation that a small worker cannot replay is lost too.
+
+**What is left.** The file's limit stands. It now takes a run of hundreds of millions of steps with no pattern.
+
+**Tests.** `TraceFile.APackedOneHasTheSameStepsAndNoticesDamage`, and `test_a_run_of_millions_of_literal_steps_has_a_small_trace_that_replays`.

@@ -7,5 +7,7 @@ add_custom_command(
   DEPENDS ${all_sources} ${PROJECT_SOURCE_DIR}/cmake/build_id.cmake
   COMMENT "Hashing the sources for the build id")
 
-ringcheck_layer(base fmt::fmt nlohmann_json::nlohmann_json Threads::Threads)
+find_package(OpenSSL REQUIRED)
+pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+ringcheck_layer(base fmt::fmt nlohmann_json::nlohmann_json Threads::Threads OpenSSL::Crypto PkgConfig::zstd)
 target_sources(rc_base PRIVATE ${build_id_source})

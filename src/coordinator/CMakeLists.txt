@@ -1,10 +1,9 @@
 find_package(Boost 1.81 REQUIRED)
 find_package(OpenSSL REQUIRED)
 find_package(spdlog REQUIRED)
-pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 
 ringcheck_layer(coordinator rc_report rc_net rc_compiler rc_scheduler
-                Boost::headers OpenSSL::SSL spdlog::spdlog PkgConfig::zstd)
+                Boost::headers OpenSSL::SSL spdlog::spdlog)
 
 target_compile_definitions(rc_coordinator PRIVATE
   "RINGCHECK_RELEASE=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH}")

@@ -33,11 +33,12 @@ std::optional<State> last_state(const Program& program, const Trace& trace) {
   const Fabric fabric(program, {.repaired_losses = true});
   State state;
   fabric.start(state);
-  for (const Step step : trace.steps()) {
-    if (!fabric.enabled(state, step)) return std::nullopt;
+  const bool runs = trace.each_step([&](Step step) {
+    if (!fabric.enabled(state, step)) return false;
     fabric.apply(state, step);
-  }
-  return state;
+    return true;
+  });
+  return runs ? std::optional(std::move(state)) : std::nullopt;
 }
 
 bool replays_on(const Program& program, const Trace& trace) {
@@ -190,8 +191,10 @@ Footing footing_of(const Program& written, const Program& searched, const Trace&
 
 Replayed replay_found(const Program& written, const Program& searched, const FoundViolation& found) {
   try {
-    const SpeltPath spelt = spell_out(searched, found.path, found.kind);
-    const Trace trace = make_trace(*merged_semantics(searched), spelt.steps, found.kind, &spelt.lengths);
+    const auto semantics = merged_semantics(searched);
+    TraceMaker maker(*semantics);
+    spell_out(searched, found.path, found.kind, std::ref(maker));
+    const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
     Footing footing = footing_of(written, searched, trace);
     if (!footing.needs.empty()) return {.needs = std::move(footing.needs)};

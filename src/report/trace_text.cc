@@ -196,8 +196,9 @@ std::string trace_text(const Program& program, const Narration& narration, const
     }
     events += printer.lines(i);
   }
-  std::string out = fmt::format("Trace of {}{}:\n{}", counted(count, "event"),
-                                folded ? " (--full shows them all)" : "", events);
+  std::string out = narration.is_too_long ? ""
+                                          : fmt::format("Trace of {}{}:\n{}", counted(count, "event"),
+                                                        folded ? " (--full shows them all)" : "", events);
   const Violation& violation = narration.violation;
   out += style.paragraph("  => ", fmt::format("{}: {}", name_of(violation.kind), violation.message),
                          TextStyle::kRed);

@@ -1,4 +1,5 @@
 """`check` ends on variants that run for long without a step, or without a delivery."""
+import json
 from pathlib import Path
 
 import pytest
@@ -121,3 +122,34 @@ invariant h.x != 3;
 def test_a_step_past_a_limit_hides_no_violation_of_a_state(tmp_path, engine):
     violation = check(tmp_path, BROKEN_BEFORE_A_LONG_STEP, *engine, status=1)["violation"]
     assert violation["kind"] == "invariant" and violation["minimal"]
+
+
+LONG_RUN = """param ROUNDS = 4000;
+fabric { loss = 1; }
+host tx { }
+host rx { mem slot[64]: bool; }
+qp link: tx <-> rx { placement = word; depth = 8; unplaced = 9; }
+qp probe: tx <-> rx { }
+process producer on tx {
+  write(probe, rx.slot[0], true);
+  if (poll(probe) != OK) {
+    for (n in 1..ROUNDS) {
+      write(link, rx.slot[0], {true for w in 0..63}, signaled = false);
+      write(link, rx.slot[0], {true for w in 0..63}, signaled = false);
+      write(link, rx.slot[0], {true for w in 0..63});
+      poll(link);
+    }
+    assert(false, "the end");
+  }
+}
+"""
+
+
+def test_a_run_of_millions_of_literal_steps_has_a_small_trace_that_replays(tmp_path):
+    trace = tmp_path / "long.trace"
+    result = check(tmp_path, LONG_RUN, "--exhaustive", "--workers=1", "--trace-out", trace, status=1)
+    assert result["depth"] > 4000
+    assert trace.stat().st_size < 8 << 20 and json.loads(trace.read_text())["packed"]
+    shown = " ".join(run("replay", trace, "--html", tmp_path / "long.html", status=1).stdout.split())
+    assert f"depth {result['depth']}" in shown and "times out on probe" in shown and "the end" in shown
+    assert "cannot be tried on another variant" in run("replay", trace, "-DROUNDS=2", status=2).stderr

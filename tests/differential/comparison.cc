@@ -200,8 +200,9 @@ std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, con
     expect(may_be_deeper || pulled.path.size() <= small_depth,
            "pulled steps meet a violation at depth {}, and small ones at {}", pulled.path.size(),
            small_depth);
-    const SpeltPath spelt = spell_out(model, pulled.path, *pulled.kind);
-    make_trace(semantics, spelt.steps, *pulled.kind, &spelt.lengths);
+    TraceMaker maker(semantics);
+    spell_out(model, pulled.path, *pulled.kind, std::ref(maker));
+    maker.finish(*pulled.kind);
   } else {
     expect_same_points(program, coverage, pulled.coverage(), "pulled");
   }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "reference/trace/step_text.h"
 #include "reference/variants.h"
 
 namespace ringcheck {
@@ -46,6 +47,22 @@ TEST_F(TraceFile, OneOfOver64MiBIsReadBack) {
   EXPECT_EQ(reading(write_trace(trace_)), "accepted");
 }
 
+TEST_F(TraceFile, APackedOneHasTheSameStepsAndNoticesDamage) {
+  const Trace plain = trace_;
+  trace_.packed = {pack_groups({plain.groups[0], {}}), pack_groups({plain.groups[1]})};
+  trace_.packed_depth = 3;
+  trace_.groups.erase(trace_.groups.begin(), trace_.groups.begin() + 2);
+  const std::string text = write_trace(trace_);
+  EXPECT_EQ(read_trace(text).steps(), plain.steps());
+  EXPECT_EQ(read_trace(text).depth(), plain.depth() + 1);
+  EXPECT_EQ(replaying(), "accepted");
+  for (size_t at = text.find("\"packed\""); at < text.find("\"steps\""); ++at) {
+    std::string damaged = text;
+    damaged[at] ^= 1;
+    EXPECT_NE(reading(damaged), "accepted") << "byte " << at;
+  }
+}
+
 TEST_F(TraceFile, NoChangedByteGivesAnotherTrace) {
   for (size_t at = 0; at < text_.size(); ++at) {
     std::string damaged = text_;
@@ -64,7 +81,7 @@ TEST_F(TraceFile, SaysWhyItIsRefused) {
   EXPECT_THAT(reading("[1]"), testing::HasSubstr("`format`"));
   EXPECT_THAT(reading(std::string(1'000'000, '[')), testing::HasSubstr("nested"));
   EXPECT_THAT(reading(std::string(kMaxTraceBytes + 1, ' ')), testing::HasSubstr("larger than 512 MiB"));
-  EXPECT_THAT(with("version", 3), testing::HasSubstr("format version 3"));
+  EXPECT_THAT(with("version", 4), testing::HasSubstr("format version 4"));
   EXPECT_THAT(with("fabric", 99), testing::HasSubstr("version 99 of the fabric"));
   EXPECT_THAT(with("depth", 3), testing::HasSubstr("checksum"));
   EXPECT_THAT(with("note", "added"), testing::HasSubstr("checksum"));

@@ -20,8 +20,10 @@ Trace replayed_violation(const Program& program) {
   const SearchOutcome outcome = search_on_threads(compile(program), {});
   const FoundViolation found = outcome.violation.value_or(FoundViolation{.minimal = false});
   EXPECT_TRUE(found.minimal) << outcome.reason;
-  const SpeltPath spelt = spell_out(program, found.path, found.kind);
-  return make_trace(*merged_semantics(program), spelt.steps, found.kind, &spelt.lengths);
+  const auto semantics = merged_semantics(program);
+  TraceMaker maker(*semantics);
+  spell_out(program, found.path, found.kind, std::ref(maker));
+  return maker.finish(found.kind);
 }
 
 TEST(Limits, AStepThatTakesNoPartKeepsNoTraceFromReplaying) {

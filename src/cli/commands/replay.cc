@@ -185,6 +185,10 @@ ExitStatus run_replay(const ReplayOptions& options) {
       return ExitStatus::kViolation;
     }
     const Trace trace = read_trace(text);
+    if (!trace.packed.empty()) {
+      throw InputError(fmt::format("{}: error: a trace of over {} cannot be tried on another variant",
+                                   options.trace, counted(kPackedSteps, "literal step")));
+    }
     return replay_changed(build_program(trace.variant), trace, options);
   } catch (const ReplayError& error) {
     if (options.trace.ends_with(".ring")) {

@@ -1,6 +1,8 @@
 #include "compiler/pull/spell_out.h"
 
 #include <algorithm>
+#include <utility>
+#include <vector>
 
 #include "compiler/expander/rest_judge.h"
 #include "compiler/pull/outrun_values.h"
@@ -23,29 +25,24 @@ class Speller {
     stepper_.kernel = &model.kernel();
   }
 
-  SpeltPath spell(std::span<const StepId> path, ViolationKind kind) {
+  void spell(std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take) {
     for (const StepId step : path) {
-      const size_t before = spelt_.steps.size();
       running_ = running_ && (is_pulled(step) ? take_pulled(step - pulled_step_id(0)) : take_small(step));
       if (running_) {
         outrun_.blank(state_.data());
       }
-      if (spelt_.steps.size() == before) {
-        spelt_.steps.push_back(step);
-      }
-      spelt_.lengths.push_back(spelt_.steps.size() - before);
+      if (spelt_.empty()) spelt_.push_back(step);
+      take(std::exchange(spelt_, {}), false);
     }
-    if (running_) {
-      come_to_rest(kind);
-    }
-    return std::move(spelt_);
+    if (running_) come_to_rest(kind);
+    take(spelt_, true);
   }
 
  private:
   void append(std::span<const SmallStep> path) {
     for (const auto [index, choice] : path) {
       const Action& action = model_.table.actions[index];
-      spelt_.steps.push_back(step_id(action.kind, action.actor, choice));
+      spelt_.push_back(step_id(action.kind, action.actor, choice));
     }
   }
 
@@ -104,23 +101,24 @@ class Speller {
   OutrunValues outrun_;
   std::vector<uint64_t> state_;
   bool running_;
-  SpeltPath spelt_;
+  std::vector<StepId> spelt_;
 };
 
 }  // namespace
 }  // namespace compiler
 
-SpeltPath spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind) {
-  return compiler::Speller(dynamic_cast<const compiler::NativeModel&>(model)).spell(path, kind);
+void spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take) {
+  compiler::Speller(dynamic_cast<const compiler::NativeModel&>(model)).spell(path, kind, take);
 }
 
-SpeltPath spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind) {
+void spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind,
+               const SpeltSteps& take) {
   const bool can_be_at_rest =
       kind == ViolationKind::kStuck || kind == ViolationKind::kFinal || kind == ViolationKind::kRange;
   if (can_be_at_rest || std::ranges::any_of(path, compiler::is_pulled)) {
-    return spell_out(*compile(program), path, kind);
+    return spell_out(*compile(program), path, kind, take);
   }
-  return {{path.begin(), path.end()}, std::vector<size_t>(path.size(), 1)};
+  for (const StepId& step : path) take({&step, 1}, false);
 }
 
 }  // namespace ringcheck

@@ -1,25 +1,24 @@
 // Turns a path of the search into small steps, which the reference checker can follow.
 #pragma once
 
+#include <functional>
 #include <span>
-#include <vector>
 
 #include "compiler/model.h"
 #include "language/program.h"
 
 namespace ringcheck {
 
-struct SpeltPath {
-  std::vector<StepId> steps;
-  // How many of them each step of the path stands for. The rest lead to where `stuck` or `final` was judged.
-  std::vector<size_t> lengths;
-};
+// Takes the small steps that one step of the path stands for. Those that `close` it come last, if at all, and
+// lead to where `stuck` or `final` was judged.
+using SpeltSteps = std::function<void(std::span<const StepId> steps, bool close)>;
 
 // The path may mix pulled steps and small ones. If it cannot be followed, what is left of it is passed on as
 // it is. `model` must be one that compile() gave.
-SpeltPath spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind);
+void spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take);
 
 // Likewise, but compiles the program if it must.
-SpeltPath spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind);
+void spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind,
+               const SpeltSteps& take);
 
 }  // namespace ringcheck

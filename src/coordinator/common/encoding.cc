@@ -1,26 +1,10 @@
 #include "coordinator/common/encoding.h"
 
-#include <openssl/evp.h>
 #include <openssl/sha.h>
-#include <zstd.h>
 
 #include <boost/algorithm/hex.hpp>
-#include <cstring>
-#include <memory>
-#include <stdexcept>
-
-#include "base/error.h"
-#include "base/service_limits.h"
 
 namespace ringcheck::coordinator {
-namespace {
-
-const unsigned char* octets(std::string_view text) {
-  return reinterpret_cast<const unsigned char*>(text.data());
-}
-unsigned char* writable_octets(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
-
-}  // namespace
 
 std::string to_hex(std::string_view bytes) {
   std::string hex;
@@ -36,53 +20,11 @@ std::optional<std::string> from_hex(std::string_view hex) {
   }
 }
 
-std::string to_base64(std::string_view bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(writable_octets(text), octets(bytes), static_cast<int>(bytes.size())));
-  return text;
-}
-
-std::string from_base64(std::string_view text) {
-  std::string bytes(text.size() / 4 * 3 + 3, '\0');
-  const int size = EVP_DecodeBlock(writable_octets(bytes), octets(text), static_cast<int>(text.size()));
-  if (size < 0) throw std::runtime_error("text is not base64");
-  // OpenSSL counts the padding as bytes.
-  bytes.resize(size - (text.ends_with("==") ? 2 : text.ends_with('=') ? 1 : 0));
-  return bytes;
-}
-
 std::string content_hash(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(octets(bytes), bytes.size(), writable_octets(digest));
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+         reinterpret_cast<unsigned char*>(digest.data()));
   return to_hex(digest.substr(0, 16));
-}
-
-std::string compress(std::string_view bytes) {
-  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(), ZSTD_freeCCtx);
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
-  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
-  const size_t size = ZSTD_compress2(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size());
-  ensure(ZSTD_isError(size) == 0, "zstd could not compress");
-  frame.resize(size);
-  return frame;
-}
-
-std::string expand(std::string_view frame) {
-  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size > kMaxExpandedBytes) throw std::runtime_error("a stored value has a damaged header");
-  std::string bytes(size, '\0');
-  if (ZSTD_decompress(bytes.data(), bytes.size(), frame.data(), frame.size()) != size) {
-    throw std::runtime_error("a stored value fails its checksum");
-  }
-  return bytes;
-}
-
-std::optional<std::string> try_expand(std::string_view frame) {
-  try {
-    return expand(frame);
-  } catch (const std::runtime_error&) {
-    return std::nullopt;
-  }
 }
 
 }  // namespace ringcheck::coordinator

@@ -8,6 +8,7 @@
 #include "reference/fabric/names.h"
 #include "reference/trace/cells.h"
 #include "reference/trace/history.h"
+#include "reference/trace/long_run.h"
 #include "reference/trace/step_words.h"
 #include "reference/trace/summary.h"
 
@@ -35,6 +36,11 @@ class Narrator {
     std::vector<Step> continuation = trace.continuation.value_or(std::vector<Step>());
     told_.violation = trace.continuation ? trace.violation : replay(program_, trace, &continuation);
     told_.depth = trace.depth();
+    if (!trace.packed.empty()) {
+      told_.summary = sentences_of_long_run(program_, trace, told_.violation);
+      told_.is_too_long = true;
+      return std::move(told_);
+    }
     tell_steps(trace.opening, 0, false);
     for (uint32_t group = 0; group < trace.depth(); ++group) {
       tell_steps(trace.groups[group], group + 1, false);

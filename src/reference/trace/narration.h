@@ -71,6 +71,7 @@ struct Narration {
   std::vector<Cell> cells;
   std::vector<RequestStory> requests;
   std::vector<Event> events;
+  bool is_too_long = false;  // The trace is packed, and only `summary` tells of its steps.
 };
 
 // Replays the trace, unless make_trace() has, and throws as replay() does. `program` is

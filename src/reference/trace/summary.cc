@@ -338,6 +338,15 @@ std::string Summary::two_sends() const {
                                      named(last));
 }
 
+std::string closing_sentence(const Program& program, const Violation& violation) {
+  const std::string_view message = violation.message;
+  const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
+  if (violation.kind == ViolationKind::kStuck) return "In the end " + stated;
+  const bool in_users_words = violation.kind == ViolationKind::kAssertion && !message.starts_with('`');
+  return fmt::format("At {}, {}{}", file_and_line(program.variant, violation.where),
+                     in_users_words ? "an assertion fails: " : "", stated);
+}
+
 std::vector<std::string> Summary::sentences(const Violation& violation, const State& last, bool step_failed) {
   keep_causes_of_hang();
   explain_failures();
@@ -348,8 +357,6 @@ std::vector<std::string> Summary::sentences(const Violation& violation, const St
   if (std::string sends = two_sends(); violation.kind == ViolationKind::kDuplicate && !sends.empty()) {
     texts.push_back(std::move(sends));
   }
-  const std::string_view message = violation.message;
-  const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
   if (violation.kind == ViolationKind::kStuck || violation.kind == ViolationKind::kOverflow) {
     add_full_queues(fabric_, last, violation.kind == ViolationKind::kStuck, texts);
   }
@@ -358,17 +365,14 @@ std::vector<std::string> Summary::sentences(const Violation& violation, const St
       texts.push_back(std::move(cause));
     }
     std::ranges::copy(guards.sentences, std::back_inserter(texts));
-    texts.push_back("In the end " + stated);
   } else {
     std::string note = violation.kind == ViolationKind::kFinal ? busy_service(fabric_, last)
                                                                : intrusion(violation.kind, last);
     if (!note.empty()) {
       texts.push_back(std::move(note));
     }
-    const bool in_users_words = violation.kind == ViolationKind::kAssertion && !message.starts_with('`');
-    texts.push_back(fmt::format("At {}, {}{}", file_and_line(fabric_.program().variant, violation.where),
-                                in_users_words ? "an assertion fails: " : "", stated));
   }
+  texts.push_back(closing_sentence(fabric_.program(), violation));
   return texts;
 }
 

@@ -17,6 +17,9 @@
 
 namespace ringcheck {
 
+// It states the violation.
+std::string closing_sentence(const Program& program, const Violation& violation);
+
 // Not thread-safe.
 class Summary {
  public:

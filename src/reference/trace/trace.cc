@@ -9,6 +9,7 @@
 #include "language/frontend.h"
 #include "reference/stuck/hang.h"
 #include "reference/trace/needless.h"
+#include "reference/trace/step_text.h"
 
 namespace ringcheck {
 namespace {
@@ -19,22 +20,23 @@ struct Replayed {
   std::string obstacle;  // Why the run could not go on to its last step; empty if it did.
 };
 
-Replayed run_steps(const Fabric& fabric, const std::vector<Step>& steps) {
+Replayed run_steps(const Fabric& fabric, const Trace& trace) {
   Replayed replayed;
   replayed.outcome = fabric.start(replayed.state);
-  for (size_t index = 0; index < steps.size(); ++index) {
+  size_t taken = 0;
+  trace.each_step([&](Step step) {
     if (!replayed.outcome.ok()) {
       replayed.obstacle =
-          fmt::format("the run is over after {} of its {} literal steps", index, steps.size());
-      break;
+          fmt::format("the run is over after {} of its {} literal steps", taken, trace.literal_steps());
+    } else if (!fabric.enabled(replayed.state, step)) {
+      replayed.obstacle = fmt::format("literal step {} of {}, `{}`, is not enabled", taken + 1,
+                                      trace.literal_steps(), name_of(step.kind));
+    } else {
+      replayed.outcome = fabric.apply(replayed.state, step);
+      ++taken;
     }
-    if (!fabric.enabled(replayed.state, steps[index])) {
-      replayed.obstacle = fmt::format("literal step {} of {}, `{}`, is not enabled", index + 1, steps.size(),
-                                      name_of(steps[index].kind));
-      break;
-    }
-    replayed.outcome = fabric.apply(replayed.state, steps[index]);
-  }
+    return replayed.obstacle.empty();
+  });
   return replayed;
 }
 
@@ -61,7 +63,7 @@ std::optional<Violation> violation_at(const Fabric& fabric, const Replayed& repl
 
 Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind,
                     std::vector<Step>* continuation) {
-  const Replayed replayed = run_steps(fabric, trace.steps());
+  const Replayed replayed = run_steps(fabric, trace);
   if (!replayed.obstacle.empty()) {
     throw ReplayError(replayed.obstacle);
   }
@@ -118,7 +120,7 @@ std::optional<Groups> with_arrivals_first(const Groups& groups, size_t group, si
 // state in as many steps. The first is the everyday lost acknowledgement, so a trace shows a late arrival
 // only when it matters.
 void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
-  const Replayed original = run_steps(fabric, trace.steps());
+  const Replayed original = run_steps(fabric, trace);
   if (!original.obstacle.empty()) {
     return;
   }
@@ -132,7 +134,7 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
       }
       if (std::optional<Groups> other = with_arrivals_first(trace.groups, group, found - steps.begin())) {
         trace.groups.swap(*other);
-        const Replayed replayed = run_steps(fabric, trace.steps());
+        const Replayed replayed = run_steps(fabric, trace);
         // A step that fails in the same words needs no more: the rest of its state is never looked at.
         const bool same_end = original.outcome.kind == Outcome::kViolation
                                   ? replayed.outcome.violation.message == original.outcome.violation.message
@@ -146,70 +148,84 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
   }
 }
 
-void join_groups(const std::vector<size_t>& lengths, Trace& trace) {
-  const std::vector<std::vector<Step>> parts = std::exchange(trace.groups, {});
-  auto part = parts.begin();
-  const auto join = [&](size_t length) {
-    std::vector<Step> steps;
-    for (; length > 0; --length, ++part) {
-      steps.insert(steps.end(), part->begin(), part->end());
-    }
-    return steps;
-  };
-  std::ranges::transform(lengths, std::back_inserter(trace.groups), join);
-  trace.closing = join(parts.end() - part);
-}
-
 Trace finish_trace(const Fabric& fabric, Trace trace, ViolationKind kind) {
   trace.variant = fabric.program().variant;
-  prefer_lost_acknowledgements(fabric, trace);
-  drop_needless_steps(fabric, trace, kind);
+  if (trace.packed.empty()) {
+    prefer_lost_acknowledgements(fabric, trace);
+    drop_needless_steps(fabric, trace, kind);
+  }
   trace.violation = replay_to(fabric, trace, kind, &trace.continuation.emplace());
   return trace;
 }
 
 }  // namespace
 
+bool Trace::each_step(const std::function<bool(Step)>& take) const {
+  const auto takes_all = [&](const std::vector<Step>& steps) {
+    return std::ranges::all_of(steps, std::cref(take));
+  };
+  const auto takes_block = [&](const std::string& block) { return each_packed_step(block, take); };
+  return takes_all(opening) && std::ranges::all_of(packed, takes_block) &&
+         std::ranges::all_of(groups, takes_all) && takes_all(closing);
+}
+
+size_t Trace::literal_steps() const {
+  size_t count = 0;
+  each_step([&](Step) { return ++count > 0; });
+  return count;
+}
+
 std::vector<Step> Trace::steps() const {
-  std::vector<Step> all = opening;
-  for (const std::vector<Step>& group : groups) {
-    all.insert(all.end(), group.begin(), group.end());
-  }
-  all.insert(all.end(), closing.begin(), closing.end());
+  std::vector<Step> all;
+  each_step([&](Step step) {
+    all.push_back(step);
+    return true;
+  });
   return all;
 }
 
-Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind,
-                 const std::vector<size_t>* lengths) {
-  Trace trace;
-  State state;
-  bool running = true;
+TraceMaker::TraceMaker(const Semantics& semantics) : semantics_(semantics) {
   semantics.start(nullptr, [&](const Transition& start) {
-    trace.opening.assign(start.steps.begin(), start.steps.end());
-    state = start.state;
-    running = start.outcome.ok();
+    trace_.opening.assign(start.steps.begin(), start.steps.end());
+    state_ = start.state;
+    running_ = start.outcome.ok();
   });
-  for (const StepId id : path) {
+}
+
+void TraceMaker::operator()(std::span<const StepId> steps, bool closes) {
+  std::vector<Step> literal;
+  for (const StepId id : steps) {
     std::optional<State> next;
-    if (running) {
-      semantics.follow(state, id, [&](const Transition& transition) {
+    if (running_) {
+      semantics_.follow(state_, id, [&](const Transition& transition) {
         if (!next) {
-          trace.groups.emplace_back(transition.steps.begin(), transition.steps.end());
+          literal.insert(literal.end(), transition.steps.begin(), transition.steps.end());
           next = transition.state;
-          running = transition.outcome.ok();
+          running_ = transition.outcome.ok();
         }
       });
     }
-    if (!next) {
-      throw ReplayError(
-          fmt::format("step {} of {}, with the id {}, is not enabled", trace.depth() + 1, path.size(), id));
-    }
-    state = std::move(*next);
+    if (!next)
+      throw ReplayError(fmt::format("step {}, with the id {}, is not enabled", trace_.depth() + 1, id));
+    state_ = std::move(*next);
   }
-  if (lengths != nullptr) {
-    join_groups(*lengths, trace);
+  unpacked_steps_ += literal.size();
+  (closes ? trace_.closing : trace_.groups.emplace_back()) = std::move(literal);
+  if (unpacked_steps_ >= kPackedSteps) {
+    trace_.packed_depth = trace_.depth();
+    trace_.packed.push_back(pack_groups(std::exchange(trace_.groups, {})));
+    unpacked_steps_ = 0;
   }
-  return finish_trace(semantics.fabric(), std::move(trace), kind);
+}
+
+Trace TraceMaker::finish(ViolationKind kind) {
+  return finish_trace(semantics_.fabric(), std::move(trace_), kind);
+}
+
+Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind) {
+  TraceMaker maker(semantics);
+  for (const StepId& id : path) maker({&id, 1}, false);
+  return maker.finish(kind);
 }
 
 Trace make_trace(const Program& program, std::span<const Step> steps, ViolationKind kind) {

@@ -4,6 +4,7 @@
 // keep no state, so any number of threads may call them.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,13 +18,16 @@
 
 namespace ringcheck {
 
-inline constexpr int kTraceFormatVersion =
-    2;  // Version 1 has no `build` or `fabric`, and means the first fabric.
+// Version 1 has no `build` or `fabric`, and means the first fabric. Only version 3 has `packed`.
+inline constexpr int kTraceFormatVersion = 3;
+
+// Whenever a trace that is being made has so many literal steps in `groups`, it packs them.
+inline constexpr size_t kPackedSteps = 2'000'000;
 
 struct Trace {
   Variant variant;
   std::vector<Step> opening;              // Before the search's first state.
-  std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search.
+  std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search, after `packed`.
   std::vector<Step> closing;              // From the search's last state to the one that has the violation.
   Violation violation;
   std::string build{build_id()};  // That found it. A file of version 1 does not say, and this is empty.
@@ -32,8 +36,15 @@ struct Trace {
   // It has been replayed before and is now only to be shown, so a large hang need not be confirmed again.
   bool confirmed = false;
 
-  size_t depth() const { return groups.size(); }
-  std::vector<Step> steps() const;  // All three parts, in order.
+  std::vector<std::string> packed;  // The first groups of a long run, as blocks of pack_groups().
+  size_t packed_depth = 0;
+
+  size_t depth() const { return packed_depth + groups.size(); }
+  size_t literal_steps() const;
+  std::vector<Step> steps() const;  // All parts, in order. Those of a packed trace can take gigabytes.
+
+  // Calls `take` with each of those, for as long as it gives true, and says whether it always did.
+  bool each_step(const std::function<bool(Step)>& take) const;
 };
 
 // A trace that is damaged, or does not end in its violation.
@@ -57,10 +68,24 @@ inline Trace read_confirmed_trace(std::string_view text) {
 
 // The trace of a path from the initial state. For the violation of a step, the last StepId is the failing
 // step. Throws ReplayError unless the path's literal steps replay to a violation of this kind.
-// With `lengths`, each step of the search is so many steps of the path, and any that are left close the
-// trace.
-Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind,
-                 const std::vector<size_t>* lengths = nullptr);
+Trace make_trace(const Semantics& semantics, std::span<const StepId> path, ViolationKind kind);
+
+// The same, for a path that is given piece by piece, and so need not be held. For one thread.
+class TraceMaker {
+ public:
+  explicit TraceMaker(const Semantics& semantics);
+
+  // The steps that one step of the search stands for, or those that close the trace.
+  void operator()(std::span<const StepId> steps, bool closes);
+  Trace finish(ViolationKind kind);
+
+ private:
+  const Semantics& semantics_;
+  Trace trace_;
+  State state_;
+  bool running_ = true;
+  size_t unpacked_steps_ = 0;
+};
 
 // The trace of a run that is given as literal steps, one to a group. Throws as make_trace() does.
 Trace make_trace(const Program& program, std::span<const Step> steps, ViolationKind kind);

@@ -4,11 +4,11 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "base/json_limits.h"
 #include "language/frontend.h"
+#include "reference/trace/step_text.h"
 #include "reference/trace/trace.h"
 
 namespace ringcheck {
@@ -19,24 +19,12 @@ using Json = nlohmann::json;
 constexpr std::string_view kTraceFormat = "ringcheck-trace";
 constexpr size_t kMaxTraceNesting = 8;
 
-[[noreturn]] void reject(std::string_view why) {
-  throw ReplayError(fmt::format("not a valid trace: {}", why));
-}
-
 std::string compact(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 std::string steps_text(const std::vector<Step>& steps) {
   std::vector<std::string> words;
-  for (const Step step : steps) {
-    std::string word = fmt::format("\"{} {}", name_of(step.kind), step.actor);
-    if (step.which != 0 || step.request != 0) {
-      word += fmt::format(" {}", step.which);
-    }
-    if (step.request != 0) {
-      word += fmt::format(" {}", step.request);
-    }
-    words.push_back(word + '"');
-  }
+  words.reserve(steps.size());
+  for (const Step step : steps) words.push_back('"' + step_text(step) + '"');
   return fmt::format("[{}]", fmt::join(words, ", "));
 }
 
@@ -52,15 +40,18 @@ std::string body_text(const Trace& trace) {
   for (const std::vector<Step>& group : trace.groups) {
     groups += (groups.empty() ? "\n  " : ",\n  ") + steps_text(group);
   }
+  const std::string packed =
+      trace.packed.empty() ? "" : fmt::format(" \"packed\": {},\n", compact(trace.packed));
   const uint32_t fabric = trace.variant.fabric;
   return (fabric == kFirstFabric
               ? ""
               : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) +
          fmt::format(
-             " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n \"steps\": [{}],\n"
+             " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n{} \"steps\": "
+             "[{}],\n"
              " \"closing\": {}",
-             compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), groups,
-             steps_text(trace.closing));
+             compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), packed,
+             groups, steps_text(trace.closing));
 }
 
 std::string checksum_of(std::string_view body) {
@@ -71,7 +62,7 @@ std::string checksum_of(std::string_view body) {
 ViolationKind violation_named(std::string_view name) {
   const auto* found = std::ranges::find(kViolationNames, name);
   if (found == kViolationNames.end()) {
-    reject("it has an unknown kind of violation");
+    reject_trace("it has an unknown kind of violation");
   }
   return static_cast<ViolationKind>(found - kViolationNames.begin());
 }
@@ -79,29 +70,9 @@ ViolationKind violation_named(std::string_view name) {
 uint32_t number_at(const Json& object, const char* key) {
   const Json& value = object.at(key);
   if (!value.is_number_unsigned() || value.get<uint64_t>() > UINT32_MAX) {
-    reject(fmt::format("`{}` is not a whole number of 32 bits", key));
+    reject_trace(fmt::format("`{}` is not a whole number of 32 bits", key));
   }
   return value.get<uint32_t>();
-}
-
-Step parse_step(std::string_view text) {
-  const std::string_view name = text.substr(0, text.find(' '));
-  const std::optional<StepKind> kind = kSteps.find(name);
-  if (!kind || !is_literal(*kind)) {
-    reject("it has an unknown kind of step");
-  }
-  Step step{*kind};
-  text.remove_prefix(name.size());
-  for (uint32_t* number : {&step.actor, &step.which, &step.request}) {
-    if (text.starts_with(' ')) {
-      const auto [rest, error] = std::from_chars(text.data() + 1, text.data() + text.size(), *number);
-      text.remove_prefix(error == std::errc() ? rest - text.data() : 0);
-    }
-  }
-  if (!text.empty()) {
-    reject("a step is not a name and up to three numbers");
-  }
-  return step;
 }
 
 std::vector<Step> parse_steps(const Json& json) {
@@ -115,12 +86,12 @@ std::vector<Step> parse_steps(const Json& json) {
 Trace parse_trace(std::string_view text) {
   const Json json = Json::parse(text);
   if (!json.is_object() || json.value("format", Json()) != kTraceFormat) {
-    reject(fmt::format("its `format` is not \"{}\"", kTraceFormat));
+    reject_trace(fmt::format("its `format` is not \"{}\"", kTraceFormat));
   }
   const uint32_t version = number_at(json, "version");
   if (version < 1 || version > kTraceFormatVersion) {
-    reject(fmt::format("it has format version {}, and this ringcheck reads versions 1 to {}", version,
-                       kTraceFormatVersion));
+    reject_trace(fmt::format("it has format version {}, and this ringcheck reads versions 1 to {}", version,
+                             kTraceFormatVersion));
   }
   const Json& stated = json.at("violation");
   Trace trace{
@@ -133,15 +104,18 @@ Trace parse_trace(std::string_view text) {
   trace.build = version == 1 ? "" : json.at("build").get<std::string>();
   trace.variant.fabric = version == 1 ? kFirstFabric : number_at(json, "fabric");
   if (trace.variant.fabric < kFirstFabric || trace.variant.fabric > kFabricVersion) {
-    reject(fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",
-                       trace.variant.fabric, kFirstFabric, kFabricVersion));
+    reject_trace(
+        fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",
+                    trace.variant.fabric, kFirstFabric, kFabricVersion));
   }
+  if (version == 3) trace.packed = json.at("packed").get<std::vector<std::string>>();
+  for (const std::string& block : trace.packed) trace.packed_depth += count_packed_groups(block);
   for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {
     trace.groups.push_back(parse_steps(group));
   }
   // This compares the checksum, and also finds anything that parsing passed over.
   if (const std::string written = write_trace(trace); written != text && json != Json::parse(written)) {
-    reject("its checksum does not match, so it was damaged or edited");
+    reject_trace("its checksum does not match, so it was damaged or edited");
   }
   return trace;
 }
@@ -151,25 +125,28 @@ Trace parse_trace(std::string_view text) {
 std::string write_trace(const Trace& trace) {
   const std::string body = body_text(trace);
   return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
-                     trace.variant.fabric == kFirstFabric ? 1 : kTraceFormatVersion, checksum_of(body), body);
+                     trace.variant.fabric == kFirstFabric ? 1
+                     : trace.packed.empty()               ? 2
+                                                          : 3,
+                     checksum_of(body), body);
 }
 
 Trace read_trace(std::string_view text) {
   if (text.size() > kMaxTraceBytes) {
-    reject(fmt::format("it is larger than {} MiB", kMaxTraceBytes >> 20));
+    reject_trace(fmt::format("it is larger than {} MiB", kMaxTraceBytes >> 20));
   }
-  if (const auto excess = json_excess(text, kMaxTraceNesting)) reject("it " + *excess);
+  if (const auto excess = json_excess(text, kMaxTraceNesting)) reject_trace("it " + *excess);
   try {
     return parse_trace(text);
   } catch (const Json::parse_error& error) {
-    reject(fmt::format("it is not JSON from byte {} on", error.byte));
+    reject_trace(fmt::format("it is not JSON from byte {} on", error.byte));
   } catch (const Json::exception& error) {
     const std::string_view what = error.what();
-    reject(what.substr(what.find(' ') + 1));  // Without the library's tag.
+    reject_trace(what.substr(what.find(' ') + 1));  // Without the library's tag.
   } catch (const ReplayError&) {
     throw;
   } catch (const InputError& error) {
-    reject(error.what());
+    reject_trace(error.what());
   }
 }
 

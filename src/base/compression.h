@@ -1,0 +1,18 @@
+// zstd and base64. Thread-safe.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace ringcheck {
+
+std::string to_base64(std::string_view bytes);
+std::string from_base64(std::string_view text);  // Throws std::runtime_error.
+
+// One zstd frame with a checksum. expand() throws std::runtime_error if the frame is damaged.
+std::string compress(std::string_view bytes);
+std::string expand(std::string_view frame);
+std::optional<std::string> try_expand(std::string_view frame);  // Nothing, if it is damaged.
+
+}  // namespace ringcheck
