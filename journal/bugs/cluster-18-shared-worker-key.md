@@ -11,9 +11,5 @@ I tried a middle way: a cluster's first entry voided all users' tokens that were
 `test_tls.py` holds us to, where keys and tokens of an earlier release are put on new machines. I took it out again. A new `coordinator.key` voids everything, and the manual says to make one.
 `test_a_revocation_outlasts_all_three_disks` shows it, and is expected to fail.
 
-**The workers' key.** A violation has a trace that anyone can replay, but `safe` has no evidence that is cheaper to check than the search. So whoever may search must be trusted, unless every
-search is repeated by a machine that is. A key for each worker would allow revoking one, but would not stop its false `safe`, and workers could no longer start from one machine image. That is a
-new feature, and it was not attempted. Nor was the encryption of disks, which belongs to the machine.
-
-So no fix is possible for the three empty disks, and none was attempted for the workers' key.
-`test_one_worker_can_be_revoked` in tests/cluster/test_known_issues.py is expected to fail. It gives a worker's name to `/revoke`, for want of a command that is meant for workers, and still gets a verdict from it.
+**The workers' key.** One worker can now be revoked, which voids the `safe`s that name it: see [revoking-workers.md](../revoking-workers.md), and tests/cluster/test_revoking.py. That limits the harm of a bad machine.
+It does not stop whoever holds `worker.key`. A `safe` has no evidence that is cheaper to check than its search, so whoever may search must be trusted.

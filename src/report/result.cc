@@ -246,9 +246,13 @@ json result_json(const JobVerdict& verdict, double seconds) {
   return result;
 }
 
+const char* verdict_name(Verdict verdict) { return kVerdictNames.at(static_cast<size_t>(verdict)); }
+
 Result result_of(JobVerdict verdict, double seconds) {
   std::string line = json_line(result_json(verdict, seconds));
-  return {std::move(line), std::move(verdict.trace)};
+  const uint64_t depth = verdict.violations.empty() ? 0 : verdict.violations.front().depth;
+  return {
+      std::move(line), std::move(verdict.trace), {verdict.outcome.verdict, verdict.outcome.states, depth}};
 }
 
 Result make_result(const Program& program, const Trace& trace) {
@@ -261,7 +265,9 @@ Result make_result(const Program& program, const Trace& trace) {
                              .violations = {violated_in(program, trace, Violated::kNotSearchedFor)}},
                             0);
   result["build"] = trace.build.empty() ? json() : json(trace.build);
-  return {json_line(result), write_trace(trace)};
+  return {json_line(result),
+          write_trace(trace),
+          {.verdict = Verdict::kViolation, .violation_depth = trace.depth()}};
 }
 
 Cause cause_in(const json& result) {
@@ -270,10 +276,6 @@ Cause cause_in(const json& result) {
   if (!named->is_string()) return Cause::kNone;
   const auto* name = std::ranges::find(kCauseNames, std::string_view(named->get_ref<const std::string&>()));
   return name == kCauseNames.end() ? Cause::kStopped : static_cast<Cause>(name - kCauseNames.begin());
-}
-
-bool is_behind_early_trace(const json& result, uint64_t early_depth) {
-  return result.at("verdict") != "violation" || result.at("violation").at("depth") > early_depth;
 }
 
 void fall_back_on(json& result, json violation) {
@@ -285,7 +287,7 @@ void fall_back_on(json& result, json violation) {
 }
 
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped) {
-  return {json_line(stopped_json(variant, stopped))};
+  return {.json = json_line(stopped_json(variant, stopped)), .gist = {.states = stopped.states}};
 }
 
 Result make_result(const Variant& variant, const Stopped& stopped) {
@@ -296,7 +298,7 @@ Result make_result(const Variant& variant, const Stopped& stopped) {
   } catch (const InputError& error) {
     result["error"] = error.what();
   }
-  return {json_line(result)};
+  return {.json = json_line(result), .gist = {.states = stopped.states}};
 }
 
 }  // namespace ringcheck

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "report/gist.h"
 #include "report/result_text.h"
 #include "report/verdict.h"
 
@@ -22,6 +23,7 @@ inline constexpr const char* kMissedReason = "the search missed this violation, 
 struct Result {
   std::string json;   // One line.
   std::string trace;  // The trace file; empty if there is none.
+  Gist gist;
 };
 
 nlohmann::json result_json(const JobVerdict& verdict, double seconds);
@@ -52,9 +54,6 @@ Result make_result_without_compiling(const Variant& variant, const Stopped& stop
 
 // Why a stored result stopped short, whichever release wrote it.
 Cause cause_in(const nlohmann::json& result);
-
-// Whether a stored result has no violation, or a deeper one than was shown while its search went on.
-bool is_behind_early_trace(const nlohmann::json& result, uint64_t early_depth);
 
 // As JobVerdict::fall_back_on(), for a stored result.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);

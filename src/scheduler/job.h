@@ -7,6 +7,7 @@
 
 #include "base/reach.h"
 #include "language/program.h"
+#include "report/gist.h"
 #include "scheduler/worker_identity.h"
 
 namespace ringcheck {
@@ -30,6 +31,7 @@ struct JobSpec {
 struct JobResult {
   std::string json;   // The object of report/result.h, with `seconds`, `workers` and `recoveries` filled in.
   std::string trace;  // The trace file; empty if there is none.
+  Gist gist;
   // Unless this is empty, the job has not ended, but needs another search. A trace is then an early one.
   std::vector<uint8_t> next_stage;
   std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.

@@ -269,8 +269,9 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
   } else if (!job->result) {
     if (job->member_on(worker) == nullptr) state.add_holder(*job, worker);
     if (!finished.result.trace.empty())
-      take_early_trace(state,
-                       {finished.job, finished.identity, {finished.result.json, finished.result.trace}});
+      take_early_trace(state, {finished.job,
+                               finished.identity,
+                               {finished.result.json, finished.result.trace, finished.result.gist}});
     begin_search(state, *job, std::move(finished.result.next_stage));
     job->note.whole = finished.result.whole;
     job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);

@@ -397,7 +397,7 @@ void State::give_up(JobEntry& job, const std::string& reason) {
   }
   if (job.found && !finding.empty()) stopped.unreplayed = job.found->violation;
   Result result = make_result_without_compiling(job.spec->variant, stopped);
-  end(job, {std::move(result.json), std::move(result.trace)});
+  end(job, {std::move(result.json), std::move(result.trace), result.gist});
 }
 
 }  // namespace ringcheck::fleet

@@ -42,7 +42,7 @@ JobPlan plan_of(const JobSpec& job) {
 
 JobResult job_result(std::optional<JobVerdict> verdict, double seconds) {
   Result made = verdict ? result_of(*std::move(verdict), seconds) : Result();
-  return {std::move(made.json), std::move(made.trace)};
+  return {std::move(made.json), std::move(made.trace), made.gist};
 }
 
 JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double seconds,

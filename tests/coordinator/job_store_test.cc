@@ -125,10 +125,12 @@ class Store : public testing::Test {
   std::array<std::optional<Replica>, 3> replicas_;
 };
 
-const JobResult kSafeResult = {R"({"verdict": "safe", "states": 1})", ""};
+const JobResult kSafeResult = {R"({"verdict": "safe", "states": 1})", "", {Verdict::kSafe, 1}};
 
-JobResult early_result(int depth) {
-  return {R"({"violation": {"depth": )" + std::to_string(depth) + "}}", "trace " + std::to_string(depth)};
+JobResult early_result(uint64_t depth) {
+  return {R"({"violation": {"depth": )" + std::to_string(depth) + "}}",
+          "trace " + std::to_string(depth),
+          {Verdict::kViolation, 0, depth}};
 }
 
 TEST_F(Store, ANightIsResumedOnAFullStoreButLeavesRoomForResults) {
@@ -200,8 +202,8 @@ TEST_F(Store, AJobThatEndsWithoutAViolationGetsItsShortestEarlyTrace) {
 
   const std::string found = R"({"verdict": "violation", "states": 1, "violation": {"depth": 9}})";
   store(1).save_results({{cancelled, {R"({"verdict": "incomplete", "states": 1, "reason": "why"})", ""}},
-                         {whole, {found, "shortest"}},
-                         {deeper, {found, "longer"}}},
+                         {whole, {found, "shortest", {Verdict::kViolation, 1, 9}}},
+                         {deeper, {found, "longer", {Verdict::kViolation, 1, 9}}}},
                         2);
   store(1).save_early_trace(cancelled, early_result(5), 2);
   EXPECT_EQ(ending(cancelled)->verdict, "violation");
@@ -264,7 +266,8 @@ TEST_F(Store, SubmissionsInARushShareWritesAndAreRefusedOneByOne) {
 TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   const JobId job = submit("k");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
-  const JobResult violation = {R"({"verdict": "violation", "states": 2})", net::random_bytes(4 << 20)};
+  const JobResult violation = {
+      R"({"verdict": "violation", "states": 2})", net::random_bytes(4 << 20), {Verdict::kViolation, 2}};
   store(0).save_results({{job, violation}}, 1);
   store(0).save_results({{job, kSafeResult}}, 1);
   const SavedResult saved = ending(job).value();
@@ -371,7 +374,7 @@ TEST_F(Store, AResultThatCannotBeSavedHoldsUpNoOther) {
   };
   save(0, kSafeResult);
   fates[0].get_future().wait();  // The writer now waits, so the next two share a write.
-  save(1, {"{}", ""});
+  save(1, {.json = "{}", .searched_by = {{"too long for an entry", to_base64(net::random_bytes(2 << 20))}}});
   save(2, kSafeResult);
   queued.set_value();
   EXPECT_EQ(fates[1].get_future().get(), WriteFate::kUnknown);
@@ -456,9 +459,12 @@ TEST_F(Store, ALostResultIsNotReusedAndIsNeverShownAsSafe) {
 TEST_F(Store, AnEarlyTraceOfAnotherBuildKeepsItsBuildAndFabric) {
   const JobId job = submit("k");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
-  store(0).save_early_trace(job, {early_result(5).json, R"({"build": "old", "fabric": 3})"}, 1);
-  store(0).save_results({{job, {R"({"verdict": "safe", "states": 1, "build": "new", "fabric_version": 4})"}}},
-                        1);
+  store(0).save_early_trace(
+      job, {early_result(5).json, R"({"build": "old", "fabric": 3})", early_result(5).gist}, 1);
+  store(0).save_results(
+      {{job,
+        {R"({"verdict": "safe", "states": 1, "build": "new", "fabric_version": 4})", "", kSafeResult.gist}}},
+      1);
   const nlohmann::json result = shown(job);
   EXPECT_EQ(result.at("verdict"), "violation");
   EXPECT_EQ(result.at("fabric_version"), 3);

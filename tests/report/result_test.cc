@@ -119,12 +119,9 @@ TEST(Caveats, AVariantWithoutAFabricEarnsNone) {
 }
 
 TEST(Result, IsBehindAShorterEarlyTrace) {
-  const json found = checked(kDeliversTwice);
-  const uint64_t depth = found.at("violation").at("depth");
-  EXPECT_FALSE(is_behind_early_trace(found, depth));
-  EXPECT_TRUE(
-      is_behind_early_trace(json{{"verdict", "violation"}, {"violation", {{"depth", depth + 1}}}}, depth));
-  EXPECT_TRUE(is_behind_early_trace(checked("fabric { } host h { } process p on h { }"), depth));
+  EXPECT_FALSE((Gist{Verdict::kViolation, 9, 4}.is_behind(4)));
+  EXPECT_TRUE((Gist{Verdict::kViolation, 9, 5}.is_behind(4)));
+  EXPECT_TRUE((Gist{Verdict::kSafe, 9}.is_behind(4)));
 }
 
 TEST(Caveats, EveryRunAborts) {

@@ -411,18 +411,19 @@ bool JobStore::claim(const Tenure& tenure) {
 }
 
 SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& batch) const {
-  json object = parse_result(result.json);
   SavedResult ending{.job = job,
-                     .verdict = object.at("verdict"),
-                     .states = object.at("states"),
+                     .verdict = verdict_name(result.gist.verdict),
+                     .states = result.gist.states,
                      .trace = result.trace.empty() ? "" : batch.add(result.trace),
                      .build = std::string(build_id()),
                      .finished_ms = unix_time_ms(),
                      .searched_by = result.searched_by,
                      .attempt = result.attempt};
   const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
-  ending.cut_short = !record.ending && record.early && is_behind_early_trace(object, record.early->depth);
+  ending.cut_short = !record.ending && record.early && result.gist.is_behind(record.early->depth);
+  json object;
   if (ending.cut_short) {
+    object = parse_result(result.json);
     // If it cannot be read now, it is added when the result is.
     if (add_early_violation(blobs_, compiling_, *record.early, object))
       ending.build = object.value("build", ending.build);
@@ -494,8 +495,8 @@ bool JobStore::end_unreadable(JobId job, uint32_t token) {
 void JobStore::save_early_trace(JobId job, const JobResult& result, uint32_t token) {
   const json violation = parse_result(result.json).at("violation");
   BlobBatch batch;
-  const EarlyTrace early{job, violation.at("depth"), batch.add(json_line(violation)),
-                         batch.add(result.trace)};
+  const EarlyTrace early{job, static_cast<uint32_t>(result.gist.violation_depth),
+                         batch.add(json_line(violation)), batch.add(result.trace)};
   const auto plan = [&](const JobIndex& index) {
     if (!index.unfinished().contains(job)) return Change();
     const std::optional<EarlyTrace>& saved = index.find(job)->early;

@@ -1,0 +1,24 @@
+// What the job store goes by in a result, so that it need not read the JSON.
+#pragma once
+
+#include <cstdint>
+
+#include "search/outcome.h"
+
+namespace ringcheck {
+
+struct Gist {
+  Verdict verdict = Verdict::kIncomplete;
+  uint64_t states = 0;
+  uint64_t violation_depth = 0;
+
+  // Whether it has no violation, or a deeper one than was shown while its search went on.
+  bool is_behind(uint64_t early_depth) const {
+    return verdict != Verdict::kViolation || violation_depth > early_depth;
+  }
+};
+
+// As a result spells it.
+const char* verdict_name(Verdict verdict);
+
+}  // namespace ringcheck
