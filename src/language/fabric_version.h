@@ -43,6 +43,8 @@ struct OldRules {
   bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
   bool lock_is_fence = false;         // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
   bool dependency_is_fence = false;   // A dependent load can be old, unless a fence can stand for its order.
+  bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
+  bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -58,6 +60,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = version <= 4;
   old.lock_is_fence = old.dependency_is_fence = version <= 4;
+  old.errors_complete_at_once = old.refusals_are_final = version <= 4;
   return old;
 }
 

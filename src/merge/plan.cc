@@ -48,6 +48,21 @@ void plan_landings(const Plan& plan, EndId end, Direction& direction) {
   direction.lands_unordered = direction.lands_early && unordered;
 }
 
+// An error completion can come at once unless something could tell that it has not: a test, the end's falling
+// silent, or a word that the request can still read or write. Nor may it be the one to overrun a queue.
+bool has_late_errors(const Plan& plan, EndId end, const Direction& direction) {
+  const Program& program = plan.program;
+  const EndUsage& usage = plan.usage.ends[end];
+  const bool is_stopped = !usage.threads(&EndUse::enables, of(Condition::kInError)).empty() ||
+                          plan.usage.ends[peer_of(end)].posts_keys();  // By a `close`, or by denying a key.
+  const bool lands = is_stopped && (direction.lands_early ||
+                                    (program.queue_pair_of(end).is_srd() && usage.posts_any(is_read)));
+  return direction.used && plan.can_fail[end] &&
+         (!usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty() ||
+          can_fall_silent(program, end) || usage.posts_any(has_source) || lands ||
+          can_overrun(program, program.completion_queue_of(end)));
+}
+
 Direction plan_direction(const Plan& plan, EndId end) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const EndUsage& requester = plan.usage.ends[end];
@@ -114,6 +129,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
                               (has_step(plan.program, Code::kAbort) ||
                                asked(&EndUse::tests, of(Condition::kInError, Condition::kIsDrained)));
   plan_landings(plan, end, direction);
+  direction.late_errors = has_late_errors(plan, end, direction);
   return direction;
 }
 

@@ -39,6 +39,7 @@ struct Direction {
   bool lands_early = false;      // Results land in steps of their own, which acknowledge nothing.
   bool lands_unordered = false;  // And more than one word can be the next to land.
   bool late_notices = false;     // Placing a notice only delays it, and another step raises it.
+  bool late_errors = false;      // Each error completion is a step of its own.
   bool resends = false;          // Under `srd`, a loss can have a source word fetched again.
   bool shows_time_outs = false;  // Under `srd`, a test or an `abort` can tell that a request has timed out.
 };

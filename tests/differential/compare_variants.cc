@@ -7,6 +7,7 @@
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --doorbells, for news of a receive that can outrun it;
 // --dates, for dependent loads and locks under `arm`;
+// --failures, for the completions and the words of failed requests;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
@@ -24,6 +25,7 @@
 #include "random/doorbells.h"
 #include "random/event_loops.h"
 #include "random/excuses.h"
+#include "random/failures.h"
 #include "random/generator.h"
 #include "random/mutants.h"
 #include "random/reorderings.h"
@@ -138,6 +140,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--dates"       ? ringcheck::dates_file
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
+                          : arguments.back() == "--failures"    ? ringcheck::random_failure
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

@@ -8,6 +8,7 @@
 #include "random/aftermaths.h"
 #include "random/doorbells.h"
 #include "random/excuses.h"
+#include "random/failures.h"
 #include "random/generator.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
@@ -131,6 +132,15 @@ TEST_P(RandomVariants, EnginesAgreeOnDoorbells) {
   constexpr int kSeeds = 3;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_doorbells(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnFailedRequests) {
+  constexpr int kSeeds = 8;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_failure(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << variant.files[0].text;
   }

@@ -10,10 +10,12 @@ qp q: tx <-> rx;
 process writer on tx {
   if (!failed(q)) { return; }
   write(q, rx.x, true);
+  await (quiet());
   if (!has_completion(q)) { return; }
   loop {
     poll(q);
     write(q, rx.x, true);
+    await (quiet());
     if (!has_completion(q)) { return; }
   }
 }

@@ -117,7 +117,7 @@ TEST(Checker, TheBenchmarkHasAsManyStatesAsAnIndependentCountGave) {
   GTEST_SKIP() << "Only the count matters here, and the optimised build checks it.";
 #endif
   Program program = program_in("bench/failover-ring.ring");
-  program.old.post_is_fence = true;  // As in that count.
+  program.old.post_is_fence = program.old.errors_complete_at_once = true;  // As in that count.
   EXPECT_EQ(check_reference(JoinedSteps(program)).states, 769'180);
 }
 

@@ -73,7 +73,10 @@ TEST(Fabric, ErrorCompletionsFollowEarlierOnesInOrder) {
                                                     {kAcknowledge},
                                                     {kTransmit},
                                                     {kTimeOutByLoss},
-                                                    {kThread}});
+                                                    {kCompleteInError},
+                                                    {kThread},
+                                                    {kCompleteInError},
+                                                    {kCompleteInError}});
   EXPECT_THAT(state.ends[0].completions,
               testing::ElementsAre(Completion{Status::kOk, 1}, Completion{Status::kRetryExceeded, 2},
                                    Completion{Status::kFlushed, 3}, Completion{Status::kFlushed, 4}));

@@ -159,8 +159,9 @@ TEST(Narration, UpdatesBuildTheLastState) {
   }
   EXPECT_EQ(shown["rx: tail"], "2");
   EXPECT_EQ(shown["producer: active"], "1");
-  EXPECT_EQ(shown["link[0] at tx: completions"], "#2 FLUSHED");
-  EXPECT_EQ(shown["link[1] at tx: send queue"], "#3 write, #4 fetch_add");
+  EXPECT_EQ(shown["link[0] at tx: send queue"], "#2 fetch_add");
+  EXPECT_EQ(shown.at("link[0] at tx: completions"), "");
+  EXPECT_EQ(shown["link[1] at tx: send queue"], "#4 write, #5 fetch_add");
   EXPECT_EQ(shown["fabric: loss"], "0 of 1 left");
 }
 

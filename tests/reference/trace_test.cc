@@ -91,12 +91,12 @@ TEST_F(TraceFile, SaysWhyItIsRefused) {
 
 TEST_F(TraceFile, AStepThatIsNotEnabledDoesNotReplay) {
   trace_.groups[0] = {{kAccept, 0}};
-  EXPECT_THAT(replaying(), testing::HasSubstr("literal step 1 of 29, `accept`, is not enabled"));
+  EXPECT_THAT(replaying(), testing::HasSubstr("literal step 1 of 30, `accept`, is not enabled"));
 }
 
 TEST_F(TraceFile, ItMustEndExactlyAtItsViolation) {
   trace_.closing = {{kThread, 0}};
-  EXPECT_THAT(replaying(), testing::HasSubstr("the run is over after 29"));
+  EXPECT_THAT(replaying(), testing::HasSubstr("the run is over after 30"));
   trace_.closing.clear();
   trace_.groups.pop_back();
   EXPECT_THAT(replaying(), testing::HasSubstr("corrupt, but does not"));
@@ -124,16 +124,18 @@ TEST(MakeTrace, RefusesAPathThatDoesNotEndInTheViolation) {
 }
 
 TEST(MakeTrace, ShowsALateArrivalOnlyWhenItMatters) {
-  const std::vector<Step> late = {{kThread}, {kTransmit}, {kTimeOutByLoss},
-                                  {kAccept}, {kPlace, 1}, {kThread}};
+  const std::vector<Step> late = {{kThread},   {kTransmit},        {kTimeOutByLoss}, {kAccept},
+                                  {kPlace, 1}, {kCompleteInError}, {kThread}};
   const Program indifferent = two_hosts("loss = 1;", "", R"(process p on tx { write(q, rx.x, 1); poll(q); }
     final rx.x == 0;)");
   const Trace trace = make_trace(indifferent, late, ViolationKind::kFinal);
   EXPECT_EQ(trace.depth(), late.size());
-  EXPECT_EQ(trace.steps(),
-            (std::vector<Step>{{kThread}, {kTransmit}, {kAccept}, {kPlace, 1}, {kTimeOutByLoss}, {kThread}}));
+  EXPECT_EQ(
+      trace.steps(),
+      (std::vector<Step>{
+          {kThread}, {kTransmit}, {kAccept}, {kPlace, 1}, {kTimeOutByLoss}, {kCompleteInError}, {kThread}}));
 
-  const std::vector<Step> later = {{kThread},    {kTransmit}, {kTimeOutByLoss},
+  const std::vector<Step> later = {{kThread},    {kTransmit}, {kTimeOutByLoss}, {kCompleteInError},
                                    {kThread, 1}, {kAccept},   {kPlace, 1}};
   const Program sensitive = two_hosts("loss = 1; cpu = sc;", "", R"(process p on tx { write(q, rx.x, 1); }
     process r on rx { x = 2; } final rx.x == 2;)");

@@ -16,12 +16,12 @@ void DirectionCode::drop_marks() {
   }
 }
 
-// An end in error acknowledges nothing, so it needs neither marks nor the ends of requests.
+// An end in error acknowledges nothing, so it needs neither marks nor the ends of requests that it has sent.
 void DirectionCode::forget_marks() const {
   if (plan_.word_places == 0) {
     return;
   }
-  const Value size = state_.items.size(code_);
+  const Value size = first_untransmitted();
   code_.for_range(placing(), size, [&](Value index) {
     const Value immediate = item_is(index + !item(index, Part::kLast), Item::kImmediate);
     code_.when(!immediate, [&] { state_.items.set(code_, index, Part::kLast, 1); });

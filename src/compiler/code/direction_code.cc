@@ -127,12 +127,8 @@ void DirectionCode::post(const Post& post, const PostOperands& operands) const {
     push_dues(post, operands);
     state_.has_strays.set(code_, 1);
   };
-  code_.when(!error(), join_queue, [&] {
-    code_.when(!state_.silent.get(code_), [&] {
-      complete(operands.id);
-      state_.failures.add(code_, 1);
-    });
-  });
+  code_.when(!error(), join_queue,
+             [&] { code_.when(!state_.silent.get(code_), [&] { post_in_error(operands.id); }); });
 }
 
 std::pair<Value, Value> DirectionCode::take_completion() const {

@@ -119,6 +119,8 @@ class DirectionCode {
   void move_datagram(ActionKind kind, Value index) const;
 
   // Errors (direction_errors.cc).
+  Value can_time_out(ActionKind kind) const;
+  void pay_for_time_out(ActionKind kind) const;
   void requester_fails(int64_t first_status);
   void responder_fails() const;
   void lose_placement_queue();
@@ -133,12 +135,24 @@ class DirectionCode {
   void fall_silent() const;
   Value reaches_no_responder() const;  // It is in error, or the path is cut.
 
+  // Failed requests (direction_failed.cc).
+  Value has_failed_requests() const { return plan_.late_errors ? error() && state_.requests.size(code_) : 0; }
+  Value sending() const { return state_.sending.get(code_); }
+  Value oldest_is_spent() const { return !oldest_is_sending() && !due_is(0, Due::kResult); }
+  void complete_in_error() const;
+  void stop_failed_requests() const;  // They neither send nor land any more.
+
   Value error() const { return state_.error.get(code_); }
   Value has_failed() const { return error() || state_.timed_out.get(code_); }
   Value responder_error() const { return codegen_.layout.directions[peer_of(end_)].error.get(code_); }
   Value placing() const { return state_.placing.get(code_); }
   Value has_packets() const { return state_.items.size(code_) > placing(); }
-  Value has_requests() const { return state_.requests.size(code_) != 0; }
+  Value has_requests() const {  // That have not failed.
+    return state_.requests.size(code_) != 0 && (plan_.late_errors ? !error() : 1);
+  }
+  Value entries_that_may_land() const {
+    return select(has_failed_requests(), state_.requests.size(code_), state_.accepted.get(code_));
+  }
   Value has_completion() const { return state_.completions.size(code_) != 0; }
   Value has_room() const { return state_.places.get(code_) + buffered_places() < queue_pair_.depth; }
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
@@ -176,6 +190,18 @@ class DirectionCode {
   void push_dues(const Post& post, const PostOperands& operands) const;
   void complete(Value id) const;
   void acknowledge_oldest() const;
+  void complete_with_error(Value id) const;
+  Value count_requests(const Queue& queue, Value first) const;  // That end from that entry on.
+  Queue::Entry failed_request(Value id) const;
+  void keep_results(Value served) const;
+  Value drop_held_packets() const;
+  void fail_requests(Value gives_up) const;  // If the requester itself does, no result lands.
+  void post_in_error(Value id) const;
+  void note_late_fetch() const;
+  Value has_unsent_packets() const { return first_untransmitted() != state_.items.size(code_); }
+  void drop_unsent_packets() const;
+  Value oldest_is_sending() const;
+  Value is_owned(Value index) const;
   Value count_placing(Item kind) const;
   void accept();
   void accept_probe(Value at) const;

@@ -15,6 +15,7 @@ void DirectionCode::truncate_items(Value size) const {
 void DirectionCode::drop_packets() const {
   truncate_items(placing());
   state_.pieces.truncate(code_, 0);
+  state_.sending.set(code_, 0);
 }
 
 Value DirectionCode::reaches_no_responder() const {
@@ -23,19 +24,36 @@ Value DirectionCode::reaches_no_responder() const {
                                layout.failed_paths.get(code_, queue_pair_.path));
 }
 
+Value DirectionCode::can_time_out(ActionKind kind) const {
+  const Layout& layout = codegen_.layout;
+  const Value waits = has_requests() && !answered();
+  if (kind == ActionKind::kTimeOut || queue_pair_.reliable) {
+    return kind == ActionKind::kTimeOut ? waits && peer_is_gone() : 0;
+  }
+  const Value path_failed = layout.failed_paths.get(code_, queue_pair_.path);
+  const Column& budget = kind == ActionKind::kTimeOutByLoss ? layout.loss : layout.link_failures;
+  return waits && !peer_is_gone() &&
+         (kind == ActionKind::kTimeOutOnFailedPath ? path_failed : !path_failed && budget.get(code_));
+}
+
+void DirectionCode::pay_for_time_out(ActionKind kind) const {
+  const Layout& layout = codegen_.layout;
+  if (kind == ActionKind::kTimeOutByLoss) {
+    layout.loss.add(code_, -1);
+    code_.reach(Points::kLoss);
+  } else if (kind == ActionKind::kTimeOutByLinkFailure) {
+    layout.link_failures.add(code_, -1);
+    layout.failed_paths.set(code_, queue_pair_.path, 1);
+    code_.reach(Points::kLinkFailure);
+  }
+}
+
 void DirectionCode::requester_fails(int64_t first_status) {
   call(Routine::kFail, failure_code(first_status), [&] {
     code_.leave_if(error(), 0);
-    truncate_items(first_untransmitted());
+    fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
     state_.answered.set(code_, 0);
-    code_.for_range(0, state_.requests.size(code_), [&](Value index) {
-      code_.when(due(index, Part::kLast), [&] {
-        complete(due(index, Part::kId));
-        state_.failures.add(code_, 1);
-      });
-    });
-    state_.requests.truncate(code_, 0);
     state_.accepted.set(code_, 0);
     state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);
@@ -46,9 +64,7 @@ void DirectionCode::requester_fails(int64_t first_status) {
 }
 
 std::pair<Value, Value> DirectionCode::drop_last_requests(Value digits) const {
-  const Value entries = state_.requests.size(code_);
-  const Cell requests = code_.cell(0);
-  code_.for_range(0, entries, [&](Value index) { requests.set(requests.get() + due(index, Part::kLast)); });
+  const Cell requests = code_.cell(count_requests(state_.requests, 0));
   const Value base = requests.get() + 2;
   const Value rest = divide_signed(digits, base);
   const Cell kept = code_.cell(0);
@@ -64,11 +80,11 @@ std::pair<Value, Value> DirectionCode::drop_last_requests(Value digits) const {
   return {rest, falls_silent};
 }
 
-// No completion will free the places that are left, so it no longer matters which were unsignaled.
+// If no completion is to come, it no longer matters which places were unsignaled.
 void DirectionCode::fall_silent() const {
   state_.silent.set(code_, 1);
   state_.fading.set(code_, 0);
-  state_.unsignaled.set(code_, 0);
+  state_.unsignaled.set(code_, select(has_failed_requests(), state_.unsignaled.get(code_), 0));
 }
 
 void DirectionCode::responder_fails() const {
@@ -117,30 +133,10 @@ Offered offers_time_out_for(const Site& at, uint32_t budget) {
   return only_if(!queue_pair.is_ud() && !queue_pair.reliable && budget > 0, queue_pair.is_srd());
 }
 
-Value may_time_out(const Writing& at) {
-  const ActionKind kind = at.action.kind;
-  const DirectionCode& direction = at.direction();
-  const Value waits = direction.has_requests() && !direction.answered();
-  if (kind == ActionKind::kTimeOut) {
-    return waits && direction.peer_is_gone();
-  }
-  const Value path_failed = at.layout.failed_paths.get(at.code, at.queue_pair().path);
-  const Column& budget = kind == ActionKind::kTimeOutByLoss ? at.layout.loss : at.layout.link_failures;
-  return waits && !direction.peer_is_gone() &&
-         (kind == ActionKind::kTimeOutOnFailedPath ? path_failed : !path_failed && budget.get(at.code));
-}
-
 void fire_time_out(const Writing& at, Value choice) {
   const DirectionCode& direction = at.direction();
   at.code.leave_if(!direction.has_requests(), kNotEnabled);
-  if (at.action.kind == ActionKind::kTimeOutByLoss) {
-    at.layout.loss.add(at.code, -1);
-    at.code.reach(Points::kLoss);
-  } else if (at.action.kind == ActionKind::kTimeOutByLinkFailure) {
-    at.layout.link_failures.add(at.code, -1);
-    at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
-    at.code.reach(Points::kLinkFailure);
-  }
+  direction.pay_for_time_out(at.action.kind);
   if (fails_alone(at.program, at.actor)) {
     direction.fail_request(choice);
     return at.code.leave(direction.wake_senders());
@@ -151,7 +147,7 @@ void fire_time_out(const Writing& at, Value choice) {
 constexpr NativeRule time_out_rule(ActionKind kind, Offered (*exists)(const Site&)) {
   return {.kind = kind,
           .exists = exists,
-          .may_be_enabled = may_time_out,
+          .may_be_enabled = [](const Writing& at) { return at.direction().can_time_out(at.action.kind); },
           .fire = fire_time_out,
           .is_pulled = true};
 }
@@ -186,6 +182,7 @@ void fire_kill(const Writing& at, Value way) {
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
     }
     wakes |= fail_end(at.directions, end, kFlushed);
+    at.directions[end].stop_failed_requests();
     at.directions[end].fade();
     at.code.when(falls_silent, [&] { at.directions[end].fall_silent(); });
     at.directions[peer_of(end)].lose_placement_queue();

@@ -24,16 +24,19 @@ void DirectionCode::land(Value choice) const {
           for (const Part part : {Part::kValue, Part::kLocal}) {
             state_.requests.set(code_, index, part, state_.requests.low(part));
           }
-          finish_serving(index);
+          code_.when(
+              has_failed_requests(),
+              [&] { state_.requests.replace(code_, index, failed_request(due(index, Part::kId))); },
+              [&] { finish_serving(index); });
         },
         [&] {
           state_.requests.remove(code_, index);
           code_.when(last, [&] { state_.requests.set(code_, index - 1, Part::kLast, 1); });
-          state_.accepted.add(code_, -1);
+          state_.accepted.add(code_, 0 - !has_failed_requests());
         });
     code_.leave(wake_on_accept());
   };
-  code_.for_range(0, state_.accepted.get(code_), [&](Value index) {
+  code_.for_range(0, entries_that_may_land(), [&](Value index) {
     code_.when(due_is(index, Due::kResult), [&] {
       code_.when(skipped.get() == choice, [&] { land_at(index); });
       skipped.set(skipped.get() + 1);
@@ -106,7 +109,8 @@ namespace {
 constexpr auto kLandingTable = std::to_array<NativeRule>({
     {.kind = ActionKind::kLand,
      .exists = [](const Site& at) { return only_if(at.planned().lands_early, at.planned().lands_unordered); },
-     .may_be_enabled = [](const Writing& at) { return at.state().accepted.get(at.code) > at.action.choice; },
+     .may_be_enabled =
+         [](const Writing& at) { return at.direction().entries_that_may_land() > at.action.choice; },
      .fire = [](const Writing& at, Value choice) { at.direction().land(choice); },
      .is_pulled = true},
     {.kind = ActionKind::kRaise,

@@ -111,7 +111,24 @@ namespace {
 void fire_no_receive(const Writing& at, Value /*choice*/) {
   at.code.leave_if(!at.direction().finds_no_receive(), kNotEnabled);
   at.direction().note_empty_pool();
-  at.direction().drop_packets();
+  at.code.when(!at.direction().can_time_out(ActionKind::kTimeOutOnFailedPath),
+               [&] { at.direction().drop_packets(); });
+  at.code.leave(fail_end(at.directions, at.actor, kRnrExceeded));
+}
+
+Offered offers_refusal_by_fault(const Site& at) {
+  return only_if(at.planned().can_be_refused && !at.queue_pair().is_srd() && !at.queue_pair().reliable &&
+                     at.program.loss + at.program.link_failures > 0,
+                 at.program.link_failures > 0);
+}
+
+void fire_refusal_by_fault(const Writing& at, Value choice) {
+  const ActionKind timer =
+      at.action.choice == 0 ? ActionKind::kTimeOutByLoss : ActionKind::kTimeOutByLinkFailure;
+  at.code.leave_if(choice > 1 || !at.direction().finds_no_receive() || !at.direction().can_time_out(timer),
+                   kNoMoreChoices);
+  at.direction().note_empty_pool();
+  at.direction().pay_for_time_out(timer);
   at.code.leave(fail_end(at.directions, at.actor, kRnrExceeded));
 }
 
@@ -120,6 +137,11 @@ constexpr auto kReceiveTable = std::to_array<NativeRule>({
      .exists = [](const Site& at) { return only_if(at.planned().can_be_refused); },
      .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
      .fire = fire_no_receive,
+     .is_pulled = true},
+    {.kind = ActionKind::kNoReceiveByFault,
+     .exists = offers_refusal_by_fault,
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_packets(); },
+     .fire = fire_refusal_by_fault,
      .is_pulled = true},
 });
 

@@ -43,11 +43,17 @@ void DirectionCode::set_piece(Value index, Value stage, Queue::Entry entry) cons
   state_.pieces.replace(code_, index, entry);
 }
 
+// Whether the piece's request has yet to get a completion.
+Value DirectionCode::is_owned(Value index) const {
+  return !is_late(index) ||
+         (state_.sending.total_bits() == 0 ? 0 : count_requests(state_.pieces, index) <= sending());
+}
+
 // The last two say whether all before it in its request are words that have arrived, or need no more steps.
 Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived, Value others_done) const {
   using enum PieceStage;
   if (kind == ActionKind::kPieceAtRequester) {
-    return !is_late(index) && (piece_is(index, kUnfetched) || piece_is(index, kResult));
+    return is_owned(index) && (piece_is(index, kUnfetched) || piece_is(index, kResult));
   }
   if (kind == ActionKind::kCompleteAny) {
     return !is_late(index) && piece(index, Part::kLast) && others_done &&

@@ -34,6 +34,7 @@ void DirectionCode::fetch(Value choice) {
     code_.when(item_is(index, Item::kSource), [&] {
       code_.when(skipped.get() == choice, [&] {
         fetch_item(index);
+        note_late_fetch();
         code_.leave(kTaken);
       });
       skipped.set(skipped.get() + 1);

@@ -55,6 +55,10 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
       blank_id_if(code, state.requests, index, of_ok || !state.requests.get(code, index, Part::kSignaled));
     });
   }
+  code.when(of_errors ? forgetting.directions[end].has_failed_requests() : 0, [&] {
+    code.for_range(0, state.requests.size(code),
+                   [&](Value index) { blank_id_if(code, state.requests, index, 1); });
+  });
   if (of_errors && is_srd) {
     const Cell request = code.cell(0);
     code.for_range(forgetting.directions[end].late_pieces(),
@@ -76,7 +80,13 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
   const DirectionCode& direction = forgetting.directions[end];
   const DeadRules& rules = forgetting.codegen.plan.dead().ends[end];
   code.when(rules.completions && (fails_alone(forgetting.codegen.program, end) || direction.error()), [&] {
-    code.when(!forgetting.prospects.may_use(end, Use::kSendQueue), [&] { direction.clear_completions(); });
+    code.when(!forgetting.prospects.may_use(end, Use::kSendQueue), [&] {
+      if (forgetting.codegen.plan.directions[end].late_errors) {
+        code.repeat_while([&] { return direction.has_failed_requests() && direction.oldest_is_spent(); },
+                          [&] { direction.complete_in_error(); });
+      }
+      direction.clear_completions();
+    });
   });
   code.when(rules.notices && direction.responder_error(), [&] {
     code.when(!forgetting.prospects.may_use(peer_of(end), Use::kNotices), [&] {

@@ -24,11 +24,12 @@ Value may_wait(const Forgetting& forgetting, EndId end) {
 // not.
 void forget_silence(const Forgetting& forgetting, EndId end) {
   const DirectionLayout& state = forgetting.codegen.layout.directions[end];
-  forgetting.code.when(
-      state.silent.total_bits() != 0 && forgetting.directions[end].error() && !may_post(forgetting, end),
-      [&] {
-        Column::set_all(forgetting.code, {{&state.silent, 0}, {&state.fading, 0}, {&state.unsignaled, 0}});
-      });
+  forgetting.code.when(state.silent.total_bits() != 0 && forgetting.directions[end].error() &&
+                           !forgetting.directions[end].has_failed_requests() && !may_post(forgetting, end),
+                       [&] {
+                         Column::set_all(forgetting.code,
+                                         {{&state.silent, 0}, {&state.fading, 0}, {&state.unsignaled, 0}});
+                       });
 }
 
 void forget_deaths(const Forgetting& forgetting) {
@@ -39,7 +40,8 @@ void forget_deaths(const Forgetting& forgetting) {
       if (!forgetting.codegen.plan.usage.ends[end].resets()) {
         forget_silence(forgetting, end);
       }
-      over = over && stays_in_error(forgetting, end) && !forgetting.directions[peer_of(end)].placing() &&
+      over = over && stays_in_error(forgetting, end) && !forgetting.directions[end].has_failed_requests() &&
+             !forgetting.directions[peer_of(end)].placing() &&
              !forgetting.directions[peer_of(end)].delayed() &&
              !forgetting.directions[peer_of(end)].unexecuted() && !may_post(forgetting, end);
     }

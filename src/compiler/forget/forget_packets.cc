@@ -26,7 +26,8 @@ class PacketForgetter {
       code_.when(direction_.responder_error(), [&] { state_.stale.truncate(code_, 0); });
       code_.when(!state_.rejoining.get(code_), [&] { direction_.drop_packets(); });
     });
-    code_.when((rules_.late_probes || rules_.old_keys) && direction_.error() && direction_.has_packets(),
+    code_.when((rules_.late_probes || rules_.old_keys) && direction_.error() && direction_.has_packets() &&
+                   !direction_.sending(),
                [&] { forget_late_packets(); });
     const Value is_blank = direction_.responder_error() && !peer_.own_error.get(code_);
     code_.when(rules_.peer_error && direction_.error() && !is_blank, [&] {
@@ -133,7 +134,8 @@ class PacketForgetter {
           });
     };
     code_.when(
-        direction_.error() && !(serves && (arrives || (repeats && has(stages, {kArrived})))),
+        direction_.error() && !direction_.sending() &&
+            !(serves && (arrives || (repeats && has(stages, {kArrived})))),
         [&] {
           code_.for_range(first, end.get(), [&](Value /*index*/) { pieces.remove(code_, first); });
           end.set(first);

@@ -87,6 +87,9 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
       (has_local(due) && plan.directions[end].lands_early)) {
     layout.due_kinds.add(plan.directions[end].fences ? Due::kReply : Due::kNothing);
   }
+  if (plan.directions[end].late_errors) {
+    layout.due_kinds.add(Due::kNothing);
+  }
   if (due == Due::kSample) {
     layout.sampled.add(program, post.remote.array);
     add_grant(program, post, layout.requests);
@@ -168,6 +171,8 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
                                 : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
                                 : can_fail && depth > 0               ? 1
                                                                       : 0);
+  const bool sends_late = usage.posts_any(has_source) || (queue_pair.is_srd() && usage.posts_any(is_read));
+  counter(layout.sending, plan.directions[end].late_errors && sends_late ? depth : 0);
   counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);

@@ -133,6 +133,9 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
 
   Column accepted;  // How many entries of `requests` have been.
   Column answered;  // How many replies no longer hold up a fence.
+  // So many of the oldest failed requests reach up to the last that has packets to send. Under `srd`, they
+  // own the last pieces.
+  Column sending;
   KindCodes<Due> due_kinds;
 
   Queue completions;     // Those that are OK, then perhaps a RETRY_EXC, then the FLUSHED.

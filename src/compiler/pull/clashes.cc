@@ -53,8 +53,15 @@ void Events::list_results(EndId end, std::vector<EventId>& list) const {
   }
 }
 
-void Events::list_cut_off(EndId end, std::vector<EventId>& list) const {
-  list_pending(lanes(end).returns, list);
+void Events::list_cut_off(EndId end, bool results_can_land, std::vector<EventId>& list) const {
+  const EventSpan returns = lanes(end).returns;
+  if (!results_can_land) {
+    list_pending(returns, list);
+  }
+  // They can only if they were served before.
+  for (EventId id = returns.first; results_can_land && id < returns.end; ++id) {
+    list_pending(is_pending(id) ? at(id).needs[1] : EventSpan(), list);
+  }
   const size_t first = list.size();
   list_pending(lanes(end).acknowledgements, list);
   // Acknowledgements run their atomics, so as above the last comes first.
@@ -191,8 +198,13 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
     list_held_up(event, list);
   } else if (event.kind == ActionKind::kOvertake) {
     list_shut_out(id, list);
+  } else if (event.completes) {
+    list_pending(lanes(event.actor).returns, list);
+    list_service(peer_of(event.actor), list);
+  } else if (event.kind == ActionKind::kCompleteInError) {
+    list_pending(event.results, list);
   } else if (event.kind == ActionKind::kTimeOut) {
-    list_cut_off(event.actor, list);
+    list_cut_off(event.actor, false, list);
   } else if (event.kind == ActionKind::kVanish || event.kind == ActionKind::kLoseStale) {
     list_pending(lanes(event.actor).accepts, list);
   }

@@ -77,10 +77,14 @@ EndId DeferredPolls::end_of(uint32_t action, const uint64_t* state, std::span<co
     key |= static_cast<Key>(field.column->read(state)) << field.shift;
   }
   const EndId end = remembered(arm.ends, key, [&] { return arm.code.end(values_of(arm, key)); });
-  if (end >= PollingArm::kClosed || table_.layout.directions[end].failures.read(state) != 0) {
+  if (end >= PollingArm::kClosed) {
     return kNone;
   }
   const DirectionLayout& direction = table_.layout.directions[end];
+  if (direction.failures.read(state) != 0 ||
+      (direction.error.read(state) != 0 && direction.requests.read_size(state) != 0)) {
+    return kNone;
+  }
   ids_.clear();
   for (uint32_t entry = 0; entry < direction.completions.read_size(state); ++entry) {
     ids_.push_back(direction.completions.read(state, entry, Part::kId));

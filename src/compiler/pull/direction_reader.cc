@@ -33,7 +33,8 @@ DirectionReader::DirectionReader(const PullTable& table, Shapes& shapes, const u
       lanes_(shape.lanes),
       placing_(layout_.placing.read(state)),
       items_(layout_.items.read_size(state)),
-      stale_(layout_.stale.read_size(state)) {}
+      stale_(layout_.stale.read_size(state)),
+      error_(layout_.error.read(state) != 0) {}
 
 bool DirectionReader::is_refused() const {
   const DirectionLayout& peer = table_.layout.directions[peer_of(end_)];
@@ -313,6 +314,14 @@ void DirectionReader::add_acknowledgement(const Request& request) {
   }
 }
 
+DirectionReader::Request DirectionReader::request_after(uint32_t entry) const {
+  Request request{.first = entry, .end = entry + 1, .kind = facts_.due_kinds[due(entry, Part::kKind)]};
+  while (due(request.end - 1, Part::kLast) == 0) {
+    ++request.end;
+  }
+  return request;
+}
+
 // A request that can never be acknowledged, as one whose packets were dropped, ends the list.
 void DirectionReader::read_requests() {
   const uint32_t accepted = layout_.accepted.read(state_);
@@ -321,15 +330,9 @@ void DirectionReader::read_requests() {
   const uint32_t served = entries == accepted || is_refused() ? placing_ : items_;
   uint32_t next_item = placing_;
   for (Request request; request.end < entries;) {
-    const EventId before = lanes_.acknowledgements.first + request.end;
-    request = {.first = request.end,
-               .end = request.end + 1,
-               .kind = facts_.due_kinds[due(request.end, Part::kKind)],
-               .ahead = next_item,
-               .before = {before - std::min(request.end, 1U), before}};
-    while (due(request.end - 1, Part::kLast) == 0) {
-      ++request.end;
-    }
+    request = request_after(request.end);
+    request.ahead = next_item;
+    request.before = acknowledgement_before(request);
     if (request.first >= accepted) {
       if (next_item == served) {
         return;
@@ -354,6 +357,48 @@ void DirectionReader::read_requests() {
   }
 }
 
+// For each of the oldest so many requests, the fetches up to its own. The last of them has the last item.
+std::vector<EventSpan> DirectionReader::fetches_of_requests(uint32_t requests) const {
+  std::vector<EventSpan> fetches(lanes_.fetches.empty() ? 0 : requests);
+  for (uint32_t end = items_, left = fetches.size(); end > placing_ && left > 0; --end) {
+    if (ends_request(end - 1)) {
+      fetches[--left] = {lanes_.fetches.first, lanes_.fetches.first + end};
+    }
+  }
+  return fetches;
+}
+
+// A completion needs its request's fetches, since the packets that those add can vanish.
+void DirectionReader::read_failures() {
+  std::vector<Request> requests;
+  for (uint32_t entry = 0; entry < layout_.requests.read_size(state_); entry = requests.back().end) {
+    requests.push_back(request_after(entry));
+  }
+  const std::vector<EventSpan> fetches =
+      fetches_of_requests(error_ ? layout_.sending.read(state_) : requests.size());
+  for (uint32_t index = 0; index < requests.size(); ++index) {
+    const Request& request = requests[index];
+    const EventId id = lanes_.failures.first + index;
+    Event& failure = add(id, error_ ? ActionKind::kCompleteInError : ActionKind::kTimeOut);
+    failure.completes = !error_;
+    failure.follows = {lanes_.failures.first, error_ ? id : lanes_.failures.first};
+    failure.needs = {error_ ? failure.follows : acknowledgement_before(request),
+                     index < fetches.size() ? fetches[index] : EventSpan()};
+    if (!lanes_.returns.empty()) {
+      failure.results = {lanes_.returns.first + request.first, lanes_.returns.first + request.end};
+    }
+    if (error_) {
+      failure.counted = {id, static_cast<EventId>(lanes_.failures.first + requests.size())};
+      lanes_.completion = std::min(lanes_.completion, id);
+      if (request.kind == Due::kResult) {
+        add_landings(request);
+      }
+    } else if (shapes_.stages[lanes_.acknowledgements.first + request.end - 1] == Stage::kDone) {
+      return;  // It can never be acknowledged.
+    }
+  }
+}
+
 // An event that needs itself.
 EventSpan DirectionReader::never() {
   const EventSpan span = shapes_.reserve(1);
@@ -369,7 +414,10 @@ void DirectionReader::add_errors(std::span<const uint64_t> candidates) {
   }
   if (lanes_.time_outs != 0) {
     lanes_.time_out = shapes_.reserve(1).first;
-    add(lanes_.time_out, ActionKind::kTimeOut).needs[0] = lanes_.fetches;
+    add(lanes_.time_out, ActionKind::kTimeOut);
+  }
+  if (plan_.late_errors && (error_ || lanes_.time_outs != 0)) {
+    read_failures();
   }
   if (stale_ != 0 || has_action(candidates, facts_[ActionKind::kVanish].first)) {
     lanes_.vanish = shapes_.reserve(1).first;
@@ -392,6 +440,7 @@ void DirectionReader::read(std::span<const uint64_t> candidates) {
   const uint32_t delayed = layout_.delayed.read(state_);
   lanes_.raises = shapes_.reserve(plan_.late_notices ? delayed + items_ + stale_ : 0);
   lanes_.samples = shapes_.reserve(layout_.item_kinds.has(Item::kProbe) ? entries : 0);
+  lanes_.failures = shapes_.reserve(plan_.late_errors ? entries : 0);
   lanes_.returns = shapes_.reserve(facts_.results.empty() ? 0 : entries);
   lanes_.acknowledgements = shapes_.reserve(entries);
   next_atomic_ = lanes_.atomics.first;
@@ -404,7 +453,9 @@ void DirectionReader::read(std::span<const uint64_t> candidates) {
                 layout_.unexecuted.bit_field(index, Part::kAddress));
   }
   read_items();
-  read_requests();
+  if (!error_) {
+    read_requests();
+  }
   add_errors(candidates);
 }
 

@@ -63,7 +63,14 @@ class DirectionReader {
   void add_landings(const Request& request);
   void add_returns(const Request& request);
   void add_acknowledgement(const Request& request);
+  Request request_after(uint32_t entry) const;
+  EventSpan acknowledgement_before(const Request& request) const {
+    const EventId own = lanes_.acknowledgements.first + request.first;
+    return {own - std::min(request.first, 1U), own};
+  }
   void read_requests();
+  std::vector<EventSpan> fetches_of_requests(uint32_t requests) const;
+  void read_failures();
   EventSpan never();
   void add_errors(std::span<const uint64_t> candidates);
 
@@ -80,6 +87,7 @@ class DirectionReader {
   uint32_t placing_;
   uint32_t items_;
   uint32_t stale_;
+  bool error_;
 
   // While the items are read. A word waits for the items from `barrier_` to `barrier_end_`, and so for all
   // before.

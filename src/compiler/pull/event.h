@@ -38,10 +38,12 @@ struct Event {
   bool is_strict = false;  // It places a word that a read of device memory waits for.
   bool may_vary = false;   // It touches a word, or can be visible.
   bool starves = false;    // An accept for which there is no receive.
+  bool completes = false;  // A time-out that takes the first error completion with it.
   uint32_t actor = 0;
   std::array<EventSpan, 3> needs{};
   EventSpan counted;  // Its choice is how many of these have yet to happen.
   EventSpan follows;  // Events of its own kind that it needs, if only through others.
+  EventSpan results;  // Of an error completion: the landings that it would drop.
   EventMark mark;
   EventId update = kNone;  // Of an atomic.
   EventId atomic = kNone;  // Of an update, unless it has run.
@@ -62,10 +64,13 @@ struct Lanes {
   EventSpan samples;
   EventSpan returns;
   EventSpan acknowledgements;
+  // Under `late_errors`, one for each request. In error it is its completion. Otherwise it is a time-out with
+  // that request as the oldest, and then its completion.
+  EventSpan failures;
   EventId time_out = kNone;
   uint8_t time_outs = 0;  // A bit for each of kTimeOuts that it can be.
   EventId vanish = kNone;
-  EventId completion = kNone;  // That makes the next OK completion.
+  EventId completion = kNone;  // That makes the next completion, other than by a time-out.
   EventId notice = kNone;      // That raises the next notice.
 
   bool can_time_out(ActionKind kind) const {

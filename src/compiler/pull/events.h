@@ -22,6 +22,7 @@ class Events {
   bool has(EventId id, Trait trait) const { return (tape_.traits_of(id) & trait) != 0; }
 
   const Lanes& lanes(EndId end) const { return tape_.shape(end).lanes; }
+  bool has_failed_requests(EndId end) const { return lanes(end).failures.contains(lanes(end).completion); }
   EventSpan of_part(uint32_t part) const { return tape_.shape(part).lanes.all; }
   EventSpan commits(uint32_t thread) const { return of_part(table_.part_of_commits(thread)); }
   std::span<const EventId> updates(EndId end) const { return tape_.shape(end).updates; }
@@ -33,7 +34,8 @@ class Events {
   void list_pending(EventSpan span, std::vector<EventId>& list) const;  // But not the automatic ones.
   void list_service(EndId end, std::vector<EventId>& list) const;       // What its responder has yet to do.
   void list_results(EndId end, std::vector<EventId>& list) const;
-  void list_cut_off(EndId end, std::vector<EventId>& list) const;  // By an error of the end.
+  // By an error of the end, after which its results can still land, or cannot.
+  void list_cut_off(EndId end, bool results_can_land, std::vector<EventId>& list) const;
 
   // Device memory (device_events.cc). `state` is one that events have led to.
   uint32_t choice_of_drain(EventId drain, Tape::State state) const;

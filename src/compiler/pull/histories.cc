@@ -288,7 +288,10 @@ void Histories::time_out(EventId id, State state, Then then) {
     }
     if (budgets_differ ? tape_.may_take(action) : events_.lanes(end).can_time_out(kind)) {
       const Scope scope(*this);
-      if (State next = state; run(id, {action, 0}, next) && next != kEnded) {
+      State next = state;
+      const auto goes_on = [&](uint32_t step) { return run(id, {step, 0}, next) && next != kEnded; };
+      if (goes_on(action) &&
+          (!events_[id].completes || goes_on(table_.directions[end][ActionKind::kCompleteInError].first))) {
         then(next);
       }
     }
@@ -328,8 +331,22 @@ void Histories::mark_done(EventId id, State state) {
                                 first_item(event.actor, state) != Item::kUpdate)) {
     set_stage(event.update, Stage::kDone);  // The atomic has failed its compare.
   }
+  if (event.kind == ActionKind::kCompleteInError) {
+    drop_results(event);
+  }
   set_stage(id, Stage::kDone);
   events_.mark(id).time = static_cast<uint32_t>(state);
+}
+
+// Its request's results can land no more. If it had any left, nor can those that must follow them.
+void Histories::drop_results(const Event& completion) {
+  const bool keep_order = table_.program.queue_pair_of(completion.actor).placement != Placement::kAny;
+  for (EventId id = completion.results.first, end = completion.results.end; id < end; ++id) {
+    if (!events_.is_done(id)) {
+      set_stage(id, Stage::kDone);
+      end = keep_order ? events_.lanes(completion.actor).returns.end : end;
+    }
+  }
 }
 
 Item Histories::first_item(EndId end, State state) const {

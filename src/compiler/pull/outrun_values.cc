@@ -61,9 +61,10 @@ int64_t OutrunValues::floor_of(const Ticket& ticket, const Rest& rest, const uin
     bool is_due = false;
     for (uint32_t entry = 0; entry < direction.requests.read_size(state); ++entry) {
       const Due kind = facts.due_kinds[direction.requests.read(state, entry, Part::kKind)];
+      const bool has_failed = direction.error.read(state) != 0;
       if (has_local(kind) && facts.results[direction.requests.read(state, entry, Part::kLocal)] == address) {
-        is_due = true;
-        if (kind == Due::kResult && entry < direction.accepted.read(state)) {
+        is_due = !has_failed;
+        if (kind == Due::kResult && (has_failed || entry < direction.accepted.read(state))) {
           floor = std::min(floor, direction.requests.read(state, entry, Part::kValue));
         }
       }

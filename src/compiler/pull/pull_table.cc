@@ -201,6 +201,9 @@ void PullTable::sort_actions() {
       name(threads[action.actor].commit);
     } else if (is_of_end(action.kind)) {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
+      if (action.kind == ActionKind::kCompleteInError) {  // Its choice serves only spell_out.cc.
+        directions[action.actor].actions[static_cast<size_t>(action.kind)].later = index;
+      }
       add_to(queue_pairs[action.actor / 2].actions);
       queue_pairs[action.actor / 2].never_lazy |= !native_rule_of(action.kind).is_pulled;
     } else if (is_of_death) {

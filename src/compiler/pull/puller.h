@@ -83,6 +83,7 @@ class Puller final : private Histories::Listener {
   Pull list_for_drained(EndId end, State state);
   Pull list_for_settle(uint32_t thread, EndId end, State state);
   void list_time_out(EndId end);
+  void list_failures(EndId end);
   void list_for_death(EndId end);
   void list_commits(uint32_t thread);
 

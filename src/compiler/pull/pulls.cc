@@ -116,7 +116,7 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
     histories_.list.push_back(completion);
     histories_.choose(0, state, try_first);
   }
-  list_time_out(end);
+  list_failures(end);
   histories_.choose(0, state, [&](State failed, uint32_t) {
     poll_to_error(move, end, failed);
     return false;
@@ -297,7 +297,7 @@ bool Puller::take_alone(EventId id, State state) {
 void Puller::offer(uint32_t queue_pair, State state) {
   const auto take_each = [&](EventSpan span) {
     for (EventId id = span.first; id < span.end; ++id) {
-      if (histories_.is_free(id)) {
+      if (histories_.is_free(id) && !events_[id].completes) {
         take_alone(id, state);
       }
     }
@@ -320,7 +320,7 @@ void Puller::take_visible(EventId id, State state) {
 
 bool Puller::can_fail(EndId end) const {
   return events_.lanes(end).time_out != kNone || events_.lanes(end).vanish != kNone ||
-         events_.lanes(peer_of(end)).time_out != kNone;
+         events_.has_failed_requests(end) || events_.lanes(peer_of(end)).time_out != kNone;
 }
 
 }  // namespace ringcheck::compiler

@@ -39,10 +39,30 @@ class Speller {
   }
 
  private:
+  uint32_t requests_in(const std::vector<uint64_t>& state, EndId end) const {
+    const Queue& requests = model_.layout.directions[end].requests;
+    uint32_t count = 0;
+    for (uint32_t entry = 0; entry < requests.read_size(state.data()); ++entry) {
+      count += requests.read(state.data(), entry, Part::kLast);
+    }
+    return count;
+  }
+
+  // A pull forgets nothing on its way, so it can take a dead error completion, which among small steps is
+  // eager. The choice of that event is how many failed requests were left, which tells if it has happened.
   void append(std::span<const SmallStep> path) {
-    for (const auto [index, choice] : path) {
+    std::vector<uint64_t> from = state_;
+    std::vector<uint64_t> to = state_;
+    for (auto [index, choice] : path) {
       const Action& action = model_.table.actions[index];
+      if (action.kind == ActionKind::kCompleteInError &&
+          std::exchange(choice, 0) > requests_in(from, action.actor)) {
+        continue;
+      }
       spelt_.push_back(step_id(action.kind, action.actor, choice));
+      if (stepper_.take(index, choice, from.data(), to.data()) == kTaken) {
+        from.swap(to);
+      }
     }
   }
 

@@ -17,6 +17,15 @@ void Puller::list_time_out(EndId end) {
   }
 }
 
+// The time-outs that leave the end an error completion.
+void Puller::list_failures(EndId end) {
+  if (!table_.plan.directions[end].late_errors) {
+    list_time_out(end);
+  } else if (events_.lanes(end).time_out != kNone) {
+    events_.list_pending(events_.lanes(end).failures, histories_.list);
+  }
+}
+
 void Puller::list_commits(uint32_t thread) { events_.list_pending(events_.commits(thread), histories_.list); }
 
 // A death also loses what its responders have accepted.
@@ -24,7 +33,7 @@ void Puller::list_for_death(EndId end) {
   std::vector<EventId>& list = histories_.list;
   const Lanes& arriving = events_.lanes(peer_of(end));
   events_.list_pending(events_.lanes(end).fetches, list);
-  events_.list_cut_off(end, list);
+  events_.list_cut_off(end, false, list);
   events_.list_pending(arriving.places, list);
   std::ranges::copy(events_.updates(peer_of(end)), std::back_inserter(list));
   events_.list_pending(arriving.raises, list);
@@ -85,8 +94,7 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
       if (!is_ready || tape_.read(table_.layout.directions[operand].error, state) != 0) {
         return Pull::kNothing;
       }
-      events_.list_pending(events_.lanes(operand).fetches, list);
-      events_.list_cut_off(operand, list);
+      events_.list_cut_off(operand, table_.plan.directions[operand].lands_early, list);
       list_time_out(operand);
       if (const Lanes& peer = events_.lanes(peer_of(operand));
           peer.can_time_out(ActionKind::kTimeOutByLinkFailure) ||
@@ -148,7 +156,7 @@ Puller::Pull Puller::list_for_waiting(uint32_t thread, Pc pc, uint32_t operand, 
     case Code::kPoll:
     case Code::kHasCompletion:
       list_event(events_.lanes(operand).completion);
-      list_time_out(operand);
+      list_failures(operand);
       return Pull::kUntilReady;
     case Code::kRecv:
     case Code::kHasNotice:

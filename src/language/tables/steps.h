@@ -54,7 +54,9 @@ enum class StepKind : uint8_t {
   kCatchUp,        // Those numbers have run out. Without this, endless discards would be a way out of a hang.
   kExpire,         // The end's strays are gone.
   kNoticeOutruns,  // Under `srd`, a notice misses the receives whose doorbell its responder has yet to see.
-  kDatagramOutruns,  // Likewise under `ud`.
+  kDatagramOutruns,   // Likewise under `ud`.
+  kCompleteInError,   // The oldest request of an end in error gets its completion.
+  kNoReceiveByFault,  // As kNoReceive, but a copy of all that was in flight stays there.
 };
 
 struct StepRow {
@@ -99,7 +101,7 @@ inline constexpr Guards kTimeOuts = of(StepKind::kTimeOut, StepKind::kTimeOutByL
                                        StepKind::kTimeOutByLinkFailure, StepKind::kTimeOutOnFailedPath);
 // What any step that puts an end in error enables and disables.
 inline constexpr Guards kErrorEnables = of(Condition::kRevoked, Condition::kSettled, Condition::kInError, Condition::kCompletion, Condition::kIsDrained,
-                                           StepKind::kVanish, StepKind::kTimeOut, StepKind::kAccept, StepKind::kExecute);
+                                           StepKind::kVanish, StepKind::kTimeOut, StepKind::kAccept, StepKind::kExecute, StepKind::kAcknowledge);
 inline constexpr Guards kErrorDisables = kTimeOuts | of(StepKind::kFetch, StepKind::kTransmit, StepKind::kAccept,
     StepKind::kSample, StepKind::kExecute, StepKind::kOvertake, StepKind::kAnswer, StepKind::kNoReceive,
     StepKind::kAcknowledge, StepKind::kVanish, StepKind::kLosePacket, StepKind::kLoseAcknowledgement);
@@ -141,6 +143,11 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told = "finds {request} on {qp} in sequence|, and takes no more packets for duplicates"};
     case kExpire: return {.name = "expire", .words = kNoWords, .enables = of(Condition::kIsDrained), .disables = of(kVanish),
         .told = "has nothing left under way of its requests on {qp}"};
+    case kCompleteInError: return {.name = "complete_in_error", .subject = kOldestRequest, .words = kNoWords,
+        .enables = of(Condition::kCompletion, Condition::kIsDrained), .disables = of(kFetch, kTransmit, kAcknowledge, kVanish),
+        .told = "completes {request} on {qp}| with "};
+    case kNoReceiveByFault: return {.name = "no_receive_by_fault", .subject = kOldestRequest, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told = "gives up {request} on {qp}|, because it finds no receive, but has already sent it again"};
     default: return {};
   }
 }
@@ -180,7 +187,7 @@ constexpr StepRow step_row(StepKind kind) {
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kReturn: return {.name = "return", .grain = StepRow::kOnlyAction};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
-        .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake), .told = "loses all that is still in flight on {qp}"};
+        .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake, kFetch, kTransmit), .told = "loses all that is still in flight on {qp}"};
     case kTimeOut: return time_out_row("time_out", false, of(), "times out on {qp}|, because the other end is in error");
     case kTimeOutByLoss: return time_out_row("time_out_by_loss", true, of(), "times out on {qp}|, because a loss outlasts its retries");
     case kTimeOutByLinkFailure: return time_out_row("time_out_by_link_failure", true, of(kTimeOutOnFailedPath),
@@ -238,7 +245,8 @@ constexpr StepRow step_row(StepKind kind) {
     case kDatagramOutruns: return {.name = "datagram_outruns", .actor = kPeer, .subject = kDatagram, .has_choices = true, .words = kNoWords,
         .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
-    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: return aftermath_row(kind);
+    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
+    case kNoReceiveByFault: return aftermath_row(kind);
   }
   return {};
 }
@@ -268,7 +276,8 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
     case kRepeatWord: case kResendWord: return kOvertake;
-    case kCompleteAny: case kLand: return kAcknowledge;
+    case kCompleteAny: case kLand: case kCompleteInError: return kAcknowledge;
+    case kNoReceiveByFault: return kNoReceive;
     case kDelayNotice: case kRaise: return kPlace;
     case kDropAtomics: return kExecute;
     case kFallSilent: return kKillAdapter;

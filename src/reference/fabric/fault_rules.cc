@@ -13,17 +13,23 @@ void go_into_error(Move& move, EndId id, Status first) {
     lose_late_pieces(peer);
   }
   EndState& end = move.state.ends[id];
-  end.error = true;
+  if (!std::exchange(end.error, true)) {
+    fail_requests(move, id, first);
+  }
   end.late_pieces = 0;
   end.timed_out = false;
   end.answered = 0;
   end.denied = false;
-  Status status = first;
-  for (const Request& request : end.requests) {
-    complete(end, status, request.id);
-    status = Status::kFlushed;
+  complete_at_once_in_old_fabrics(move, id);
+}
+
+// What has yet to be sent would be out of sequence.
+void vanish(EndState& end) {
+  end.in_flight.clear();
+  lose_late_pieces(end);
+  if (end.error) {
+    drop_unsent_packets(end);
   }
-  end.requests.clear();
 }
 
 bool reaches_no_responder(const Program& program, const State& state, EndId requester) {
@@ -35,8 +41,8 @@ bool reaches_no_responder(const Program& program, const State& state, EndId requ
 // Lose either, and time out. On a path that has failed it is free, so the two that cost are not offered
 // there: they would reach the same state with less budget.
 
-static bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
-  if (state.ends[end].requests.empty() || state.ends[end].answered != 0 ||
+bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind) {
+  if (state.ends[end].requests.empty() || state.ends[end].error || state.ends[end].answered != 0 ||
       program.queue_pair_of(end).is_ud()) {
     return false;
   }
@@ -64,8 +70,7 @@ Wait time_out_wait(const Program& program, const State& state, Step step) {
                                                                                      : Wait::kNot;
 }
 
-void time_out(Move& move, Step step) {
-  const auto [kind, end, which, request] = step;
+void pay_for_time_out(Move& move, EndId end, StepKind kind) {
   if (kind == StepKind::kTimeOutByLoss) {
     --move.state.loss;
     move.reach(Points::kLoss);
@@ -74,6 +79,11 @@ void time_out(Move& move, Step step) {
     move.state.failed_paths[move.program.queue_pair_of(end).path] = kPathFailed;
     move.reach(Points::kLinkFailure);
   }
+}
+
+void time_out(Move& move, Step step) {
+  const auto [kind, end, which, request] = step;
+  pay_for_time_out(move, end, kind);
   if (fails_alone(move.program, end)) {
     return fail_request(move.state, end, which);
   }
@@ -155,16 +165,16 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
     const uint32_t ways = ways_of_end(move.program, end);
     const uint32_t answered = way == 0 ? kNone : digits % ways;
     digits /= ways;
-    uint32_t unanswered = 0;
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
     if (answered <= end.requests.size()) {
-      unanswered = end.requests.size() - answered;
+      end.unanswered += end.requests.size() - answered;
       end.requests.resize(answered);
+      end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
     go_into_error(move, id, Status::kFlushed);
+    stop_failed_requests(end);
     drop_atomics(state, peer_of(id));
-    end.unsignaled += unanswered;
     end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
     end.revocations.clear();
     for (; !end.placement.empty(); end.placement.pop_back()) {
@@ -205,6 +215,7 @@ void track_time_out(Tracking& taken) {
   std::erase(end.requests, taken.request);
   std::erase(end.pieces, taken.request);
   end.pieces.insert(end.pieces.begin() + late, after.late_pieces - late, taken.request);
+  end.completions.push_back(taken.request);
   taken.fail(taken.request);
 }
 
@@ -237,7 +248,14 @@ void track_lost_acknowledgement(Tracking& taken) {
 
 bool can_vanish(const Attempt& at) {
   const EndState& end = at.end();
-  return end.late_pieces != 0 || (end.error && !(end.in_flight.empty() && end.pieces.empty()));
+  return end.late_pieces != 0 ||
+         (end.error && (!end.in_flight.empty() || !end.pieces.empty() || has_unsent_packets(end)));
+}
+
+uint32_t first_to_vanish(const Attempt& at, const Tracked& tracked) {
+  return at.end().in_flight.empty() && at.end().pieces.empty()
+             ? tracked.ends[at.step.actor].requests[next_to_transmit(at.end())]
+             : usual_request(at, tracked);
 }
 
 Subject way_of_death(const Attempt& at) {
@@ -273,11 +291,8 @@ constexpr auto kFaultTable = std::to_array<Rule>({
     repaired_loss_rule(StepKind::kLoseAcknowledgement, track_lost_acknowledgement),
     {.kind = StepKind::kVanish,
      .enabled = can_vanish,
-     .fire =
-         [](Move& move, Step step) {
-           move.end(step).in_flight.clear();
-           lose_late_pieces(move.end(step));
-         },
+     .fire = [](Move& move, Step step) { vanish(move.end(step)); },
+     .request = first_to_vanish,
      .track = [](Tracking& taken) { taken.lose_packets(); }},
     {.kind = StepKind::kKillAdapter,
      .choices = [](const Attempt& at) -> uint32_t { return ways_to_die(at.fabric, at.state, at.step.actor); },

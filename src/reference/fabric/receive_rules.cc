@@ -107,8 +107,8 @@ void flush_receives(Move& move, EndId end) {
 // The refusal acknowledges all before it, so the notice must be the oldest request's.
 bool can_refuse_notice(const Program& program, const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
-  if (!program.queue_pair_of(requester).rnr_fails || end.requests.empty() || end.in_flight.empty() ||
-      is_refused(program, state, requester) ||
+  if (!program.queue_pair_of(requester).rnr_fails || end.error || end.requests.empty() ||
+      end.in_flight.empty() || is_refused(program, state, requester) ||
       end.requests.front().accepted == end.requests.front().transmitted || !end.in_flight.front().notice) {
     return false;
   }
@@ -116,16 +116,46 @@ bool can_refuse_notice(const Program& program, const State& state, EndId request
   return receive_wait(program, state, responder) == wait_for_receive(program, responder);
 }
 
-// Its last try was refused, and what followed that was out of sequence, so nothing can arrive late.
-void refuse_notice(Move& move, EndId requester) {
+static void give_up_notice(Move& move, EndId requester) {
   note_missed_receive(move, requester, receive_wait(move.program, move.state, peer_of(requester)));
-  move.state.ends[requester].in_flight.clear();
   go_into_error(move, requester, Status::kRnrExceeded);
+}
+
+// Its last try was refused, and what followed that was out of sequence. So nothing can arrive late, unless
+// the requester's timer ran out before the refusal came, and it sent everything again. On a failed path that
+// is free.
+void refuse_notice(Move& move, EndId requester) {
+  const bool has_resent = !move.program.old.refusals_are_final &&
+                          can_time_out(move.program, move.state, requester, StepKind::kTimeOutOnFailedPath);
+  give_up_notice(move, requester);
+  if (!has_resent) {
+    vanish(move.state.ends[requester]);
+  }
 }
 
 // The rules.
 
 namespace {
+
+// A refusal by a fault costs a `loss`, or with Step::which 1 one of `link_failures`.
+StepKind timer_of(Step refusal) {
+  return refusal.which == 0 ? StepKind::kTimeOutByLoss : StepKind::kTimeOutByLinkFailure;
+}
+
+bool can_refuse_by_fault(const Program& program, const State& state, Step step) {
+  return step.which < 2 && !program.old.refusals_are_final && can_refuse_notice(program, state, step.actor) &&
+         can_time_out(program, state, step.actor, timer_of(step));
+}
+
+void refuse_by_fault(Move& move, Step step) {
+  pay_for_time_out(move, step.actor, timer_of(step));
+  give_up_notice(move, step.actor);
+}
+
+Subject resent_notice(const Attempt& at) {
+  return {.verb = name_of(at.end().requests.front().verb),
+          .remark = at.step.which == 0 ? "" : fmt::format(" as path {} fails", at.queue_pair().path_number)};
+}
 
 constexpr auto kReceiveTable = std::to_array<Rule>({
     {.kind = StepKind::kNoReceive,
@@ -133,9 +163,17 @@ constexpr auto kReceiveTable = std::to_array<Rule>({
      .fire = [](Move& move, Step step) { refuse_notice(move, step.actor); },
      .track =
          [](Tracking& taken) {
-           taken.lose_packets();
+           if (taken.after.ends[taken.step.actor].in_flight.empty()) {
+             taken.lose_packets();
+           }
            taken.fail_all(taken.step.actor);
          }},
+    {.kind = StepKind::kNoReceiveByFault,
+     .choices = [](const Attempt&) { return 2U; },
+     .enabled = [](const Attempt& at) { return can_refuse_by_fault(at.program, at.state, at.step); },
+     .fire = refuse_by_fault,
+     .subject = resent_notice,
+     .track = [](Tracking& taken) { taken.fail_all(taken.step.actor); }},
 });
 
 }  // namespace

@@ -475,7 +475,8 @@ void land(Move& move, EndId end, uint32_t index, uint32_t word) {
 // 7. Acknowledge.
 
 bool ready_to_acknowledge(const EndState& end) {
-  return !end.requests.empty() && end.requests.front().accepted == packets_of(end.requests.front()) &&
+  return !end.error && !end.requests.empty() &&
+         end.requests.front().accepted == packets_of(end.requests.front()) &&
          !any_at(end.requests.front(), Datum::kAwaited);
 }
 

@@ -77,7 +77,8 @@ void reset_requester(Move& move, EndId id) {
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
-  end.unsignaled = end.answered = 0;
+  end.unsignaled = end.unanswered = end.answered = 0;
+  end.next_error = Status::kFlushed;
   end.displaced |= reuses_sequence_numbers(move.program, id) && !move.state.ends[peer_of(id)].rejoining;
   end.severed = end.denied = end.fading = false;
   end.error = end.silent;
@@ -285,7 +286,10 @@ constexpr auto kResetTable = std::to_array<Rule>({
      .fire = [](Move& move, Step step) { move.end(step).displaced = false; },
      .subject = oldest_packet},
     {.kind = StepKind::kExpire,
-     .enabled = [](const Attempt& at) { return at.end().has_strays && at.end().requests.empty(); },
+     .enabled =
+         [](const Attempt& at) {
+           return at.end().has_strays && (at.end().error || at.end().requests.empty());
+         },
      .fire = [](Move& move, Step step) { move.end(step).has_strays = false; },
      .request = newest_request},
 });

@@ -221,6 +221,8 @@ void refuse_notice(Move& move, EndId requester);
 bool reaches_no_responder(const Program& program, const State& state, EndId requester);
 Wait time_out_wait(const Program& program, const State& state, Step step);
 void time_out(Move& move, Step step);
+bool can_time_out(const Program& program, const State& state, EndId end, StepKind kind);
+void pay_for_time_out(Move& move, EndId end, StepKind kind);
 bool can_repair_loss(const Program& program, const State& state, EndId end, StepKind kind);
 void repair_loss(Move& move, EndId end, StepKind kind);
 // In how many ways the adapter can die now.
@@ -230,5 +232,16 @@ void kill(Move& move, uint32_t adapter, uint32_t way);
 EndId end_to_fall_silent(const Fabric& fabric, const State& state, Step step);
 void fall_silent(EndState& end);
 void go_into_error(Move& move, EndId id, Status first);
+
+// Failed requests, in failed_rules.cc.
+void fail_requests(Move& move, EndId id, Status first);  // As their end goes into error.
+void post_in_error(Move& move, EndId id, Request request);
+void complete_at_once_in_old_fabrics(Move& move, EndId id);
+bool has_unsent_packets(const EndState& end);
+void drop_unsent_packets(EndState& end);
+void stop_failed_requests(EndState& end);  // They neither send nor land any more.
+bool can_complete_in_error(const EndState& end);
+void complete_in_error(Move& move, EndId id);
+void vanish(EndState& end);
 
 }  // namespace ringcheck::rules

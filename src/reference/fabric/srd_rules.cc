@@ -16,8 +16,15 @@ std::span<const SrdPiece> request_around(const EndState& end, uint32_t piece) {
   return {end.pieces.begin() + first_piece(end, piece), last + 1};
 }
 
-// Whether its request is gone.
+// Whether its request has failed.
 bool is_late(const EndState& end, uint32_t piece) { return end.error || piece < end.late_pieces; }
+
+// Whether its request has yet to get a completion.
+bool is_owned(const EndState& end, uint32_t piece) {
+  return end.error ? std::count_if(end.pieces.begin() + piece, end.pieces.end(),
+                                   std::mem_fn(&SrdPiece::last)) <= end.with_pieces
+                   : piece >= end.late_pieces;
+}
 
 // Whether anything of the request could still arrive if it timed out.
 bool would_linger(const State& state, EndId id, uint32_t request) {
@@ -119,7 +126,7 @@ Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
   }
   const SrdPiece& piece = end.pieces[step.which];
   if (step.kind == StepKind::kPieceAtRequester) {
-    return only_if(!is_late(end, step.which) && (piece.stage == kUnfetched || piece.stage == kResult));
+    return only_if(is_owned(end, step.which) && (piece.stage == kUnfetched || piece.stage == kResult));
   }
   if (step.kind == StepKind::kCompleteAny) {
     return only_if(!is_late(end, step.which) && piece.last &&

@@ -116,7 +116,7 @@ bool has_landed(const Request& request) {
 }
 
 uint32_t send_places(const EndState& end) {
-  uint32_t places = end.unsignaled + end.requests.size() + end.buffered;
+  uint32_t places = end.unsignaled + end.unanswered + end.requests.size() + end.buffered;
   for (const Completion& completion : end.completions) {
     places += completion.places;
   }

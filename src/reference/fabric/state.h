@@ -134,7 +134,7 @@ struct Revocation {
 
 // Work that the end owes as a requester.
 struct EndOwed {
-  std::vector<Request> requests;  // Empty once the end is in error.
+  std::vector<Request> requests;  // Once the end is in error, they have failed.
   bool operator==(const EndOwed&) const = default;
 };
 
@@ -176,11 +176,12 @@ struct EndAtRest {
   bool denied = false;       // Its peer has denied the oldest request that is not wholly served.
   uint32_t late_pieces = 0;  // So many of the first pieces are of requests that have timed out. 0 in error.
   bool timed_out = false;    // A request has, which `failed` shows as it does an error. False in error.
-  // Its adapter has died, and gives no more completions. `unsignaled` then counts the places that they would
-  // free.
-  bool silent = false;
-  bool fading = false;     // Its adapter has died, and it can still fall silent.
-  bool own_error = false;  // The protocol, and no fault, caused its error or its unanswered reset.
+  bool own_error = false;    // The protocol, and no fault, caused its error or its unanswered reset.
+  Status next_error = Status::kFlushed;  // What the oldest failed request will get.
+  uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
+  bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
+  uint32_t unanswered = 0;   // The places of those that get none.
+  bool fading = false;       // Its adapter has died, and it can still fall silent.
   bool operator==(const EndAtRest&) const = default;
 };
 

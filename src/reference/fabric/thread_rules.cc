@@ -20,9 +20,9 @@ void join_send_queue(Move& move, EndId id, Request request) {
   const QueuePair& queue_pair = move.program.queue_pair_of(id);
   EndState& end = move.state.ends[id];
   if (end.silent) {
-    ++end.unsignaled;
+    ++end.unanswered;
   } else if (end.error) {
-    complete(end, Status::kFlushed, request.id);
+    post_in_error(move, id, std::move(request));
   } else {
     end.requests.push_back(std::move(request));
     end.has_strays = move.program.strays(id).can_meet_reset;
@@ -449,7 +449,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
     case Condition::kInError: return ends[end].has_failed();
-    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_under_way(state, end);
+    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_under_way(state, end) && !has_unsent_packets(ends[end]);
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
       return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);

@@ -36,14 +36,15 @@ void Tracking::lose_packets() {
 void Tracking::fail(uint32_t number) {
   RequestStory& failing = tracked.stories[number - 1];
   failing.failed = index;
-  tracked.ends[failing.end].completions.push_back(number);
   failed.push_back(number);
   tracked.not_repeated.emplace(tracked.progress[number - 1].payload, number);
 }
 
 void Tracking::fail_all(EndId id) {
-  for (const uint32_t number : std::exchange(tracked.ends[id].requests, {})) {
-    fail(number);
+  for (const uint32_t number : tracked.ends[id].requests) {
+    if (tracked.stories[number - 1].failed == kNone) {
+      fail(number);
+    }
   }
 }
 

@@ -85,7 +85,7 @@ struct Tracking {
   void note_packets_taken() const;
   // All that the actor had in flight is lost.
   void lose_packets();
-  // The request gets an error completion.
+  // The request fails. It leaves the send queue only with its completion.
   void fail(uint32_t number);
   void fail_all(EndId id);
   // All but the last `left` of the thread's buffered posts join their send queues.

@@ -13,7 +13,7 @@ void send_datagram(EndState& end) {
 bool has_too_many_datagrams(const Program& program, const State& state, EndId end) {
   const QueuePair& queue_pair = program.queue_pair_of(end);
   const EndState& sender = state.ends[end];
-  return queue_pair.is_ud() && !sender.requests.empty() &&
+  return queue_pair.is_ud() && !sender.error && !sender.requests.empty() &&
          sender.pieces.size() >= queue_pair.unplaced + sender.requests.size();
 }
 

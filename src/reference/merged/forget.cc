@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace ringcheck::merged {
 namespace {
@@ -39,7 +40,8 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
     piece = std::find_if(piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
     const SrdPiece* last = piece == end.pieces.end() ? nullptr : &*piece++;
     if (std::ranges::all_of(std::array{Ending::kOk, Ending::kRefused, Ending::kError}, [&](Ending ending) {
-          return dead.contains(ending) || !can_end(ending, request, last);
+          return dead.contains(ending) ||
+                 !(end.error ? ending == Ending::kError : can_end(ending, request, last));
         })) {
       request.id = 0;
     }
@@ -48,10 +50,13 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
 
 void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId id) {
   EndState& end = state.ends[id];
-  if (plan.dead().ends[id].completions && (end.error || fails_alone(plan.program, id)) &&
-      !may_use(plan, fabric, state, id, Use::kSendQueue)) {
+  if (completions_are_dead(plan, fabric, state, id)) {
     end.completions.clear();
-    end.unsignaled = 0;
+    end.unsignaled = end.unanswered = 0;
+    end.next_error = Status::kFlushed;
+  }
+  if (end.requests.empty()) {  // No completion will tell the two apart.
+    end.unsignaled += std::exchange(end.unanswered, 0);
   }
   if (plan.dead().ends[peer_of(id)].notices && end.error &&
       !may_use(plan, fabric, state, id, Use::kNotices)) {
@@ -85,6 +90,11 @@ bool may_use(const Plan& plan, const Fabric& fabric, const State& state, EndId e
     }
   }
   return false;
+}
+
+bool completions_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
+  return plan.dead().ends[end].completions && (state.ends[end].error || fails_alone(plan.program, end)) &&
+         !may_use(plan, fabric, state, end, Use::kSendQueue);
 }
 
 State without_dead_values(const Plan& plan, const Fabric& fabric, State state) {

@@ -30,6 +30,7 @@ uint16_t look_up(const Plan& plan, const Fabric& fabric, const State& state, uin
                  std::span<const Lookup> by_pc);
 const Prospect& prospect_of(const Plan& plan, const Fabric& fabric, const State& state, uint32_t thread);
 bool may_use(const Plan& plan, const Fabric& fabric, const State& state, EndId end, Use use);
+bool completions_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 void forget_values(const Plan& plan, const Fabric& fabric, State& state);
 void forget_words(const Plan& plan, const Fabric& fabric, State& state);
 void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId id);

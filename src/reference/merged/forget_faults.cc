@@ -1,6 +1,7 @@
 // Budgets that nothing can spend any more, and the failure of a path that nothing will use.
 #include <algorithm>
 
+#include "reference/fabric/rules.h"
 #include "reference/merged/forget.h"
 
 namespace ringcheck::merged {
@@ -18,15 +19,15 @@ bool may_post(const Plan& plan, const Fabric& fabric, const State& state, EndId 
 bool may_wait(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   const EndState& end = state.ends[id];
   return !stays_in_error(plan, state, id) && (end.denied || !stays_in_error(plan, state, peer_of(id))) &&
-         (!end.requests.empty() || may_post(plan, fabric, state, id));
+         ((!end.error && !end.requests.empty()) || may_post(plan, fabric, state, id));
 }
 
 bool deaths_are_dead(const Plan& plan, const Fabric& fabric, const State& state) {
   for (EndId end = 0; end < state.ends.size(); ++end) {
     if (!plan.program.queue_pair_of(end).reliable &&
-        !(stays_in_error(plan, state, end) && state.ends[end].placement.empty() &&
-          state.ends[end].delayed == 0 && state.ends[peer_of(end)].unexecuted.empty() &&
-          !may_post(plan, fabric, state, end))) {
+        !(stays_in_error(plan, state, end) && state.ends[end].requests.empty() &&
+          state.ends[end].placement.empty() && state.ends[end].delayed == 0 &&
+          state.ends[peer_of(end)].unexecuted.empty() && !may_post(plan, fabric, state, end))) {
       return false;
     }
   }
@@ -42,16 +43,18 @@ void forget_faults(const Plan& plan, const Fabric& fabric, State& state) {
   for (EndId id = 0; id < state.ends.size(); ++id) {
     const QueuePair& queue_pair = plan.program.queue_pair_of(id);
     EndState& end = state.ends[id];
-    if (!plan.usage.ends[id].resets() && !(plan.directions[id].used && may_post(plan, fabric, state, id))) {
+    if (!plan.usage.ends[id].resets() && end.requests.empty() &&
+        !(plan.directions[id].used && may_post(plan, fabric, state, id))) {
       end.silent = end.fading = false;
     }
     if (!queue_pair.reliable && plan.directions[id].used && queue_pair.is_ud()) {
       in_use[queue_pair.path] = times_out = true;  // No prospect tells whether a datagram is yet to come.
     } else if (!queue_pair.reliable && plan.directions[id].used && plan.can_fail[id]) {
       const bool waits = may_wait(plan, fabric, state, id);
-      const bool sends = waits || plan.usage.resets_either_end(id) ||
-                         (!state.ends[peer_of(id)].error &&
-                          !(end.in_flight.empty() && end.pieces.empty() && end.unexecuted.empty()));
+      const bool sends =
+          waits || plan.usage.resets_either_end(id) ||
+          (!state.ends[peer_of(id)].error && !(end.in_flight.empty() && end.pieces.empty() &&
+                                               end.unexecuted.empty() && !rules::has_unsent_packets(end)));
       in_use[queue_pair.path] = in_use[queue_pair.path] || sends;
       times_out = times_out || (waits && state.failed_paths[queue_pair.path] == kPathWorks);
       repeats = repeats || (sends && queue_pair.is_srd());

@@ -39,11 +39,24 @@ std::vector<Packet> up_to_old_key(const Plan& plan, const State& state, EndId id
   return kept;
 }
 
+// Whether a failed request can still add to what is in flight.
+bool is_sending(const EndState& end) {
+  return end.error && (rules::has_unsent_packets(end) || end.with_pieces != 0);
+}
+
+// Whether the oldest failed request can only get its completion.
+bool oldest_is_spent(const Plan& plan, const EndState& end, EndId id) {
+  const Request& oldest = end.requests.front();
+  return oldest.transmitted == packets_of(oldest) && end.with_pieces == 0 &&
+         !(plan.directions[id].lands_early && has_result(oldest.verb) && !has_landed(oldest));
+}
+
 // Whether nothing could tell if the end went into error.
 bool is_abandoned(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
-  return plan.dead().ends[peer_of(id)].peer_error && state.ends[id].requests.empty() &&
-         state.ends[id].late_pieces == 0 && state.ends[id].buffered == 0 &&
-         state.ends[peer_of(id)].unexecuted.empty() && !may_use(plan, fabric, state, id, Use::kAnything);
+  return plan.dead().ends[peer_of(id)].peer_error &&
+         (state.ends[id].error || state.ends[id].requests.empty()) && state.ends[id].late_pieces == 0 &&
+         state.ends[id].buffered == 0 && state.ends[peer_of(id)].unexecuted.empty() &&
+         !may_use(plan, fabric, state, id, Use::kAnything);
 }
 
 // What is left of one request's pieces.
@@ -53,7 +66,8 @@ void add_live_pieces(const Plan& plan, const State& state, EndId id, std::span<c
   const bool serves = !state.ends[peer_of(id)].error;
   const bool repeats = serves && state.loss > 0 && !plan.program.queue_pair_of(id).reliable;
   const bool arrives = count(kWord) != 0 || (count(kNotice) != 0 && count(kUnfetched) == 0);
-  if (state.ends[id].error && !(serves && (arrives || (repeats && count(kArrived) != 0)))) {
+  if (state.ends[id].error && !is_sending(state.ends[id]) &&
+      !(serves && (arrives || (repeats && count(kArrived) != 0)))) {
     return;
   }
   const bool never_ends = !serves && count(kWord) + count(kNotice) != 0;
@@ -92,7 +106,11 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
   if (rules.fresh_reset && !end.stale.empty() && state.ends[peer_of(id)].error) {
     return Step{StepKind::kLoseStale, id};
   }
-  if (!end.error || (end.in_flight.empty() && end.pieces.empty())) {
+  if (rules::can_complete_in_error(end) && oldest_is_spent(plan, end, id) &&
+      completions_are_dead(plan, fabric, state, id)) {
+    return Step{StepKind::kCompleteInError, id};
+  }
+  if (!end.error || is_sending(end) || (end.in_flight.empty() && end.pieces.empty())) {
     return std::nullopt;
   }
   if (rules.late_probes && is_late_probe(end.in_flight.front())) {
@@ -110,6 +128,7 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
 void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId id) {
   const DeadRules& rules = plan.dead().ends[id];
   EndState& end = state.ends[id];
+  const bool is_over = end.error && !is_sending(end);
   if (rules.pieces) {
     end.pieces = live_pieces(plan, state, id);
   }
@@ -120,13 +139,13 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
     }
     state.ends[peer_of(id)].placement = sorted;
   }
-  if (end.error && rules.late_probes) {
+  if (is_over && rules.late_probes) {
     std::erase_if(end.in_flight, is_late_probe);
   }
-  if (end.error && rules.old_keys) {
+  if (is_over && rules.old_keys) {
     end.in_flight = up_to_old_key(plan, state, id);
   }
-  if (end.error && end.in_flight.empty() && end.pieces.empty() &&
+  if (is_over && end.in_flight.empty() && end.pieces.empty() &&
       is_abandoned(plan, fabric, state, peer_of(id))) {
     state.ends[peer_of(id)].error = true;
     state.ends[peer_of(id)].timed_out = state.ends[peer_of(id)].own_error = false;

@@ -25,7 +25,8 @@ bool has_landed(const EndState& end, uint32_t address) {
            request.data[word].stage != Datum::kPassed;
   };
   return std::ranges::count(end.completions, Status::kOk, &Completion::status) != 0 ||
-         (!end.requests.empty() && end.buffered == 0 && std::ranges::none_of(end.requests, will_write));
+         (!end.error && !end.requests.empty() && end.buffered == 0 &&
+          std::ranges::none_of(end.requests, will_write));
 }
 
 // What is in a store buffer comes before all that its thread has yet to do.

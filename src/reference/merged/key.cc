@@ -89,10 +89,27 @@ class KeyWriter {
     (put_number(static_cast<int64_t>(numbers), bytes_), ...);
   }
 
+  // Only its id is left, and what can still land. put_items() has what it can still send.
+  void put_failed(EndId id, const Request& request) {
+    put(live_id(plan_, id, request.id), request.transmitted < packets_of(request));
+    const bool lands = plan_.directions[id].lands_early && has_result(request.verb) &&
+                       !has_dead_result(plan_, fabric_, request);
+    for (uint32_t word = 0; lands && word < request.data.size(); ++word) {
+      if (request.data[word].stage == Datum::kHeld) {
+        put(1, request.local + word, request.data[word].value);
+      }
+    }
+    put(0);
+  }
+
   void put_requests(EndId id) {
     enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult, kExecute };
     put(state_.ends[id].requests.size());
     for (const Request& request : state_.ends[id].requests) {
+      if (state_.ends[id].error) {
+        put_failed(id, request);
+        continue;
+      }
       put(request.signaled, live_id(plan_, id, request.id), request.accepted == packets_of(request));
       if (is_atomic(request.verb) && plan_.directions[id].defers_atomics &&
           request.data[0].stage == Datum::kAwaited) {

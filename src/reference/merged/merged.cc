@@ -237,8 +237,7 @@ class MergedSteps {
   }
 
   bool has_dead_result(const Request& request) const {
-    return is_atomic(request.verb) &&
-           plan_.result_is_dead(fabric_.array_of(request.remote), fabric_.array_of(request.local));
+    return merged::has_dead_result(plan_, fabric_, request);
   }
 
   // A dead result lands only to make way for a later one.

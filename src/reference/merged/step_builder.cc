@@ -20,6 +20,11 @@ bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& 
          plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
 }
 
+bool has_dead_result(const Plan& plan, const Fabric& fabric, const Request& request) {
+  return is_atomic(request.verb) &&
+         plan.result_is_dead(fabric.array_of(request.remote), fabric.array_of(request.local));
+}
+
 bool runs_on_accept(const Plan& plan, EndId end, const Packet& packet) {
   return is_atomic(packet.verb) && !plan.directions[end].defers_atomics;
 }
@@ -47,7 +52,20 @@ bool StepBuilder::take(Step step) {
   outcome.moved |= moved;
   outcome.loads_old |= loads_old;
   outcome.lingers |= lingers;
+  complete_early_errors();
   return true;
+}
+
+// These come with their error or their post, ahead of any thread's eager step. None of them can fail.
+void StepBuilder::complete_early_errors() {
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    while (outcome.ok() && !plan.directions[end].late_errors &&
+           rules::can_complete_in_error(state.ends[end])) {
+      steps.push_back(
+          {rules::can_transmit(state.ends[end]) ? StepKind::kTransmit : StepKind::kCompleteInError, end});
+      fabric.apply(state, steps.back(), observer);
+    }
+  }
 }
 
 void StepBuilder::finish_thread(uint32_t thread) {
@@ -68,6 +86,13 @@ bool StepBuilder::take_eager(EndId end) {
   if (take({StepKind::kTransmit, end}) ||
       (packets_are_dead(plan, state, end) && take({StepKind::kVanish, end}))) {
     return true;
+  }
+  // The dead result of a failed request lands, so that its completion drops no later one.
+  for (uint32_t index = 0; requester.error && direction.lands_early && index < requester.requests.size();
+       ++index) {
+    if (has_dead_result(plan, fabric, requester.requests[index]) && take({StepKind::kLand, end, 0, index})) {
+      return true;
+    }
   }
   if (const std::optional<Step> step =
           outcome.ok() ? step_that_forgets(plan, fabric, state, end) : std::nullopt;
@@ -93,6 +118,7 @@ bool StepBuilder::take_eager(EndId end) {
 }
 
 void StepBuilder::finish() {
+  complete_early_errors();  // Only literal steps leave any.
   for (size_t before = SIZE_MAX; before != steps.size();) {
     before = steps.size();
     for (uint32_t thread = 0; thread < state.threads.size(); ++thread) {

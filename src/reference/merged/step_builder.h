@@ -11,6 +11,7 @@ namespace ringcheck::merged {
 // Whether acknowledging the request, once it is accepted, does nothing but complete it.
 bool is_plain(const Plan& plan, const Fabric& fabric, EndId end, const Request& request);
 
+bool has_dead_result(const Plan& plan, const Fabric& fabric, const Request& request);
 bool runs_on_accept(const Plan& plan, EndId end, const Packet& packet);
 
 // Whether the packets that the end has yet to get accepted are dead.
@@ -39,6 +40,7 @@ struct StepBuilder {
 
  private:
   bool take_eager(EndId end);
+  void complete_early_errors();
 };
 
 }  // namespace ringcheck::merged

@@ -46,7 +46,7 @@ void HangMessage::add(const State& state) {
   for (EndId end = 0; end < state.ends.size(); ++end) {
     const QueuePair& pair = fabric_.program().queue_pair_of(end);
     if (!pair.reliable && state.failed_paths[pair.path] == kPathCut &&
-        !(state.ends[end].requests.empty() && state.ends[end].pieces.empty())) {
+        !((state.ends[end].error || state.ends[end].requests.empty()) && state.ends[end].pieces.empty())) {
       tries_cut_path_[end / 2] = true;
     }
     const Wait accepting = rules::accept_wait(fabric_, state, peer_of(end));

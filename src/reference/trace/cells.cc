@@ -144,7 +144,7 @@ std::vector<Cell> Cells::show_end(EndId id, const State& state) const {
   };
   add("send queue", numbers.requests, end.requests,
       [](const Request& request) { return name_of(request.verb); });
-  uint32_t held = end.unsignaled;
+  uint32_t held = end.unsignaled + end.unanswered;
   for (const Completion& completion : end.completions) {
     held += completion.places - 1;
   }

@@ -27,7 +27,7 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
     follow_thread(taken);
   } else if (is_of_end(step.kind)) {
     taken.late = taken.request != kNone && taken.story().failed != kNone &&
-                 as_named_in_rows(step.kind) != StepKind::kVanish;
+                 as_named_in_rows(step.kind) != StepKind::kVanish && step.kind != StepKind::kCompleteInError;
     follow_device_queues(taken);
     (ok ? rule.track : rule.track_violation)(taken);
   } else {
@@ -41,7 +41,7 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
   event.lost = std::move(taken.lost);
 }
 
-// Any step that puts an end in error can shorten these queues.
+// Any step that puts an end in error, or completes a failed request, can shorten these queues.
 void History::drop_what_is_gone(const State& before, const State& after) {
   for (EndId end = 0; end < tracked_.ends.size(); ++end) {
     tracked_.ends[end].unexecuted.resize(
@@ -51,8 +51,11 @@ void History::drop_what_is_gone(const State& before, const State& after) {
       pieces.erase(pieces.begin(),
                    pieces.end() - std::ssize(after.ends[end].pieces));  // Its peer has gone into error.
     }
-    if (after.ends[end].silent) {
-      tracked_.ends[end].completions.resize(after.ends[end].completions.size());
+    if (EndNumbers& numbers = tracked_.ends[end]; after.ends[end].error) {
+      while (numbers.completions.size() < after.ends[end].completions.size() && !numbers.requests.empty()) {
+        numbers.completions.push_back(rules::take_oldest(numbers.requests));
+      }
+      numbers.requests.resize(std::min(numbers.requests.size(), after.ends[end].requests.size()));
     }
   }
 }
@@ -121,7 +124,7 @@ void History::follow_reset(Tracking& taken, EndId id) {
       end.placement.erase(end.placement.begin() + item);
     }
   }
-  end.in_flight = end.completions = end.notices = {};
+  end.requests = end.in_flight = end.completions = end.notices = {};
   end.stale.resize(after.ends[id].stale.size());
   peer.stale.resize(after.ends[peer_of(id)].stale.size());
 }

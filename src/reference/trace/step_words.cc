@@ -38,7 +38,7 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
     return {fmt::format("{} {}{}", row.told, label, call.substr(0, values)),
             call.substr(values) + (buffered     ? ", which waits in its store buffer"
                                    : end.silent ? ", which gets no completion from the dead adapter"
-                                   : end.error  ? ", which is FLUSHED at once"
+                                   : end.error  ? ", which will be FLUSHED"
                                                 : "")};
   }
   if (at.code == Code::kAny && !at.text.empty()) {

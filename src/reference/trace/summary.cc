@@ -69,11 +69,12 @@ std::string busy_service(const Fabric& fabric, const State& last) {
 }
 
 std::string what_fills(const Program& program, const EndState& queue, EndId end) {
-  const size_t unacknowledged = queue.requests.size() + queue.buffered;
-  const auto unsignaled = std::ranges::count(queue.requests, false, &Request::signaled);
-  const size_t failed =
-      queue.completions.size() - std::ranges::count(queue.completions, Status::kOk, &Completion::status);
-  const size_t unanswered = queue.silent ? queue.unsignaled : 0;
+  const size_t unacknowledged = (queue.error ? 0 : queue.requests.size()) + queue.buffered;
+  const auto unsignaled = queue.error ? 0 : std::ranges::count(queue.requests, false, &Request::signaled);
+  const size_t failed = (queue.error ? queue.requests.size() : 0) + queue.completions.size() -
+                        std::ranges::count(queue.completions, Status::kOk, &Completion::status);
+  const size_t unanswered =
+      queue.silent && queue.requests.empty() ? queue.unsignaled + queue.unanswered : queue.unanswered;
   return fmt::format(
       "Of the requests that fill the send queue of {}, {} had been acknowledged{}{} and {} {}{}.{}",
       end_name(program, end), send_places(queue) - unacknowledged - failed - unanswered,
@@ -92,11 +93,12 @@ void add_full_queues(const Fabric& fabric, const State& last, bool stuck, std::v
   for (EndId end = 0; end < program.ends(); ++end) {
     const QueuePair& pair = program.queue_pair_of(end);
     const EndState& queue = last.ends[end];
-    if (queue.silent && queue.unsignaled > 0 && queue.completions.empty()) {
+    if (queue.silent && queue.unsignaled + queue.unanswered > 0 && queue.requests.empty() &&
+        queue.completions.empty()) {
       texts.push_back(
           fmt::format("The adapter of {} is dead and gives no more completions: only `failed` tells of that.",
                       end_name(program, end)));
-    } else if (!pair.frees_on_ack && queue.unsignaled > 0 &&
+    } else if (!pair.frees_on_ack && queue.unsignaled > 0 && (!queue.error || queue.requests.empty()) &&
                std::ranges::none_of(queue.requests, &Request::signaled) && queue.completions.empty() &&
                send_places(queue) >= pair.depth) {
       texts.push_back(
@@ -209,7 +211,7 @@ std::string Summary::why_failed(uint32_t number) const {
   if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial) {
     return queue_pair + " went into error over a wrong key";
   }
-  if (step.kind == StepKind::kNoReceive) {
+  if (step.kind == StepKind::kNoReceive || step.kind == StepKind::kNoReceiveByFault) {
     return fmt::format("a notice on {} found no receive, with rnr = fail", queue_pair);
   }
   if (step.kind == StepKind::kDiscard) {

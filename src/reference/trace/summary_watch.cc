@@ -279,7 +279,10 @@ void Summary::watch_landing(const State& before, const Event& event, uint32_t in
   if (step.kind == StepKind::kLand) {
     facts_[event.request].landed = true;
     const std::span requests(before.ends[id].requests);
-    if (std::ranges::count(requests[step.request].data, Datum::kAwaited, &Datum::stage) != 0) {
+    if (before.ends[id].error) {
+      tell(Hazard::kLandedEarly, "returned its result after its end had gone into error",
+           "the local words are the adapter's until the completion");
+    } else if (std::ranges::count(requests[step.request].data, Datum::kAwaited, &Datum::stage) != 0) {
       tell(Hazard::kLandedEarly, "returned a word before it had read them all",
            "only its completion shows that a read is over");
     } else if (std::ranges::any_of(requests.first(step.request), [](const Request& earlier) {

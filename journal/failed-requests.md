@@ -1,0 +1,47 @@
+# Failed requests
+
+Up to version 4 of the fabric, an error did everything in one step: each request got its completion, and nothing was
+fetched or landed afterwards. A refusal also cleared all that was in flight. Testers (models) turned each of those into a
+false `safe`, on x86 and RC: [completions](bugs/verdicts-error-completions-at-once.md),
+[local words](bugs/verdicts-adapter-outlives-close.md) and [refusals](bugs/verdicts-refused-send-arrives.md).
+
+## What the sources say
+
+No adapter was tried. The sources are rdma-core at d9e66c23, and Linux's rxe driver (`drivers/infiniband/sw/rxe`) at the commits given.
+
+| claim | source | outcome |
+|---|---|---|
+| Error completions come one by one, after the error. | `rxe_qp_error` sets the state and only schedules the tasks (rxe_qp.c, 02827b67). The completer later posts one completion for each request (rxe_comp.c, 02fcfc12). `__ib_drain_sq` (core/verbs.c) moves the queue pair to error, posts a marker and waits for that. rdma_disconnect(3) promises a flush, and no time for it. | Holds. |
+| A source is read after the error. | ibv_post_send(3) gives a buffer back only with its completion. `rxe_requester` tests for an error at the top of its loop, and copies the source later (rxe_req.c, 00134533). Older `rxe_xmit_packet` then drops the packet. Since it tests `qp_state(qp) < IB_QPS_RTS`, an end in error passes, and the packet goes out. | Holds, after any error. |
+| A result lands after a `close`. | The same page. `rxe_completer` tests for an error only on entry, and then copies a response that it already has. The responder's task can put the end in error in the same way, over a wrong key. | Holds, for what was served before. |
+| A result lands after a time-out, a refusal or a denial of the end's own request. | The completer is the only task that lands results, and it is the one that gives up. It sets the error, and on its next entry throws away all responses before it flushes. | **Refuted, and left out.** |
+| A refused send arrives. | On `RESPST_ERR_RNR` the responder sends a NAK and keeps waiting for the same packet (rxe_resp.c). The requester resends on its timer. In [perftest's issue 251](https://github.com/linux-rdma/perftest/issues/251), a ConnectX-5 resends each request five times over a link that only delays it. | Holds. |
+| A reset stops all of it. | `rxe_qp_reset` disables the tasks and waits for them. | Holds; no change. |
+
+rxe gives the first completion of a time-out just before it sets the error. The model lets `failed` see the error first, since the verbs
+promise no order between the two, and one rule for all completions is simpler. rxe lands at most one response late, and completes it with `OK`. The model goes by the manual, and lets each request land until its own completion.
+
+**Flushed receives** need no rule. A variant cannot see their completions: `recv` gives only notices. A notice that was accepted before the error already comes late, and `settle` is the marker that waits for it.
+
+## The wrong guess
+
+The first version let results land after every error, as the manual alone allows. That broke `faa-revoke` of the coupled night: a read
+of the head, behind an add that had timed out, landed on the standby's read of the tail. It also cost 1.5 to 1.9 times the states of `rendezvous`,
+1.9 times those of a safe `faa-revoke`, and 1.08 times those of `mpsc-tickets`. The trace sent us back to rxe, which cannot do that. The ring does break
+the manual's contract there, and `ownership = true` does not say so, since it watches only stores.
+
+## Making it cheap
+
+| option | outcome |
+|---|---|
+| Prove from the text that no buffer is reused early. | Not built. `failback-arm` is right only by its count of open requests. |
+| Let a poll pull the time-out, and a later step the completion. | Not built. A state in which an end has failed unnoticed is what pulling avoids. |
+| Completions at once, unless the direction has [late errors](../docs/design/merging.md#failed-requests). | Kept. Such a direction has the very states that it had. |
+| Under late errors, one event for each request: "time out with this one as the oldest, and complete it". | Kept. The other completions stay pending until a poll pulls them. |
+| Complete a failed request eagerly, once nobody will poll and it has nothing left to do. | Kept. Otherwise the number of those would stay in the state for good. |
+
+## What the comparisons found
+
+- An `srd` end forgot nothing of its pieces while failed requests owned them. So a value that was dead before the error was alive after it, and the two engines counted differently.
+- A pull forgets nothing on its way, so a path could hold a completion that small steps had taken eagerly, and did not replay. `spell_out.cc` now leaves those out.
+- The key kept a read's result that nothing could read.

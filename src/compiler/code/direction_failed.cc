@@ -1,0 +1,157 @@
+// Failed requests: those of an end in error that have yet to get their completions. Where the plan has no
+// `late_errors`, they get them at once. Otherwise each stays in `requests`, as one entry for each word of its
+// result that can still land, or as one that is due nothing. Their unread sources stay among the items.
+#include "compiler/code/native_rule.h"
+
+namespace ringcheck::compiler {
+
+void DirectionCode::complete_with_error(Value id) const {
+  complete(id);
+  state_.failures.add(code_, 1);
+}
+
+Value DirectionCode::count_requests(const Queue& queue, Value first) const {
+  const Cell count = code_.cell(0);
+  code_.for_range(first, queue.size(code_),
+                  [&](Value index) { count.set(count.get() + queue.get(code_, index, Part::kLast)); });
+  return count.get();
+}
+
+Queue::Entry DirectionCode::failed_request(Value id) const {
+  return {{Part::kKind, state_.due_kinds.code(Due::kNothing)}, {Part::kLast, 1}, {Part::kId, id}};
+}
+
+// Keeps the results among the first `served` entries that can still land, and nothing else but the ids.
+void DirectionCode::keep_results(Value served) const {
+  const Queue& requests = state_.requests;
+  const Cell kept = code_.cell(0);
+  const Cell first = code_.cell(0);  // Of the request in hand, among those kept.
+  const Cell falls_short = code_.cell(0);
+  const Cell blocked = code_.cell(0);
+  code_.for_range(0, requests.size(code_), [&](Value index) {
+    const Value id = due(index, Part::kId);
+    const Value last = due(index, Part::kLast);
+    const Value is_held = due_is(index, Due::kResult) && index < served;
+    const Value has_none =
+        due_is(index, Due::kNothing) || due_is(index, Due::kReply) || due_is(index, Due::kFlush);
+    falls_short.set(falls_short.get() || (!is_held && !has_none));
+    code_.when(plan_.lands_early ? is_held && !blocked.get() : 0, [&] {
+      requests.replace(code_, kept.get(),
+                       {{Part::kKind, state_.due_kinds.code(Due::kResult)},
+                        {Part::kId, id},
+                        {Part::kLocal, due(index, Part::kLocal)},
+                        {Part::kValue, due(index, Part::kValue)}});
+      kept.set(kept.get() + 1);
+    });
+    code_.when(last, [&] {
+      code_.when(
+          kept.get() != first.get(), [&] { requests.set(code_, kept.get() - 1, Part::kLast, 1); },
+          [&] {
+            requests.replace(code_, kept.get(), failed_request(id));
+            kept.set(kept.get() + 1);
+          });
+      first.set(kept.get());
+      blocked.set(queue_pair_.placement == Placement::kAny ? 0 : falls_short.get());
+    });
+  });
+  requests.truncate(code_, kept.get());
+}
+
+// No acknowledgement will come to lift a fence, or to let an end that has answered fetch again. Gives how
+// many requests lose their packets, which are the newest.
+Value DirectionCode::drop_held_packets() const {
+  if (!plan_.fences) {
+    return 0;
+  }
+  const Cell held = code_.cell(select(answered(), first_untransmitted(), state_.items.size(code_)));
+  code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
+    held.set(select(item(index, Part::kFence) && index < held.get(), index, held.get()));
+  });
+  const Value requests = count_requests(state_.items, held.get());
+  truncate_items(held.get());
+  return requests;
+}
+
+void DirectionCode::fail_requests(Value gives_up) const {
+  if (!plan_.late_errors) {
+    truncate_items(first_untransmitted());
+    code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+      code_.when(due(index, Part::kLast), [&] { complete_with_error(due(index, Part::kId)); });
+    });
+    return state_.requests.truncate(code_, 0);
+  }
+  const Value held = drop_held_packets();
+  const Cell has_work = code_.cell(has_unsent_packets());
+  code_.for_range(late_pieces(), queue_pair_.is_srd() ? pieces() : 0, [&](Value index) {
+    has_work.set(has_work.get() || piece_is(index, PieceStage::kUnfetched) ||
+                 piece_is(index, PieceStage::kResult));
+  });
+  state_.sending.set(code_, select(has_work.get(), count_requests(state_.requests, 0) - held, 0));
+  keep_results(select(gives_up, 0, state_.accepted.get(code_)));
+}
+
+void DirectionCode::post_in_error(Value id) const {
+  plan_.late_errors ? state_.requests.push(code_, failed_request(id)) : complete_with_error(id);
+}
+
+void DirectionCode::note_late_fetch() const {
+  code_.when(plan_.late_errors ? error() : 0, [&] {
+    forget_marks();
+    code_.when(!has_unsent_packets(), [&] { state_.sending.set(code_, 0); });
+  });
+}
+
+void DirectionCode::drop_unsent_packets() const {
+  truncate_items(first_untransmitted());
+  forget_marks();
+  state_.sending.set(code_, 0);
+}
+
+void DirectionCode::stop_failed_requests() const {
+  if (plan_.late_errors) {
+    drop_unsent_packets();
+    keep_results(0);
+    code_.when(!has_failed_requests() && !state_.failures.get(code_),
+               [&] { state_.first_failure.set(code_, 0); });
+  }
+}
+
+Value DirectionCode::oldest_is_sending() const {
+  if (state_.sending.total_bits() == 0 || queue_pair_.is_srd()) {
+    return sending();
+  }
+  return sending() != 0 && count_requests(state_.items, first_untransmitted()) == sending();
+}
+
+void DirectionCode::complete_in_error() const {
+  code_.when(queue_pair_.is_srd() ? 0 : oldest_is_sending(), [&] { drop_unsent_packets(); });
+  code_.when(queue_pair_.placement == Placement::kAny ? 0 : due_is(0, Due::kResult),
+             [&] { keep_results(0); });
+  state_.sending.add(code_, 0 - (sending() != 0));
+  complete_with_error(due(0, Part::kId));
+  code_.repeat_while([&] { return !due(0, Part::kLast); }, [&] { state_.requests.remove(code_, 0); });
+  state_.requests.remove(code_, 0);
+}
+
+// The rules.
+
+namespace {
+
+void fire_complete_in_error(const Writing& at, Value /*choice*/) {
+  at.direction().complete_in_error();
+  at.code.leave(at.direction().wake_senders());
+}
+
+constexpr auto kFailedTable = std::to_array<NativeRule>({
+    {.kind = ActionKind::kCompleteInError,
+     .exists = [](const Site& at) { return only_if(at.planned().late_errors); },
+     .may_be_enabled = [](const Writing& at) { return at.direction().has_failed_requests(); },
+     .fire = fire_complete_in_error,
+     .is_pulled = true},
+});
+
+}  // namespace
+
+constinit const std::span<const NativeRule> kFailedRules = kFailedTable;
+
+}  // namespace ringcheck::compiler
