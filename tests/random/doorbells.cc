@@ -37,6 +37,24 @@ std::string aside(Dice& dice, const std::string& refill) {
                    "recv(q);", "if (has_completion(same)) { poll(same); }"}));
 }
 
+// What comes before the receive and after the news. An old packet, a first notice or an error can then come
+// on either side of the receive, and so decide whether its doorbell is seen.
+struct Frame {
+  std::string before;
+  std::string after;
+  std::string sender_first;
+  std::string sender_last;
+};
+
+Frame random_frame(Dice& dice, const std::string& refill) {
+  const std::vector<Frame> all = {
+      {aside(dice, refill), aside(dice, refill), "", dice.maybe(25, "await (note != 0);")},
+      {"write(same, a.note, 1);", "", "", "await (note != 0);"},
+      {refill + " write(same, a.note, 1); recv(q);", "", "send(q, 0); poll(q);", "await (note != 0);"},
+      {"close(same);", "close(same);", "", ""}};
+  return all[dice.chance(60) ? 0 : dice.between(1, std::ssize(all) - 1)];
+}
+
 }  // namespace
 
 Variant random_doorbells(uint64_t seed) {
@@ -44,6 +62,7 @@ Variant random_doorbells(uint64_t seed) {
   const bool has_pool = dice.chance(70);
   const std::string refill = has_pool ? "post_recv(pool);" : "recv(q);";
   const News news = random_news(dice);
+  const Frame frame = random_frame(dice, refill);
   const std::string send = dice.one_of({"send(q, 1); r = poll(q);", "send(q, 1); r = poll(q);",
                                         "send(q, 1); if (poll(q) != OK) { send(q, 2); r = poll(q); }"});
   const std::string text = fill(
@@ -58,10 +77,9 @@ Variant random_doorbells(uint64_t seed) {
        fill(has_pool ? "receives pool on b: 2 = 0;\nqp q: a <-> b { receives = pool; $1 }"
                      : "qp q: a <-> b { depth = 1; $1 }",
             {dice.one_of({"transport = srd;", "transport = srd;", "transport = ud;", "rnr = fail;"})}),
-       fill("$1 $2 $3 $4",
-            {has_pool ? "" : "send(q, 0); poll(q);", news.heard, dice.maybe(25, "await (note != 0);"), send}),
-       fill("$1 $2 $3 $4 $5",
-            {aside(dice, refill), refill, aside(dice, refill), news.told, aside(dice, refill)}),
+       fill("$1 $2 $3 $4 $5", {has_pool ? "" : "send(q, 0); poll(q);", frame.sender_first, news.heard,
+                               frame.sender_last, send}),
+       fill("$1 $2 $3 $4 $5", {frame.before, refill, aside(dice, refill), news.told, frame.after}),
        dice.one_of(
            {"final a.seen + b.seen < 99;", "final a.seen != 3;", "invariant a.seen != 3;",
             "service taker on b { seen = recv(q); }\nfinal b.seen < 99;",
