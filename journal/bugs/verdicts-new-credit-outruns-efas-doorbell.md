@@ -1,6 +1,6 @@
 # A credit on another path can outrun EFA's doorbell for a receive
 
-State: open
+State: fixed
 
 Found by a reading of [what the model assumes](verdicts-new-what-the-model-assumes.md) (a model), as the claim that a later store passes EFA's doorbell on x86 too. A reading of the drivers (a model) narrowed it. Nothing was tried on an adapter.
 
@@ -13,7 +13,7 @@ Linux's efa_verbs.c maps both registers uncached, so an x86 CPU keeps later stor
 | of a receive, if the sender hears of it through the same adapter | No, as far as the bus goes. On PCIe, neither a later doorbell nor the answer to the adapter's read of a flag passes a posted write, unless relaxed ordering is asked for. |
 | of a receive, if the sender hears of it through another adapter | Yes. Only time keeps the two in order: the write would have to take longer than a round trip on the network. |
 
-**How it shows.** A receiver posts a receive for an `srd` or `ud` queue pair, and sends a credit on another path. The sender counts on that receive. The ring is `safe`, though its send could find none.
+**How it showed.** A receiver posts a receive for an `srd` or `ud` queue pair, and sends a credit on another path. The sender counts on that receive. The ring was `safe`, though its send could find none.
 
 **What was tried.** The earlier entry said that `cpu = arm` has those runs, so the plan was to let a store pass such a doorbell on x86 as it does there. Running the four cases under `cpu = arm` showed that to be the wrong mechanism, and it was not built:
 
@@ -24,8 +24,22 @@ Linux's efa_verbs.c maps both registers uncached, so an x86 CPU keeps later stor
 
 It would add a false alarm and miss the usual case, since a post never passes a buffered store. Making every such variant `incomplete` was rejected too: srd-reorder of the coupled night is one, and it retries on `RNR_EXC`.
 
-**What would fix it.** A queue of doorbells for each adapter, which that adapter's posts and reads wait for and `mfence` does not. That is new state in both engines, and needs a new argument for each reduction.
+**A second reading** of rdma-core (d9e66c23b) and Linux confirmed the barrier, the register and the uncached mapping. `ibv_post_recv(3)` says nothing of when a receive takes effect.
+So the sources allow the run, and none shows that it happens. EFA also serves `ud`. A `recv` without a pool rings the same doorbell, so it had the same bug.
 
-**What to do.** Send a credit on the path of its receive, or let the sender retry, by `rnr = wait` or on `RNR_EXC`. `Assumes` names the case where it applies: `Grounds.EfasDoorbellIsNamedWhereAnotherPathCouldOutrunIt`.
+**Fix.** The state counts the receives that an adapter may have yet to see. If those are all that an end has, a notice can be dropped, in a step of its own. What is behind the doorbell on the bus sets the count to 0.
+[The fabric](../../docs/fabric.md#doorbells) has the list.
 
-**Expected to fail.** `test_a_credit_on_another_path_outruns_a_receive_on_efa` in tests/known_issues.
+| when the adapter's own traffic shows the doorbell | outcome |
+|---|---|
+| at the post | Rejected. Both doorbells can be late, so it misses a credit by another adapter that follows a post on this one. |
+| each request waits for just the doorbells before it | Exact, but it needs a count in every request and packet. Not built. |
+| when any packet of the adapter arrives | Chosen. An older packet counts too, but it can nearly always arrive before the receive is posted. `Assumes` says so. |
+
+There is no step in which the doorbell arrives. Accepting a notice stands for it, so no end is busy for it and no state is less quiet.
+
+**Cost.** Only variants with such an end and a second adapter pay. The queue pairs of that adapter accept nothing eagerly and pull nothing, since it now matters whether a packet arrives before a receive is posted.
+`srd-reorder` with two slots, three messages and one fault stays `safe`. It goes from 48,914 states to 81,670 with one receive, and from 7,359 to 50,456 with two, which no notice could miss before.
+
+**Tests.** `efa-credit-outruns-doorbell.ring`, `efa-credit-outruns-recv.ring` and `efa-doorbell-is-seen.ring`, and the random variants of `--doorbells`. They catch five planted bugs. At first they missed two of those,
+until they were aimed at an old packet and at a second `close`. They cannot tell if a `post_recv` follows its `recv` at once. That is turned off for want of an argument, and has no planted bug.

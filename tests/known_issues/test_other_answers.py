@@ -46,3 +46,12 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
     result = check(tmp_path, text)
     expect((result["verdict"], "after a reset of q" in str(result["reason"])),
            right=("safe", False), known=("incomplete", True))
+
+
+@known_bug("verdicts-poll-passes-plain-store")
+def test_the_room_of_a_poll_shows_behind_an_earlier_store(tmp_path):
+    text = """fabric { } host a { mem started: bool; mem data: bool; } host b { } qp q: a <-> b { depth = 1; }
+        process poller on a { flush(q); started = true; mfence; data = true; %s poll(q); }
+        process other on a { await (started); await (has_room(q)); assert(data); }"""
+    assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
+    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
