@@ -1,18 +1,18 @@
 # Two locks that are written as `atomic` are one
-State: no fix possible
+State: fixed
 
 Found by a reading of the journal and the documents (a model).
 
-**How it showed.** Races between two real locks are not searched if both are written as `atomic` blocks on one host, and no
-result said so.
+**How it showed.** Races between two real locks were not searched if both were written as `atomic` blocks on one host.
 
-**Cause.** That is what the language defines: a block takes its host's lock.
+**Cause.** A block could only take its host's lock. This entry once said that no fix was possible, since no checker can tell which blocks stand for different locks. The variant can say so.
 
-**Fix.** No checker can tell which blocks stand for different locks. `Assumes` now says that they share one, wherever a
-variant has a block. A second lock can be written with `cpu_compare_swap`.
+**Fix.** `lock NAME on HOST;` and `atomic (NAME) { }`. Each lock is a word of its own, so merging, pulling, parts and proofs needed no new argument. Three places had assumed one lock to a thread: the unlock that passes no store,
+in the native store buffer and in its events, and the words that a lock guards on Arm, which now need one lock that readers and writers have in common.
+`lock` is no reserved word, and `atomic(x);` is still a call of a routine with that name. Blocks that name no lock share one as before, and `Assumes` says so.
+
+**What was rejected.** A computed index, as in `atomic (locks[i % 4])`. Whether a nested block takes its lock again would then be known only to a run. An `if` over the locks does the same.
 
 **Cost.** None.
 
-**Test.** `Grounds.EachLimitOfTheModelIsNamedWhereItApplies` in tests/report/grounds_test.cc.
-
-**Expected to fail.** `test_two_threads_race_under_two_locks` in tests/known_issues, whose twin with `cpu_compare_swap` has the race. It can pass only once a block can name its lock, and must then name one.
+**Tests.** `named-locks-exclude-only-themselves`, `named-locks-in-opposite-orders-deadlock` and `arm-each-unlock-passes-no-store` in tests/litmus, `Errors.InLocks` and `Errors.SpareWhatIsNamedLock`.

@@ -1,6 +1,6 @@
 # Under `cpu = arm`, a load that depends on another can give an old value
 
-State: partly fixed
+State: fixed
 
 Found by a reading of the journal and the documents (a model).
 
@@ -9,15 +9,17 @@ verdict was a violation. The mistake only adds executions, so it hides none.
 
 **Cause.** Only a fence ends a thread's old values.
 
-**Fix.** `passes/dependent_loads.cc` adds a fence where it can prove that this forbids nothing more than the dependency does: the index is the first word loaded since the last fence, and each load up to the next
+**The first fix.** `passes/dependent_loads.cc` adds a fence where it can prove that this forbids nothing more than the dependency does: the index is the first word loaded since the last fence, and each load up to the next
 fence depends on it. Its header has the argument. On 500 random programs with such loads, held against Arm's axioms, those with an outcome too many fell from 162 to 68, and none lost an outcome. It costs a step for each such load.
 
-**What is left.** With another load nearby, as in a loop with no fence, the old value is still given. A fence there, or a load that always gives the newest value, would be unsound: Arm can run both loads ahead of an earlier one.
-An exact rule needs each thread to know in which order its old values of different words were overwritten. Then no two writes commute, and every reduction needs a new argument. That was not attempted.
+**What it left.** With another load nearby, as in a loop with no fence, the old value was still given. A fence there, or a load that always gives the newest value, would be unsound: Arm can run both loads ahead of an earlier one.
+An exact rule needs each thread to know in which order its old values of different words were overwritten. Then no two writes commute, and every reduction needs a new argument.
 
 Two cheaper ways were worked through on paper, and dropped. With a fence before each dependent load, and leave to put that load off, a loop collects one late load a round, so it is `incomplete` from the ninth message on.
 Rejecting each trace in which a dependent load is old turns the false violation into `incomplete`, and can hide a true one behind it.
 
-**Test.** tests/litmus/arm-dependent-load-is-ordered.ring, whose `safe` was seen to fail before.
+**The second fix** is that exact rule: [dates](../locks-and-dependencies.md). The fence is now added only for the traces of 0.4.0. That pass also took a comparison in an index for a dependency, which was a false `safe`.
 
-**Expected to fail.** `test_a_load_that_depends_on_another_gives_no_older_value` in tests/known_issues has the loop.
+**Cost.** Only where a dependent load could give an old value. The writes to its array and to its index are then not pulled.
+
+**Tests.** `arm-dependency-is-followed`, `arm-endless-ring-needs-only-a-dependency` and `arm-dependent-load-is-ordered` in tests/litmus, and tests/axioms.

@@ -16,6 +16,19 @@ std::vector<bool> places_that_need(const Thread& thread, uint32_t date) {
   return live;
 }
 
+std::vector<bool> barred_places(const Program& program, const Thread& thread, uint32_t array, uint32_t lock) {
+  const auto loads = [&](const Instruction& at) { return at.code == Code::kLoad && at.word.array == array; };
+  const auto takes_it = [&](const Instruction& at) {
+    return at.word.array == lock && takes_lock(program, at);
+  };
+  // A run can leave out the tries that fail.
+  std::vector<bool> places = goal_follows(thread, loads, [&](const Instruction& at) {
+    return !kInstructions[at.code].orders_loads && !takes_it(at);
+  });
+  for (Pc pc = 0; pc < places.size(); ++pc) places[pc] = !places[pc] && !loads(thread.code[pc]);
+  return places;
+}
+
 }  // namespace
 
 Dates::Dates(const Program& program, const Thread& thread, const std::set<uint32_t>& remembered) {
@@ -44,6 +57,11 @@ Dates::Dates(const Program& program, const Thread& thread, const std::set<uint32
     if ((acquires[pc] || (array != kNone && code[pc].date != kNone)) && born.emplace(array, cells).second) {
       cells += program.arrays[array].size;
     }
+  }
+  for (const auto& [lock, cell] : born) {
+    if (!program.arrays[lock].is_lock) continue;
+    for (const uint32_t array : lost)
+      barred.push_back({array, lock, barred_places(program, thread, array, lock)});
   }
   for (const Instruction& at : code) {
     if (is_cpu_atomic(at.code) && born.contains(at.word.array) &&

@@ -37,6 +37,15 @@ struct Dates {
   // its birth, since a load can have given the first, but an atomic cannot.
   std::map<uint32_t, uint32_t> written;
   std::vector<std::vector<bool>> live;  // For each of Thread::dates, by pc. It is 0 elsewhere.
+
+  // Where the thread must take a lock before it can load an array, the values that this would end are ended
+  // at once. Otherwise a word that changes for ever under the lock would meet every bound.
+  struct Barred {
+    uint32_t array = 0;
+    uint32_t lock = 0;
+    std::vector<bool> places;  // By pc.
+  };
+  std::vector<Barred> barred;
 };
 
 }  // namespace ringcheck

@@ -1,6 +1,7 @@
 #include "compiler/code/date_code.h"
 
 #include "compiler/code/memory_code.h"
+#include "compiler/code/scan_code.h"
 
 namespace ringcheck::compiler {
 
@@ -59,12 +60,13 @@ void DateCode::note_release(uint32_t lock, bool is_own) const {
 
 void DateCode::end_values_lost_before_release(uint32_t lock) const {
   if (!has_births(lock)) return;
-  const Value released = birth(lock, 0);
-  for (const uint32_t array : dates_.lost) {
-    const OldValues old(codegen_, thread_, array);
-    code_.for_range(0, codegen_.program.arrays[array].size,
-                    [&](Value index) { old.forget_older(index, old.count_lost_after(index, released)); });
-  }
+  for (const uint32_t array : dates_.lost) end_values_lost_by(array, birth(lock, 0));
+}
+
+void DateCode::end_values_lost_by(uint32_t array, Value date) const {
+  const OldValues old(codegen_, thread_, array);
+  code_.for_range(0, codegen_.program.arrays[array].size,
+                  [&](Value index) { old.forget_older(index, old.count_lost_after(index, date)); });
 }
 
 void DateCode::forget_dead(Pc pc) const {
@@ -95,6 +97,10 @@ void DateCode::for_each_date(const Visit& visit) const {
 // A number that is no loss's date joins the one below it, and one that is only losses' takes in the one
 // above.
 void DateCode::write_renumbering() const {
+  for (const Dates::Barred& barred : dates_.barred) {
+    code_.when(rests_where(codegen_, thread_, [&](Pc pc) { return barred.places[pc]; }),
+               [&] { end_values_lost_by(barred.array, birth(barred.lock, 0)); });
+  }
   const Cell number = code_.cell(1);
   const auto look_at_number = [&] {
     const Cell has_loss = code_.cell(0);

@@ -26,11 +26,12 @@ class DateCode {
   void end_values_lost_before_release(uint32_t lock) const;
 
   void forget_dead(Pc pc) const;
-  void renumber() const;
+  void renumber() const;  // It first ends the values that are barred.
 
  private:
   using Visit = std::function<void(const Column&, Value index, bool is_loss)>;
   void for_each_date(const Visit& visit) const;
+  void end_values_lost_by(uint32_t array, Value date) const;
   void write_renumbering() const;
 
   const Codegen& codegen_;

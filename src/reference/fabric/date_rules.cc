@@ -83,6 +83,12 @@ void renumber_dates(const Move& move, uint32_t thread) {
     if (dates.live[date][self.pc]) continue;
     std::fill_n(self.dates.begin() + dates.of_variables[date], move.program.threads[thread].dates[date], 0);
   }
+  for (const Dates::Barred& barred : dates.barred) {
+    std::erase_if(self.old_values, [&](const OldValue& old) {
+      return barred.places[self.pc] && move.fabric.array_of(old.address) == barred.array &&
+             old.is_lost_by(self.dates[dates.born.at(barred.lock)]);
+    });
+  }
   std::vector<uint32_t*> others;
   for (uint32_t& date : self.dates) others.push_back(&date);
   for (OldValue& old : self.old_values) others.push_back(&old.born);

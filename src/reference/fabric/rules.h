@@ -87,8 +87,8 @@ uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thr
 void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t element = 0);
 void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t writer);  // `lock` is an array,
 void end_values_lost_before_release(const Move& move, uint32_t thread,
-                                    uint32_t lock);  // and here an address.
-void renumber_dates(const Move& move, uint32_t thread);
+                                    uint32_t lock);      // and here an address.
+void renumber_dates(const Move& move, uint32_t thread);  // It first ends what is dead or barred.
 
 // The index of the request that is next to be transmitted and past its fence, or kNone.
 uint32_t next_to_transmit(const EndState& end);
