@@ -21,7 +21,7 @@ And nothing depends on the status of an exclusive store, so taking a lock is onl
 
 | way | outcome |
 |---|---|
-| A fence where it provably forbids no more (0.4.0) | Never applies in a loop. It stays only for old traces, which have its steps. |
+| A fence where it provably forbids no more (0.4.0) | Never applies in a loop. It stays beside dates, since it needs no old values: without it, a reader beside a writer that never waits went from `safe` to `incomplete`. |
 | Views that travel with each store, as in C11 | Not built. Writes would still commute, but all Arm threads see a write at once, so it gives false violations with three threads. |
 | A bit on each old value for each value of an index word | Not built. It grows with the product of the two arrays. |
 | A rank for each old value | Not built. Eight words that land in any order would give 8! states. |

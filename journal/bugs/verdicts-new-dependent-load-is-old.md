@@ -18,7 +18,7 @@ An exact rule needs each thread to know in which order its old values of differe
 Two cheaper ways were worked through on paper, and dropped. With a fence before each dependent load, and leave to put that load off, a loop collects one late load a round, so it is `incomplete` from the ninth message on.
 Rejecting each trace in which a dependent load is old turns the false violation into `incomplete`, and can hide a true one behind it.
 
-**The second fix** is that exact rule: [dates](../locks-and-dependencies.md). The fence is now added only for the traces of 0.4.0. That pass also took a comparison in an index for a dependency, which was a false `safe`.
+**The second fix** is that exact rule: [dates](../locks-and-dependencies.md). The fence stays where it applies, since it needs no old values. Its pass took a comparison in an index for a dependency, which was a false `safe`.
 
 **Cost.** Only where a dependent load could give an old value. The writes to its array and to its index are then not pulled.
 

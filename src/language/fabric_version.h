@@ -39,10 +39,10 @@ struct OldRules {
   // On in versions 1 to 4.
   bool any_error_excuses = false;  // After a fault, it does not matter what error an `abort` follows.
   bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
-  bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
-  bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
-  bool lock_is_fence = false;         // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
-  bool dependency_is_fence = false;   // A dependent load can be old, unless a fence can stand for its order.
+  bool doorbells_are_prompt = false;     // No news outruns a receive on `srd` or `ud`.
+  bool receives_are_depth = false;       // `notices` counts only at an end with a pool.
+  bool lock_is_fence = false;            // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
+  bool loads_have_no_dates = false;      // Only fences order loads, and a comparison is a dependency.
   bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
   bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
 };
@@ -59,7 +59,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.any_error_excuses = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = version <= 4;
-  old.lock_is_fence = old.dependency_is_fence = version <= 4;
+  old.lock_is_fence = old.loads_have_no_dates = version <= 4;
   old.errors_complete_at_once = old.refusals_are_final = version <= 4;
   return old;
 }

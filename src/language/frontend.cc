@@ -74,7 +74,7 @@ Program build_loose_program(const Variant& variant) {
   if (has_late_loads) {
     let_stores_pass_loads(program);
     let_tests_pass_loads(program);
-    if (!program.old.dependency_is_fence) {
+    if (!program.old.loads_have_no_dates) {
       date_loads(program);
     }
   }

@@ -5,7 +5,8 @@
 // expect with USE=EARLIER: violation assertion
 // expect with USE=LATER: violation assertion
 // expect with USE=FORWARDED: violation assertion
-enum Use { INDEX, BRANCH, EARLIER, LATER, FORWARDED }
+// expect with USE=COMPARED: violation assertion
+enum Use { COMPARED, INDEX, BRANCH, EARLIER, LATER, FORWARDED }
 param USE: Use = INDEX;
 
 fabric { cpu = arm; }
@@ -23,6 +24,7 @@ process consumer on h {
   if (USE == EARLIER) { await (flag); }
   var i: 0..1 = index;
   if (USE == BRANCH) { if (i == 1) { assert(slot[1] == 1); } return; }
+  if (USE == COMPARED) { assert(slot[i == 1] == i); return; }
   if (USE == LATER) { var unused: 0..1 = slot[1 - i]; assert(slot[1] >= i); return; }
   // An index that comes from the thread's own store need not wait for the first load.
   if (USE == FORWARDED) {

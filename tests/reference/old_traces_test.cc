@@ -29,7 +29,7 @@ TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
 }
 
 TEST(OldTraces, KeepTheirFencesOnArm) {
-  for (const char* name : {"dependency-is-a-fence", "dependent-load-is-old", "lock-is-a-fence"}) {
+  for (const char* name : {"comparison-is-a-dependency", "dependent-load-is-old", "lock-is-a-fence"}) {
     Trace trace = trace_of("0.4.0", name);
     EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
     trace.variant.fabric = kFabricVersion;

@@ -6,15 +6,12 @@
 // The fabric keeps the dates, as merge/dates.h describes. This pass gives one to each variable that needs it,
 // and tells each instruction which it reads and sets. It does so before ranges are known, so an index still
 // depends on a load where small parameters leave it only one value.
-//
-// A comparison, `!`, `min` and `max` pass on no date. They compile to a branch or a conditional select, and
-// Arm orders only stores behind those.
 #include <algorithm>
 #include <set>
 #include <utility>
 
 #include "language/flow_graph.h"
-#include "language/lowering/apart.h"
+#include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
 #include "language/passes/surroundings.h"
 
@@ -30,7 +27,7 @@ class Dating {
         is_needed_(thread.code.size()),
         holds_dates_(program.arrays.size()),
         date_of_(thread.variables.size(), kNone) {
-    for (const Instruction& at : thread.code) sources_.push_back(sources_of(at));
+    for (const Instruction& at : thread.code) sources_.push_back(ordering_sources(program, at));
   }
 
   void run() {
@@ -51,28 +48,6 @@ class Dating {
   }
 
  private:
-  using Variables = std::set<uint32_t>;
-
-  void add_sources(ExprId id, bool counts, Variables& sources) const {
-    if (id == kNone) return;
-    const Expr& expr = program_.exprs[id];
-    const bool selects = expr.op == Op::kNot || (expr.op >= Op::kMin && expr.op <= Op::kCond);
-    if (expr.op == Op::kVar) sources.insert(expr.value);
-    if (!selects || counts) add_sources(expr.a, counts, sources);
-    if (!selects) add_sources(expr.b, counts, sources);
-  }
-
-  // The variables whose dates its result takes. The fields of a record that it packs were apart.
-  Variables sources_of(const Instruction& at) const {
-    Variables sources;
-    add_sources(at.word.index, false, sources);
-    if (at.code == Code::kStore) add_sources(at.value, false, sources);
-    if (at.code == Code::kAssign && at.text != kPacks) {
-      for_each_operand(at, [&](ExprId operand) { add_sources(operand, at.text == kCounts, sources); });
-    }
-    return sources;
-  }
-
   // Works back from each index to the instructions that make it. A fence is later than every date.
   void find_needs() {
     const std::vector<Instruction>& code = thread_.code;
@@ -170,10 +145,10 @@ class Dating {
   const Program& program_;
   Thread& thread_;
   const Surroundings around_;
-  std::vector<Variables> sources_;  // By pc.
-  std::vector<bool> is_needed_;     // By pc: an index may come of its result, or of what it stores.
-  std::vector<bool> holds_dates_;   // By array: by the thread's own writes.
-  std::vector<uint32_t> date_of_;   // By variable.
+  std::vector<std::set<uint32_t>> sources_;  // By pc.
+  std::vector<bool> is_needed_;              // By pc: an index may come of its result, or of what it stores.
+  std::vector<bool> holds_dates_;            // By array: by the thread's own writes.
+  std::vector<uint32_t> date_of_;            // By variable.
 };
 
 }  // namespace

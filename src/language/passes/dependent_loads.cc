@@ -14,6 +14,15 @@ namespace {
 
 constexpr size_t kMostInstructionsFollowed = 2'000;  // Each way from one load.
 
+void add_sources(const Program& program, ExprId id, bool counts, std::set<uint32_t>& sources) {
+  if (id == kNone) return;
+  const Expr& expr = program.exprs[id];
+  const bool selects = expr.op == Op::kNot || (expr.op >= Op::kMin && expr.op <= Op::kCond);
+  if (expr.op == Op::kVar) sources.insert(expr.value);
+  if (!selects || counts) add_sources(program, expr.a, counts, sources);
+  if (!selects) add_sources(program, expr.b, counts, sources);
+}
+
 class DependentLoads {
  public:
   DependentLoads(const Program& program, const Thread& thread)
@@ -70,8 +79,10 @@ class DependentLoads {
   }
 
   bool depends(const Scalars& dependent, const Instruction& at) const {
-    return std::ranges::any_of(scalars_read(program_, thread_, at),
-                               [&](uint32_t scalar) { return dependent.contains(scalar); });
+    const Scalars ordering = ordering_sources(program_, at);
+    return std::ranges::any_of(scalars_read(program_, thread_, at), [&](uint32_t scalar) {
+      return dependent.contains(scalar) && (ordering.contains(scalar) || program_.old.loads_have_no_dates);
+    });
   }
 
   void carry(Scalars& dependent, const Instruction& at, const Instruction& source) const {
@@ -135,6 +146,17 @@ class DependentLoads {
 };
 
 }  // namespace
+
+// The fields of a record that it packs were apart.
+std::set<uint32_t> ordering_sources(const Program& program, const Instruction& at) {
+  std::set<uint32_t> sources;
+  add_sources(program, at.word.index, false, sources);
+  if (at.code == Code::kStore) add_sources(program, at.value, false, sources);
+  if (at.code == Code::kAssign && at.text != kPacks) {
+    for_each_operand(at, [&](ExprId operand) { add_sources(program, operand, at.text == kCounts, sources); });
+  }
+  return sources;
+}
 
 void order_dependent_loads(const Program& program, Thread& thread) {
   const DependentLoads loads(program, thread);

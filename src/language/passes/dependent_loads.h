@@ -1,14 +1,14 @@
-// Version 4 of the fabric had no dates (dates.cc), and its traces have the steps that this pass adds. It adds
-// a `load_fence` where one forbids nothing more than a dependency does.
+// Dates (dates.cc) keep a dependent load in order, but the thread must then keep old values. A fence needs
+// none, so this pass adds a `load_fence` where one forbids nothing more than the dependency does.
 //
 // Let L load a fixed word, and D be the next load, at an index that comes from L. If only loads of L's word
 // stand between the last fence and L, the thread can take L and the new fence at the moment when Arm runs L.
 // If each load from D to the next fence is of that word too, or depends on L as D does, none runs before that
 // moment, unless the thread writes L's word there: a load can take that value from the store buffer at any
-// time. And no store passes a load from which an address is computed. Elsewhere D may still give an older
-// value than Arm would, which only adds runs.
+// time. And no store passes a load from which an address is computed.
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "language/program.h"
@@ -17,6 +17,11 @@ namespace ringcheck::language {
 
 // The text of such a fence, which orders no test.
 inline constexpr std::string_view kDependency = "dependency";
+
+// The variables on which the instruction's result or stored value depends, in a way that orders a later load.
+// A comparison, `!`, `min` and `max` give no such order: they compile to a branch or a conditional select,
+// and Arm orders only stores behind those.
+std::set<uint32_t> ordering_sources(const Program& program, const Instruction& at);
 
 // Values must be apart. The flow must be simplified, and stays so.
 void order_dependent_loads(const Program& program, Thread& thread);

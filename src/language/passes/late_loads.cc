@@ -540,7 +540,7 @@ class LateLoads {
       return bring_forward(place, *giver);
     }
     const ExprId value = out_.renamed(write.value, other.names);
-    const bool is_dated = !program_.old.dependency_is_fence;
+    const bool is_dated = !program_.old.loads_have_no_dates;
     place.backlog.run(out_, index,
                       {.code = Code::kAssign,
                        .where = at.where,
@@ -584,9 +584,7 @@ class LateLoads {
 
 void let_stores_pass_loads(Program& program) {
   for (Thread& thread : program.threads) {
-    if (program.old.dependency_is_fence) {
-      order_dependent_loads(program, thread);
-    }
+    order_dependent_loads(program, thread);
     LateLoads(program, thread).run();
   }
 }
