@@ -44,6 +44,9 @@ every queue that threads share under a lock.
 - **The judge was twice too weak for CPU atomics,** whose order is an assumption of the fabric. A failed compare keeps its order with stores, which `Assumes` now says, and a `load_fence` behind an atomic orders its write too, as an atomic with acquire and release does.
   Letting a failed compare write its value back was then too strong, since other threads' atomics had to read that write.
 
+With all that mended, 45,000 programs agree in both directions. But small random programs are weak where a run needs many particular steps. Two planted bugs survived 20,000 of them,
+`no-load-runs-before-a-lock` and `rewritten-value-is-born-again`, and each now has a litmus test.
+
 ## Cost
 
 All with `cpu = arm`, in states, against 0.4.0. Other CPUs pay nothing.
