@@ -27,11 +27,23 @@ Tests: `LeastDepth.*`. The comparisons of random variants now also demand that p
 
 A tester of the cluster (a model) showed that the second way has no bound: each load that follows makes the trace one step deeper.
 
-**Expected to fail.** `test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it` in tests/known_issues shows that. The five variants of the first way were not kept.
-
 Since the fix of [04](verdicts-04-abort-with-no-fault.md), any violation has `minimal` false if it lies deeper than a state in which only a service's `abort` is left and some thread can loop for ever.
 That is mended where the thread that must give up uses only words and `failed`, and the CPU is not Arm: eager steps cannot change whether such a thread can move, so a loop in which it always can, and never does, is unfair.
 `test_a_violation_behind_a_watchdog_and_a_heartbeat_is_known_to_be_the_shortest` failed before. To trust every thread would be a false `safe`, which `abort-waits-for-room-that-comes-and-goes.ring` shows; I saw it pass with that rule.
 
-`test_a_violation_behind_a_watchdog_that_posts_and_a_heartbeat_is_known_to_be_the_shortest` is expected to fail. I considered stopping at the first doubt and taking every step from the start, which would always give a shortest trace.
-But that search can be hundreds of times larger, so a violation that is found today would become no verdict.
+## The search for a hidden hang
+
+The hang on Arm and the watchdog that posts are both mended by one more search, with every step and only to the depth of the violation, which is kept meanwhile.
+[The design](../../docs/design/stuck.md#hangs-that-show-late) has the rule.
+
+| option | why not |
+|---|---|
+| Take every step from the first doubt on. | That search can be hundreds of times larger, so a violation would become no verdict. |
+| Search again after each hang, as a tester (a model) proposed. | An assertion at depth 14 can hide a hang at depth 5 just as well. And every large hang would pay, or lose `minimal`. So the first search notes whether an old value may have mattered. |
+| Search small steps. | A `load_fence` is eager there, which leaves an old value if the write answers the thread's own store. |
+
+The tester's hang goes from depth 22 to 4, where literal steps take 7.
+
+**Tests.** tests/cli/test_shortest_hangs.py.
+
+**Still open.** A step that follows at once can make a hang one or two steps deeper than in small steps. No variant that shows it was kept, and a later tester could not find one.

@@ -18,15 +18,16 @@ struct Recipe {
   Variant variant;
   uint32_t part = kNone;
   bool is_hasty = false;
+  bool takes_every_step = false;
 
   Program build() const {
-    Program whole = with_haste(build_program(variant), is_hasty);
+    Program whole = with_every_step(with_haste(build_program(variant), is_hasty), takes_every_step);
     return part == kNone ? whole : independent_parts(whole).at(part);
   }
 };
 
 Recipe recipe_of(const Search& search) {
-  return {search.program->variant, search.part, search.program->is_hasty};
+  return {search.program->variant, search.part, search.program->is_hasty, search.program->takes_every_step};
 }
 
 struct CodeRequest {

@@ -22,6 +22,17 @@ bool is_hasty_beside_cuts(const Program& program) {
   return has_avoidable_end(program) && !keeps_fair_runs(program);
 }
 
+// The search for a hidden hang may have this many states, or as many as the search before it had.
+constexpr uint64_t kStatesForHangs = 1'000'000;
+
+// Whether a search with every step could meet a hang before that depth, though this one did not.
+bool may_hide_hang(const Program& program, const SearchOutcome& outcome, uint32_t depth) {
+  return !keeps_fair_runs(program) &&
+         ((has_avoidable_end(program) && outcome.undecided_depth.value_or(depth) < depth) ||
+          (Points::kWayByOldValue < outcome.coverage.size() &&
+           outcome.coverage[Points::kWayByOldValue] != 0));
+}
+
 PlanNote note_of(const auto& progress) {
   const std::string bytes = wire::encode(progress);
   return {bytes.begin(), bytes.end()};
@@ -86,6 +97,10 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     due_.aim = Search::Aim::kShorten;
     limits.max_depth = std::min(limits.max_depth, progress_.kept.value().outcome.violation.value().depth);
   }
+  if (progress_.states_for_hangs != 0) {
+    limits.stop_points.clear();
+    limits.max_states = std::min(options_.limits.max_states, progress_.states_for_hangs);
+  }
 }
 
 JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& options) {
@@ -100,13 +115,14 @@ JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& 
 std::shared_ptr<const Round> JobPlan::make_round() const {
   const ChosenSteps steps = progress_.phase == Phase::kChosen ? options_.chosen.value() : ChosenSteps();
   const Bounds raised = steps.late_receives ? all_late_receives(*job_) : progress_.room.raised;
-  Search whole{.written = job_,
-               .raised = raised,
-               .program = std::make_shared<const Program>(
-                   with_haste(with_bounds(*job_, raised), !progress_.every_step)),
-               .engine = steps.engine,
-               .compile = steps.compile,
-               .limits = options_.limits};
+  Search whole{
+      .written = job_,
+      .raised = raised,
+      .program = std::make_shared<const Program>(with_every_step(
+          with_haste(with_bounds(*job_, raised), !progress_.every_step), progress_.states_for_hangs != 0)),
+      .engine = steps.engine,
+      .compile = steps.compile,
+      .limits = options_.limits};
   const bool has_parts = !options_.exhaustive && progress_.phase != Phase::kChosen;
   if (has_any_length(*job_) && steps.engine == Engine::kFast)
     return length_round(std::move(whole), progress_.round, has_parts);
@@ -189,7 +205,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return with_kept(outcome, std::move(next), {}, errands);
   Replayed replayed = errands.replay(due_, found);
   if (replayed.violation) {
-    next.kept = {outcome, next.room.raised, next.every_step};
+    next.kept = {outcome, next.room.raised, next.every_step, next.states_for_hangs};
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
@@ -215,7 +231,9 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
                                  const Errands& errands) const {
   const uint32_t depth = next.kept.value().outcome.violation.value().depth;
   const bool shortens = next.phase == Phase::kShorten;
-  Needs needs = needs_after(outcome, Claimed::kShortest);
+  // Smaller steps wait at bounds where nobody can tell, and the search before them met no wait that matters.
+  const bool seeks_hang = next.states_for_hangs != 0;
+  Needs needs = seeks_hang ? Needs() : needs_after(outcome, Claimed::kShortest);
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
     return go_on(next, std::move(kept));
@@ -235,6 +253,16 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     next.phase = Phase::kShorten;
     if (next.room.raise(due_, needs, errands)) return go_on(next, std::move(kept));
   }
+  if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
+      may_hide_hang(*due_.program, outcome, depth)) {
+    next.phase = Phase::kShorten;
+    next.states_for_hangs = std::max(kStatesForHangs, outcome.states);
+    // That search settles what this one left undecided.
+    if (SearchOutcome& found = next.kept->outcome; std::exchange(found.undecided_depth, {}))
+      found.violation.value().minimal = true;
+    if (kept) cast_doubt(*kept, Violated::kUndecidedHang);
+    return go_on(next, std::move(kept));
+  }
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
   if (verdict.violations.empty()) return verdict;
   if (!shortens && outcome.verdict == Verdict::kSafe) {
@@ -244,7 +272,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     verdict.outcome.cause = outcome.cause;
     verdict.outcome.reason = outcome.reason;
   }
-  if (outcome.undecided_depth.value_or(depth) < depth) cast_doubt(verdict, Violated::kUndecidedHang);
+  if (outcome.undecided_depth.value_or(depth) < depth || (seeks_hang && !has_seen_all))
+    cast_doubt(verdict, Violated::kUndecidedHang);
   if (depth > 0 && (!has_seen_all || !needs.empty())) cast_doubt(verdict, Violated::kDefaultBound);
   return verdict;
 }
@@ -368,6 +397,7 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
   Progress then = progress_;
   then.room.raised = kept.raised;
   then.every_step = kept.every_step;
+  then.states_for_hangs = kept.states_for_hangs;
   then.kept = kept;
   const JobPlan plan(job_, options_, std::move(then));
   Replayed replayed = errands.replay(plan.due_, kept.outcome.violation.value());

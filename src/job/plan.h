@@ -73,7 +73,7 @@ class JobPlan {
   enum class Phase : uint8_t {
     kChosen,
     kUsual,       // Each default bound is raised at its first wait.
-    kShorten,     // A search has ended at a violation, but more room may allow a shorter one.
+    kShorten,     // A search has ended at a violation, but more room or smaller steps may give a shorter one.
     kLastResort,  // With more room it was too large, so only a violation at the defaults can still be found.
   };
 
@@ -82,6 +82,7 @@ class JobPlan {
     SearchOutcome outcome;
     Bounds raised;
     bool every_step = false;
+    uint64_t states_for_hangs = 0;
   };
 
   struct Progress {
@@ -94,6 +95,9 @@ class JobPlan {
     Bounds waiting;           // What the last round that was safe left open. It is empty if there was none.
     std::string too_large;    // In the last resort: why there is no `safe`.
     std::optional<Kept> kept;
+    // If it is not 0, the search takes every step, to look for a hang that merged steps show late or leave
+    // undecided. It may have so many states.
+    uint64_t states_for_hangs = 0;
   };
 
   JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress);

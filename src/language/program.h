@@ -437,6 +437,8 @@ struct Program {
   // Its search keeps all reductions beside an avoidable `abort`, and is undecided where they could hide a
   // hang. Only the fast engine can search such a program. See docs/design/stuck.md.
   bool is_hasty = false;
+  // Its search has no pulled steps and no eager steps of threads, so each hang shows at its least depth.
+  bool takes_every_step = false;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -564,11 +566,17 @@ inline bool has_avoidable_end(const Program& program) {
 // Whether a run is fair depends on each quiet state that its threads pass, so a search that has to tell may
 // leave none out.
 inline bool keeps_fair_runs(const Program& program) {
-  return has_avoidable(program, Code::kCut) || (has_avoidable(program, Code::kAbort) && !program.is_hasty);
+  return program.takes_every_step || has_avoidable(program, Code::kCut) ||
+         (has_avoidable(program, Code::kAbort) && !program.is_hasty);
 }
 
 inline Program with_haste(Program program, bool is_hasty = true) {
   program.is_hasty = is_hasty;
+  return program;
+}
+
+inline Program with_every_step(Program program, bool takes_every_step) {
+  program.takes_every_step = takes_every_step;
   return program;
 }
 

@@ -28,7 +28,8 @@ class LengthRound final : public Round {
     if (progress_.length) {
       due_.written = std::make_shared<const Program>(build_program(at_length(*written_, *progress_.length)));
       due_.program = std::make_shared<const Program>(
-          with_haste(with_bounds(*due_.written, due_.raised), program_->is_hasty));
+          with_every_step(with_haste(with_bounds(*due_.written, due_.raised), program_->is_hasty),
+                          program_->takes_every_step));
       due_.name = fmt::format("{}={}", length_name(*program_), *progress_.length);
       return;
     }

@@ -1,0 +1,54 @@
+"""`minimal` holds of hangs that merged steps show late, or leave undecided."""
+import pytest
+from cli_support import ROOT, run_json
+
+# The waiter is lost once it has passed its fence with the flag set, however many loads follow.
+ARM = """param N = 1; fabric { cpu = arm; } host tx { } host rx { mem flag: bool; mem other: 0..1; mem zero: 0..1; mem go: bool; }
+qp q: tx <-> rx;
+service setter on %s
+service neighbour on rx { other = 1; }
+process waiter on rx {
+  choose {
+    when (true) { %s }
+    when (true) { go = true; load_fence; for (i in 1..20) { assert(other + zero < 2); } await (!flag); }
+  }
+}"""
+REMOTE = "tx { write(q, rx.flag, true); }"
+# The flag comes only after the step that the fence is merged with.
+ANSWERING = "rx { await (go); flag = true; }"
+LATER_ASSERTION = "for (i in 1..12) { assert(other < 2); } assert(false);"
+WATCHDOG = [ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring", "-DBROKEN=true", "-DREPORTS=true"]
+
+
+def violation(*arguments):
+    [result] = run_json("check", *arguments, "--workers", 2, status=1)
+    return result["violation"]
+
+
+@pytest.mark.parametrize("setter", [REMOTE, ANSWERING])
+@pytest.mark.parametrize("other_arm", ["", LATER_ASSERTION])
+@pytest.mark.parametrize("options", [[], ["--exhaustive"]])
+def test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it(tmp_path, setter, other_arm, options):
+    (tmp_path / "a.ring").write_text(ARM % (setter, other_arm))
+    found, literal = violation(tmp_path / "a.ring", *options), violation(tmp_path / "a.ring", "--literal")
+    assert found["kind"] == literal["kind"] == "stuck"
+    assert found["minimal"] and found["depth"] <= literal["depth"]
+
+
+def test_that_holds_for_any_length(tmp_path):
+    (tmp_path / "a.ring").write_text(ARM % (REMOTE, "") + "process counter on tx { for (n in 1..N) { mfence; } }")
+    found = violation(tmp_path / "a.ring", "-DN=any")
+    literal = violation(tmp_path / "a.ring", "-D" + found["with"], "--literal")
+    assert found["minimal"] and found["depth"] <= literal["depth"]
+
+
+@pytest.mark.parametrize("cpu", ["sc", "arm"])
+def test_a_violation_behind_a_watchdog_that_posts_and_a_heartbeat_is_known_to_be_the_shortest(cpu):
+    assert violation(*WATCHDOG, f"-Dfabric.cpu={cpu}", "-Dfabric.stores=2")["minimal"]
+
+
+def test_a_limit_in_the_search_for_a_hang_keeps_the_violation():
+    [whole] = run_json("check", *WATCHDOG, "--exhaustive", status=1)
+    found = violation(*WATCHDOG, "--exhaustive", "--max-states", whole["states"])
+    assert (found["kind"], found["depth"]) == ("assertion", whole["violation"]["depth"])
+    assert not found["minimal"] and found["doubt"] == "undecided_hang"
