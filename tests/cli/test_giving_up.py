@@ -13,7 +13,8 @@ process sender on a {
 }
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
-SWITCHES_OFF = "loop { choose { when (true) { } when (true) { break; } when (true) { %s { progress(work); } } } }"
+SWITCHES_OFF = """loop { choose { when (true) { } when (true) { break; }
+                                  when (true) { %s { progress(work); } } } }"""
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 

@@ -3,7 +3,8 @@ import pytest
 from cli_support import ROOT, run_json
 
 # The waiter is lost once it has passed its fence with the flag set, however many loads follow.
-ARM = """param N = 1; fabric { cpu = arm; } host tx { } host rx { mem flag: bool; mem other: 0..1; mem zero: 0..1; mem go: bool; }
+ARM = """param N = 1; fabric { cpu = arm; } host tx { }
+host rx { mem flag: bool; mem other: 0..1; mem zero: 0..1; mem go: bool; }
 qp q: tx <-> rx;
 service setter on %s
 service neighbour on rx { other = 1; }
@@ -17,7 +18,8 @@ REMOTE = "tx { write(q, rx.flag, true); }"
 # The flag comes only after the step that the fence is merged with.
 ANSWERING = "rx { await (go); flag = true; }"
 LATER_ASSERTION = "for (i in 1..12) { assert(other < 2); } assert(false);"
-WATCHDOG = [ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring", "-DBROKEN=true", "-DREPORTS=true"]
+WATCHDOG = [ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.ring",
+            "-DBROKEN=true", "-DREPORTS=true"]
 
 
 def violation(*arguments):
@@ -36,7 +38,8 @@ def test_a_shortest_hang_on_arm_needs_no_loads_that_come_after_it(tmp_path, sett
 
 
 def test_that_holds_for_any_length(tmp_path):
-    (tmp_path / "a.ring").write_text(ARM % (REMOTE, "") + "process counter on tx { for (n in 1..N) { mfence; } }")
+    counter = "process counter on tx { for (n in 1..N) { mfence; } }"
+    (tmp_path / "a.ring").write_text(ARM % (REMOTE, "") + counter)
     found = violation(tmp_path / "a.ring", "-DN=any")
     literal = violation(tmp_path / "a.ring", "-D" + found["with"], "--literal")
     assert found["minimal"] and found["depth"] <= literal["depth"]

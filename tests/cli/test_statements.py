@@ -66,7 +66,8 @@ def test_a_routine_is_said_not_to_wrap_only_if_it_does_not(variant, body, rounds
 
 
 @pytest.mark.parametrize("step", [
-    "plain = i % 4; n = plain;", "n = i - i / 4 * 4;", "plain = n + 1; if (plain == 4) { plain = 0; } n = plain;",
+    "plain = i % 4; n = plain;", "n = i - i / 4 * 4;",
+    "plain = n + 1; if (plain == 4) { plain = 0; } n = plain;",
     "if (i % 4 == 0) { n = 0; } else { n += 1; }", "if (n == 0) { n = 3; } else { n -= 1; }",
     "n = (n + 1) * (n < 3);"])
 def test_a_wrap_by_hand_is_followed_through_words_and_arithmetic(tmp_path, step):

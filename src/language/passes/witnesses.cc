@@ -25,6 +25,7 @@ std::vector<bool> find_looks(const Program& program, const Thread& thread) {
     });
   }
   std::vector<bool> looks;
+  looks.reserve(thread.code.size());
   for (const Instruction& at : thread.code) {
     looks.push_back((at.code == Code::kPoll || at.code == Code::kFailed || at.code == Code::kDrained) &&
                     used.contains(at.variable));
