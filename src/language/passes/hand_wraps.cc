@@ -3,6 +3,7 @@
 // lower a value on its way into a `mod` declaration. A result says that the declaration never wrapped only if
 // no run reached one.
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -21,13 +22,21 @@ struct Holder {
 };
 using Holders = std::set<Holder>;
 
-// An instruction gives `to` the result of `value`, or else what `from` holds.
+Holders read_by(const Program& program, uint32_t thread, ExprId value) {
+  Holders read;
+  for_each_part(program, value, [&](const Expr& part) {
+    if (part.op == Op::kVar) read.insert({Holder::kVariable, part.value, thread});
+  });
+  return read;
+}
+
+// An instruction gives `to` the result of `value`, which reads `from`, or else what that holds.
 struct Transfer {
   uint32_t thread = 0;
   Pc pc = 0;
   Holder to;
   ExprId value = kNone;
-  Holder from;
+  Holders from;
 };
 
 std::vector<Transfer> transfers_of(const Program& program) {
@@ -37,8 +46,10 @@ std::vector<Transfer> transfers_of(const Program& program) {
       const Instruction& at = program.threads[thread].code[pc];
       const Holder result{Holder::kVariable, at.variable, thread};
       const auto array = [](const WordRef& word) { return Holder{Holder::kArray, word.array}; };
-      const auto give = [&](Holder to, ExprId value) { all.push_back({thread, pc, to, value}); };
-      const auto copy = [&](Holder to, Holder from) { all.push_back({thread, pc, to, kNone, from}); };
+      const auto give = [&](Holder to, ExprId value) {
+        all.push_back({thread, pc, to, value, read_by(program, thread, value)});
+      };
+      const auto copy = [&](Holder to, Holder from) { all.push_back({thread, pc, to, kNone, {from}}); };
       if (at.code == Code::kAssign) give(result, at.value);
       if (reads_word(at.code)) copy(result, array(at.word));
       if (writes_word(at.code)) give(array(at.word), at.value);
@@ -55,32 +66,82 @@ std::vector<Transfer> transfers_of(const Program& program) {
   return all;
 }
 
+struct Branch {
+  uint32_t thread = 0;
+  Pc pc = 0;
+  Holders read;
+  bool takes_remainder = false;
+};
+
+// What all declarations need to know of the program.
+struct Flows {
+  explicit Flows(const Program& program) : transfers(transfers_of(program)) {
+    for (const Transfer& each : transfers) {
+      into[each.to].push_back(&each);
+      for (const Holder& from : each.from) out_of[from].push_back(&each);
+    }
+    for (uint32_t id = 0; id < program.threads.size(); ++id) {
+      const Thread& thread = program.threads[id];
+      before.push_back(predecessors(thread));
+      for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+        const Instruction& at = thread.code[pc];
+        if (at.code == Code::kLoad && program.arrays[at.word.array].type.wraps) {
+          loaded_positions.insert({Holder::kVariable, at.variable, id});
+        } else if (at.code == Code::kBranch) {
+          Branch& branch = branches.emplace_back(Branch{id, pc, read_by(program, id, at.value)});
+          for_each_part(program, at.value, [&](const Expr& part) {
+            branch.takes_remainder |= part.op == Op::kMod || part.op == Op::kBitAnd;
+          });
+        }
+      }
+    }
+  }
+
+  using Index = std::map<Holder, std::vector<const Transfer*>>;
+  const std::vector<Transfer> transfers;
+  Index into;
+  Index out_of;
+  std::vector<Branch> branches;
+  Holders loaded_positions;                          // The temporaries that `mod` words are loaded into.
+  std::vector<std::vector<std::vector<Pc>>> before;  // By thread and pc.
+};
+
+// Adds `starts` to `holders`, and likewise what `onward` gives for each transfer that the index has for one.
+void spread_holders(const Flows::Index& index, const Holders& starts, Holders& holders, const auto& onward) {
+  for (std::vector<Holder> work(starts.begin(), starts.end()); !work.empty();) {
+    const Holder holder = work.back();
+    work.pop_back();
+    if (!holders.insert(holder).second || !index.contains(holder)) continue;
+    for (const Transfer* each : index.at(holder)) {
+      std::ranges::copy(onward(*each), std::back_inserter(work));
+    }
+  }
+}
+
 // All that leads into one declaration.
 class Inflow {
  public:
-  Inflow(const Program& program, const std::vector<Transfer>& transfers, uint32_t mod)
-      : program_(program), transfers_(transfers) {
-    for (const Transfer& each : transfers) {
+  Inflow(const Program& program, const Flows& flows, uint32_t mod) : program_(program), flows_(flows) {
+    for (const Transfer& each : flows.transfers) {
       if (const Type type = type_given(each); type.wraps && type.mod == mod) {
         modulus_ = type.high + 1;
         own_.insert(each.to);
       }
     }
-    sources_ = own_;
-    until_fixed(sources_, [&](const Transfer& each) {
-      if (!sources_.contains(each.to) || is_distance(each)) return;
-      sources_.merge(read_by(each));
+    spread_holders(flows.into, own_, sources_, [&](const Transfer& each) {
+      if (is_distance(each)) return Holders();
       for_each_part(program, each.value, [&](const Expr& part) { counts_down_ |= part.op == Op::kSub; });
+      return each.from;
     });
-    related_ = sources_;
-    for (size_t known = SIZE_MAX; known != related_.size();) {
-      known = related_.size();
+    for (Holders more = sources_; !more.empty();) {
+      Interruptible::end_if_stopped();
+      spread_holders(flows.out_of, more, related_, [](const Transfer& each) { return Holders{each.to}; });
       find_decided();
-      until_fixed(related_, [&](const Transfer& each) {
-        if (meet(read_by(each), related_) || (each.to.kind == Holder::kVariable && is_flag(each))) {
-          related_.insert(each.to);
-        }
-      });
+      more.clear();
+      for (const Transfer& each : flows.transfers) {
+        if (each.to.kind == Holder::kVariable && is_flag(each) && !related_.contains(each.to))
+          more.insert(each.to);
+      }
     }
   }
 
@@ -99,26 +160,8 @@ class Inflow {
     return each.to.kind == Holder::kArray ? program_.arrays[each.to.id].type : Type{};
   }
 
-  void until_fixed(const Holders& holders, const auto& grow) const {
-    for (size_t known = SIZE_MAX; known != holders.size();) {
-      known = holders.size();
-      std::ranges::for_each(transfers_, grow);
-    }
-  }
-
   static bool meet(const Holders& some, const Holders& others) {
     return std::ranges::any_of(some, [&](const Holder& each) { return others.contains(each); });
-  }
-
-  Holders read_by(uint32_t thread, ExprId value) const {
-    Holders read;
-    for_each_part(program_, value, [&](const Expr& part) {
-      if (part.op == Op::kVar) read.insert({Holder::kVariable, part.value, thread});
-    });
-    return read;
-  }
-  Holders read_by(const Transfer& each) const {
-    return each.value == kNone ? Holders{each.from} : read_by(each.thread, each.value);
   }
 
   std::optional<int64_t> constant(ExprId id) const {
@@ -141,33 +184,28 @@ class Inflow {
   bool is_position(uint32_t thread, ExprId id) const {
     const Expr& expr = program_.exprs[id];
     if (expr.op != Op::kVar) return false;
-    const Variable& variable = program_.threads[thread].variables[expr.value];
-    const auto loads_one = [&](const Instruction& at) {
-      return at.variable == expr.value && at.code == Code::kLoad && program_.arrays[at.word.array].type.wraps;
-    };
-    return variable.type.wraps || std::ranges::any_of(program_.threads[thread].code, loads_one);
+    return program_.threads[thread].variables[expr.value].type.wraps ||
+           flows_.loaded_positions.contains({Holder::kVariable, expr.value, thread});
   }
 
   // The type reduces it, so it does not matter how the two sides have wrapped.
   bool is_distance(const Transfer& each) const {
     if (each.value == kNone || program_.exprs[each.value].op != Op::kWrap) return false;
     const Expr& operand = program_.exprs[program_.exprs[each.value].a];
-    return operand.op == Op::kSub && is_position(each.thread, operand.b) && !meet(read_by(each), own_);
+    return operand.op == Op::kSub && is_position(each.thread, operand.b) && !meet(each.from, own_);
   }
 
   // Marks what follows a test of the value, or of a remainder, within a round of a loop.
   void find_decided() {
+    std::vector<std::vector<bool>> all_tests(program_.threads.size());
+    for (uint32_t id = 0; id < all_tests.size(); ++id) all_tests[id].resize(program_.threads[id].code.size());
+    for (const Branch& branch : flows_.branches) {
+      all_tests[branch.thread][branch.pc] = branch.takes_remainder || meet(branch.read, related_);
+    }
     decided_.clear();
-    for (uint32_t id = 0; id < program_.threads.size(); ++id) {
+    for (uint32_t id = 0; id < all_tests.size(); ++id) {
       const std::vector<Instruction>& code = program_.threads[id].code;
-      std::vector<bool> tests(code.size());
-      for (Pc pc = 0; pc < code.size(); ++pc) {
-        if (code[pc].code != Code::kBranch) continue;
-        tests[pc] = meet(read_by(id, code[pc].value), related_);
-        for_each_part(program_, code[pc].value, [&](const Expr& part) {
-          tests[pc] = tests[pc] || part.op == Op::kMod || part.op == Op::kBitAnd;
-        });
-      }
+      const std::vector<bool>& tests = all_tests[id];
       decided_.push_back(reached_from(program_.threads[id], tests, [&](Pc from, Pc to) {
         if (!tests[from]) return code[from].code != Code::kRound;
         const Expr& test = program_.exprs[code[from].value];
@@ -188,7 +226,7 @@ class Inflow {
         return is_decided || (expr.value == modulus_ - 1 && counts_down_);
       case Op::kVar:  // An element may be one of a table of successors.
         return expr.a != kNone && !own_.contains({Holder::kVariable, expr.value, each.thread}) &&
-               meet(read_by(each.thread, expr.a), own_);
+               meet(read_by(program_, each.thread, expr.a), own_);
       case Op::kLength:
         return false;
       case Op::kFit:
@@ -207,14 +245,14 @@ class Inflow {
         return term_lowers(expr.a);
       case Op::kSub:
         return term_lowers(expr.a) || !(is_short(constant(expr.b)) || is_position(each.thread, expr.b) ||
-                                        (constant(expr.b) == 1 && !meet(read_by(each), own_)));
+                                        (constant(expr.b) == 1 && !meet(each.from, own_)));
       default:
         return true;
     }
   }
 
   const Program& program_;
-  const std::vector<Transfer>& transfers_;
+  const Flows& flows_;
   int64_t modulus_ = 0;
   bool counts_down_ = false;  // Then it wraps by rising to its greatest value.
   Holders own_;
@@ -224,13 +262,19 @@ class Inflow {
 };
 
 // Adds the points of the statements that can be the last to begin before the instruction.
-void add_statements(const Thread& thread, Pc pc, std::set<uint32_t>& points) {
-  const Instruction* const goal = &thread.code[pc];
-  const std::vector<bool> leads_there = goal_follows(
-      thread, [&](const Instruction& at) { return &at == goal; },
-      [](const Instruction& at) { return at.code != Code::kReach; });
-  for (const Instruction& at : thread.code) {
-    if (at.code == Code::kReach && (at.next == pc || leads_there[at.next])) points.insert(at.number);
+void add_statements(const Thread& thread, const std::vector<std::vector<Pc>>& before, Pc pc,
+                    std::set<uint32_t>& points) {
+  std::set<Pc> seen;
+  for (std::vector<Pc> work = {pc}; !work.empty();) {
+    const Pc later = work.back();
+    work.pop_back();
+    for (const Pc earlier : before[later]) {
+      if (thread.code[earlier].code == Code::kReach) {
+        points.insert(thread.code[earlier].number);
+      } else if (seen.insert(earlier).second) {
+        work.push_back(earlier);
+      }
+    }
   }
 }
 
@@ -238,12 +282,13 @@ void add_statements(const Thread& thread, Pc pc, std::set<uint32_t>& points) {
 
 void find_hand_wraps(Program& program) {
   if (program.points.mods.empty()) return;
-  const std::vector<Transfer> transfers = transfers_of(program);
+  const Flows flows(program);
   for (uint32_t mod = 0; mod < program.points.mods.size(); ++mod) {
-    const Inflow inflow(program, transfers, mod);
+    const Inflow inflow(program, flows, mod);
     std::set<uint32_t> points;
-    for (const Transfer& each : transfers) {
-      if (inflow.may_lower(each)) add_statements(program.threads[each.thread], each.pc, points);
+    for (const Transfer& each : flows.transfers) {
+      if (inflow.may_lower(each))
+        add_statements(program.threads[each.thread], flows.before[each.thread], each.pc, points);
     }
     program.points.mods[mod].lowered_at.assign(points.begin(), points.end());
   }

@@ -5,7 +5,10 @@
 // a notice lies on the way, the thread may act on what another has seen, so each thread that could have told
 // it counts too.
 #include <algorithm>
+#include <array>
+#include <map>
 #include <set>
+#include <utility>
 
 #include "language/evaluate.h"
 #include "language/flow_graph.h"
@@ -75,10 +78,10 @@ bool tells(const Program& program, const Instruction& at, const Channels& heard)
 
 // What can have led a thread to a step.
 struct Grounds {
-  Grounds(const Program& program, const Thread& thread, Pc step) {
-    const std::vector<bool> looks = find_looks(program, thread);
-    const std::vector<std::vector<Pc>> before = predecessors(thread);
-    std::set<Place> seen;
+  Grounds(const Program& program, const Thread& thread, const std::vector<bool>& looks,
+          const std::vector<std::vector<Pc>>& before, Pc step) {
+    Interruptible::end_if_stopped();
+    std::vector<std::array<std::array<bool, 2>, 2>> seen(thread.code.size());  // By the parts of a Place.
     for (std::vector<Place> work = {{step}}; !work.empty();) {
       const auto [pc, listens, tests] = work.back();
       work.pop_back();
@@ -98,7 +101,7 @@ struct Grounds {
         add_heard(program, at, read);
         heard.insert(read.begin(), read.end());
         if (const Place place{earlier, listens || !read.empty(), tests || looks[earlier]};
-            seen.insert(place).second) {
+            !std::exchange(seen[earlier][place.listens][place.tests], true)) {
           work.push_back(place);
         }
       }
@@ -110,7 +113,6 @@ struct Grounds {
     Pc pc = 0;
     bool listens = false;
     bool tests = false;
-    auto operator<=>(const Place&) const = default;
   };
 
   static bool is_in_arm(const Thread& thread, Pc guard) {
@@ -154,7 +156,8 @@ class Witnesses {
   explicit Witnesses(const Program& program) : program_(program) {
     const std::vector<bool> breakable = find_breakable(program);
     for (const Thread& thread : program.threads) {
-      std::vector<bool> looks = find_looks(program, thread);
+      before_.push_back(predecessors(thread));
+      std::vector<bool> looks = looks_.emplace_back(find_looks(program, thread));
       for (Pc pc = 0; pc < looks.size(); ++pc) {
         looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids,
                                                      [&](EndId end) { return breakable[end / 2]; });
@@ -163,21 +166,28 @@ class Witnesses {
     }
   }
 
-  std::vector<uint32_t> of(uint32_t thread, Pc pc) const {
-    Grounds grounds(program_, program_.threads[thread], pc);
+  std::vector<uint32_t> of(uint32_t thread, Pc pc) {
+    const Grounds grounds(program_, program_.threads[thread], looks_[thread], before_[thread], pc);
     if (grounds.only_times_out) return {};
-    std::set<uint32_t> found;
+    const auto [known, is_new] = tellers_.try_emplace({thread, grounds.heard});
+    if (is_new) known->second = tellers(thread, grounds.heard);
+    std::set<uint32_t> found = known->second;
     if (may_know_[thread][pc]) found.insert(thread);
-    for (size_t channels = 0; channels != grounds.heard.size();) {
-      channels = grounds.heard.size();
-      for (uint32_t other = 0; other < program_.threads.size(); ++other) {
-        if (other != thread && passes_on(other, grounds.heard)) found.insert(other);
-      }
-    }
     return {found.begin(), found.end()};
   }
 
  private:
+  std::set<uint32_t> tellers(uint32_t thread, Channels heard) const {
+    std::set<uint32_t> found;
+    for (size_t channels = 0; channels != heard.size();) {
+      channels = heard.size();
+      for (uint32_t other = 0; other < program_.threads.size(); ++other) {
+        if (other != thread && passes_on(other, heard)) found.insert(other);
+      }
+    }
+    return found;
+  }
+
   // Whether the thread can tell of an error of the protocol. If it can tell anything, what it hears is heard.
   bool passes_on(uint32_t thread, Channels& heard) const {
     const std::vector<Instruction>& code = program_.threads[thread].code;
@@ -194,6 +204,9 @@ class Witnesses {
   }
 
   const Program& program_;
+  std::vector<std::vector<bool>> looks_;  // These two are by thread and pc.
+  std::vector<std::vector<std::vector<Pc>>> before_;
+  std::map<std::pair<uint32_t, Channels>, std::set<uint32_t>> tellers_;
   // By thread and pc: it can have seen an error that the protocol caused.
   std::vector<std::vector<bool>> may_know_;
 };
@@ -202,7 +215,7 @@ class Witnesses {
 
 void find_witnesses(Program& program) {
   if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;
-  const Witnesses witnesses(program);
+  Witnesses witnesses(program);
   const auto name_for = [&](const auto& is_judged) {
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
       walk(program.threads[id], 0, [&](Pc pc) {
