@@ -90,6 +90,7 @@ void renumber_dates(const Move& move, uint32_t thread) {
     });
   }
   std::vector<uint32_t*> others;
+  others.reserve(self.dates.size() + self.old_values.size());
   for (uint32_t& date : self.dates) others.push_back(&date);
   for (OldValue& old : self.old_values) others.push_back(&old.born);
   std::set<uint32_t> last_losses;  // Before each of the others.
