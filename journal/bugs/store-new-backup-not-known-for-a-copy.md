@@ -25,7 +25,7 @@ The rename is not synced. A copy that was taken in the seconds before a power cu
 
 **Cost.** Two new files and two more syncs at each start of etcd, and a rename for each entry; not measured. A damaged mark beside a lost disk now needs a `restore` too.
 
-**Tests.** `test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore`, `GateRound.DoubtsADiskWithoutNotesOnlyIfAllThreeHadThem` and
+**Tests.** `test_a_backup_that_bears_no_sign_of_a_copy_needs_a_restore`, `GateRound.TakesADiskWithoutNotesForACopy` and
 `OwnedFolder.AMarkFromBeforeTheLastStartIsBehindThoughItIsWrittenInPlace`. The model of the gate has no disks of 0.3.0.
 `test_two_folders_whose_modes_were_changed_need_no_restore` and the case "taken while it ran" fail on the build before the tally. `OwnedFolder.ACopyThatIsPouredIntoItIsBehind`
 replaces a check that only set the mark's time back, with three real ways to pour a copy.

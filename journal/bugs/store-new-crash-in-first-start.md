@@ -21,7 +21,9 @@ A log of term 1 is also no source for a restore any more, since nobody could joi
 **Left.** If two disks are lost between the first election and the entry that sets the version, the restore from the third cannot be joined. Nothing has been saved then either, and emptying that folder mends it.
 The two empty disks may also be [ones that went on and were lost](store-new-unborn-log-beside-two-lost-disks.md).
 
+Since 0.5.0 the round is repeated only if [the word for it](../founding.md) is not yet spent, or is given again.
+
 **Cost.** A first start that is cut short leaves a folder `etcd.empty/`, with a log of 64 MB.
 
-**Tests.** `test_a_first_start_that_is_cut_short_is_repeated` in tests/cluster/test_operator.py and `GateRound.RepeatsTheFirstRoundOnlyIfNoDiskShowsThatItWasFinished`. In the gate's model an empty member now ends beside disks that have had no leader,
+**Tests.** `test_a_first_start_that_is_cut_short_is_repeated` in tests/cluster/test_founding.py and `GateRound.RepeatsTheFirstRoundOnlyIfNoDiskShowsThatItWasFinished`. In the gate's model an empty member now ends beside disks that have had no leader,
 and no first round may shed a log that has had one. `GateModel.LosesNothingToOldDisks` then fails on the gate before, as do the other two.

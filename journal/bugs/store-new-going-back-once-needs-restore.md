@@ -14,4 +14,4 @@ Comparing the two logs with the third disk's mark would not do: the third may be
 
 **Cost.** None.
 
-**Tests.** `test_two_disks_that_an_earlier_release_has_tried_need_no_restore`, which fails on the build before, and `OwnedFolder.ItsTallyVouchesOnlyOnceItHasRisenAndForNoLowerMark`.
+**Since 0.5.0** the fix and its tests are gone, along with upgrades in turn from 0.3.0. Two disks on which that release has run again count as copies.

@@ -1,9 +1,13 @@
 # Images that no disk has outlived lose jobs in silence
 
-State: no fix possible
+State: partly fixed
 
 This is what is left of [an earlier bug](store-10-old-plus-empty-disk.md). A job or a revocation is lost unnoticed if both its disks go back at once, one as an image of the whole disk that no other disk has seen go further.
-The same goes for three copies of one moment, and for three empty disks. `test_a_revocation_outlasts_all_three_disks` shows those two, and is expected to fail.
+The same goes for three copies of one moment.
+
+**Fixed** where a worker or a client has seen more: it [shows its bookmark](../witnesses.md), and the cluster waits for a `restore` (tests/cluster/test_bookmarks.py). Three empty disks [found no cluster unasked](../founding.md).
+
+**Left.** With no such witness, no fix is possible. `test_a_revocation_outlasts_all_three_disks_and_every_witness` shows that, and is expected to fail.
 
 **Proof.** Coordinator C is off from time t. Each row has two histories, after which all disks and memories are the same. So any design acts alike in both.
 
@@ -12,13 +16,12 @@ The same goes for three copies of one moment, and for three empty disks. `test_a
 | A and B lose power at a later time u. | A and B are imaged at u, and save an entry for a client that then exits. They lose power, and get their images back. |
 | The same, and B's disk dies of it. | The same, but B gets an empty disk. |
 | The cluster is stopped, and its folders are copied to other machines. | It is stopped and copied, runs on, saves an entry, is lost, and the copies are started. |
-| It is new. | All three disks are lost. |
 
-To refuse in the second is to refuse in the first: after every power cut, after every power cut that costs one disk, at every move, or at the first start. And no refusal would bring the entry back.
+To refuse in the second is to refuse in the first: after every power cut, after every power cut that costs one disk, or at every move. And no refusal would bring the entry back.
 
 In practice the notes lag by under a second, so u may also lie that much before t. Closing that gap would make each write wait for all three disks, and one coordinator may be down.
 
-**Other witnesses** were worked through on paper.
+**No witness is certain.** This table once served as the reason to have none.
 
 | witness | why it is not enough |
 |---|---|

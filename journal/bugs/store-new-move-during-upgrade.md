@@ -1,13 +1,13 @@
-# A move in the middle of an upgrade needs a `restore`
+# A move in the middle of an upgrade needed a `restore`
 
-State: no fix possible
+State: fixed
 
-Found by a tester of the job store (a model), whose random steps of an operator met it by chance.
+Found by a tester of the job store (a model), whose random steps of an operator met it by chance. Two coordinators had been upgraded from 0.3.0. All three folders were copied to new places, and the gate asked for `restore`.
 
-**How it showed.** Two coordinators had been upgraded from 0.3.0. All three folders were copied to new places, and the gate asked for `restore`. Nothing was lost but the tokens.
+**Cause.** A disk that only 0.3.0 had written could not be known for a copy, so the gate saw two copies and one original.
 
-**Cause.** A disk that only 0.3.0 has written cannot be known for a copy, so the gate sees two copies and one original.
+**Fix.** A disk without notes always counts as a copy, so these are three. That is possible because only 0.4.0, which writes notes, is upgraded in turn. It removes the notes `all_noted` and `notes_erased`.
 
-**Why there is no fix.** Two backups that were put back beside an original that lags look the same, and starting from those loses jobs. So the gate must refuse. The README says to finish an upgrade before a move.
+**Cost.** A store of 0.3.0 or earlier needs a `restore` if one of its three folders is empty or damaged at the upgrade.
 
-**Expected to fail.** `test_three_folders_can_be_moved_when_two_have_been_upgraded` in tests/cluster/test_known_issues.py. It edits the folders, so that it needs no old program. A real upgrade from 0.3.0 gave the same refusal.
+**Tests.** `test_three_folders_can_be_moved_when_one_has_no_notes` and `GateRound.TakesADiskWithoutNotesForACopy`.

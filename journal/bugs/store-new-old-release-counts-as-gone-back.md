@@ -8,4 +8,4 @@ Found by a tester of the job store (a model). After a stop of all three, the gat
 
 **Fix.** Without a length, the gate takes the index that the member reports for its disk. The larger of the two was not taken, since a failing member reports its mark as that index, and the judgement of members that do send a length should not change. The cost was not measured.
 
-**Test.** `GateRound.JudgesAMemberThatSendsNoLengthByItsDisk`, which fails without the fix. The tester's two cases with the released program now serve.
+**Since 0.5.0** the fix and its test are gone. A coordinator of 0.3.0 takes no part in a round, and the refusal names it.
