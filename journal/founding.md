@@ -19,5 +19,8 @@ To spend it once the cluster is ready would leave it on a coordinator that crash
 
 **What the model found.** With all three disks allowed to go, a copy of a log that had seen no leader started beside an original that had seen none either, and an empty disk. An exception for such logs allowed it, and is gone.
 
-**Cost.** Real machines need one more command, and a new administrator's token after it. Their ids have 13 digits from the start. If the second member is killed between spending the word and writing its log, and the third has not started,
-the refusal asks for `found` again.
+**Crashes in the first start.** I guessed that the time between spending the word and writing the log would not matter. With one to three random kills of any coordinators in the first two seconds, on a busy machine, 4 of 30 starts
+asked for `found` again. But two disks that a first round has started, and that have never had a leader, prove that no cluster came of it, so the round is now repeated without a word. Then 1 of 60 asked, and none hung.
+0.4.0 served in 40 of 40 such starts.
+
+**Cost.** That, and on real machines one more command and a new administrator's token after it. Their ids have 13 digits from the start.

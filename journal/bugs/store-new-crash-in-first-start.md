@@ -21,7 +21,7 @@ A log of term 1 is also no source for a restore any more, since nobody could joi
 **Left.** If two disks are lost between the first election and the entry that sets the version, the restore from the third cannot be joined. Nothing has been saved then either, and emptying that folder mends it.
 The two empty disks may also be [ones that went on and were lost](store-new-unborn-log-beside-two-lost-disks.md).
 
-Since 0.5.0 the round is repeated only if [the word for it](../founding.md) is not yet spent, or is given again.
+Since 0.5.0 the round is repeated only if [the word for it](../founding.md) is not yet spent or is given again, or two disks show that no cluster came of it.
 
 **Cost.** A first start that is cut short leaves a folder `etcd.empty/`, with a log of 64 MB.
 

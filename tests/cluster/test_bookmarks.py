@@ -25,8 +25,8 @@ def put_all_in(cluster, source):
 
 def start_worker(cluster):
     """`up` would wait for the coordinators."""
-    return subprocess.Popen([RINGCHECK, "worker", "--cluster", cluster.file, "--dir", cluster.dir / "worker-0",
-                             "--port", "0", "--memory", "256M"])
+    return subprocess.Popen([RINGCHECK, "worker", "--cluster", cluster.file, "--dir",
+                             cluster.dir / "worker-0", "--port", "0", "--memory", "256M"])
 
 
 def await_refusal(cluster):

@@ -177,7 +177,7 @@ def damage_value(cluster, key, *indices):
 
 
 def damage_etcds_log(cluster, key, *indices):
-    """The same for the writes in etcd's own log. It adds a multiple of CRC-32C's polynomial, which etcd misses."""
+    """The same in etcd's own log. It adds a multiple of CRC-32C's polynomial, which etcd cannot see."""
     for index in indices:
         for path in (cluster.dir / f"coordinator-{index}").glob("etcd/member/wal/*.wal"):
             for found in re.finditer(b"(?s)" + key + rb".{1,4}?\x28\xb5\x2f\xfd", path.read_bytes()):

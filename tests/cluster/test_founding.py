@@ -81,18 +81,16 @@ def test_a_word_beside_a_store_does_nothing_and_does_not_last(cluster):
 
 
 def test_a_first_start_that_is_cut_short_is_repeated(cluster, tmp_path):
-    """Only one etcd has written its log when the coordinators crash, and it has answered nobody."""
+    """The word is spent, but only one etcd has written its log when the coordinators crash."""
     lose_all_disks(cluster)
     found(cluster, 2)
     (cluster.dir / "credentials" / "token").unlink()
     assert cluster.run("credentials", "--dir", cluster.dir).returncode == 0
-    deaf = tmp_path / "etcd"
-    deaf.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd "$@"\n'
-                    'exec etcd "$@" --listen-peer-urls=unix://elsewhere:0\n')
-    deaf.chmod(0o755)
-    cluster.start_coordinator(0, "--etcd", deaf)
-    start(cluster, 1, 2)
-    eventually(lambda: has_log(cluster, 0))
+    held = etcd_after(tmp_path / "etcd", f"{{ touch {tmp_path}/held.$$; exec sleep 600; }}")
+    for index in COORDINATORS:
+        cluster.start_coordinator(index, "--etcd", held if index else "etcd")
+    eventually(lambda: list(tmp_path.glob("held.*")) and has_log(cluster, 0))
+    assert not (folder(cluster, 2) / "found").exists()
     cluster.kill(*COORDINATORS)
     start(cluster, *COORDINATORS)
     assert_everyone_has(cluster, save_job(cluster, *COORDINATORS))

@@ -53,7 +53,8 @@ def test_an_entry_that_one_log_of_etcd_still_holds_is_not_lost(cluster):
     assert_serves(cluster, 1, 2, 3, 4, 5)
 
 
-@pytest.mark.parametrize("numbers,jobs", [([3], [1, 3, 4, 5]), ([1, 2, 4], [2, 4, 5]), ([6, 7], [1, 2, 3, 4])])
+@pytest.mark.parametrize("numbers,jobs",
+                         [([3], [1, 3, 4, 5]), ([1, 2, 4], [2, 4, 5]), ([6, 7], [1, 2, 3, 4])])
 def test_the_other_jobs_are_served_and_no_token_or_id_comes_back(cluster, numbers, jobs):
     cluster.down()
     for number in numbers:

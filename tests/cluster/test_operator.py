@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from known_bugs import expect, known_bug
-from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
+from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_gate import assert_everyone_has, copy_while_running, obey, refusal, renew_token, save_job
 
 PORT = 26400

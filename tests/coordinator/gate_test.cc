@@ -95,7 +95,7 @@ struct Disk {
   bool moved = false;
   std::array<uint8_t, 3> seen{};
   bool only_suspected = false;  // It is `damaged`, but its log is sound.
-  uint8_t padding = 0;
+  bool was_founded = false;     // It has the notes of a first round, though it may have no log.
 };
 
 bool has_had_a_leader(const Disk& disk) { return disk.log > 1; }
@@ -351,6 +351,7 @@ class Explorer {
     if (order.kind == kStartFirst) {
       world.wrong = world.wrong || has_had_a_leader(member);
       member.log = member.term = 1;
+      member.was_founded = scenario_.one_founding;
       const bool spends = mutant_ == Mutant::kSpendWordLast ? order.member == 2 : order.spends_word;
       world.word_is_spent = world.word_is_spent || (scenario_.one_founding && spends);
     }
@@ -402,7 +403,7 @@ class Explorer {
     std::tie(report.disk.term, report.disk.index) = position(told);
     report.disk.damaged = member.damaged;
     report.new_keys = !world.word_is_spent || mutant_ == Mutant::kFoundUnasked;
-    report.standing.round_ms = 1;
+    report.standing.round_ms = member.log != 0 || member.was_founded ? 1 : 0;
     report.standing.behind = member.behind;
     report.standing.moved_ms = member.moved ? 1 : 0;
     if (member.restore == Word::kGiven ||
@@ -639,6 +640,8 @@ class Explorer {
     visit(world);
     const Disk disk = world.members.at(victim);
     if (scenario_.images || scenario_.copies) put_in(world, victim, {});
+    if (disk.was_founded && disk.log == 1 && disk.term == 1)  // Its etcd had yet to write its log.
+      put_in(world, victim, {.was_founded = true});
     // Its notes are the most trusting that a backup could have.
     Disk backup{.restores = disk.restores, .round = disk.round, .backup = true};
     backup.behind = scenario_.copies && mutant_ != Mutant::kOverlookCopies;
@@ -803,7 +806,7 @@ std::vector<GateOrder> starts(const std::array<GateReport, 3>& reports,
     }
     GateReport report = reports.at(order->member);
     report.running = running.contains(order->member);
-    report.standing.round_ms = without_notes.contains(order->member) ? 0 : 500;
+    if (!report.disk.empty() && !without_notes.contains(order->member)) report.standing.round_ms = 500;
     if (order->kind != kStop) report.disk = {.restored_ms = report.disk.restored_ms};
     round.advance(report);
   }
@@ -1022,6 +1025,10 @@ TEST(GateRound, RepeatsTheFirstRoundOnlyIfNoDiskShowsThatItWasFinished) {
   ASSERT_EQ(again.size(), 3);
   EXPECT_EQ(std::pair(again[0].kind, again[0].member), std::pair(kStartFirst, 2));  // The old id goes first.
   EXPECT_TRUE(started({DiskReport{}, {}, unborn}, GateObstacle::kNoCluster).empty());
+  EXPECT_EQ(starts({{{.disk = unborn}, {.standing = {.round_ms = 500}}}}).size(), 3);
+  EXPECT_TRUE(
+      starts({{{.disk = unborn}, {.standing = {.round_ms = 500, .behind = true}}}}, GateObstacle::kNoCluster)
+          .empty());
   EXPECT_EQ(started({DiskReport{}, unborn, unborn}), (std::vector{1, 2}));
   EXPECT_TRUE(started({DiskReport{}, unborn, unborn}, GateObstacle::kTwoDisksLost, {}, 0, {1}).empty());
   for (const GateOrder& order : starts({{{.disk = unborn}, {.disk = unborn}}}))

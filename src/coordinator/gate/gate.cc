@@ -187,10 +187,13 @@ void GateRound::plan_cold_start() {
 
 // New keys have no earlier tokens, and only where they were made can all three see that. Any other founding
 // counts as a restore, which voids the tokens. The word is spent only once the first etcd is seen to work.
+// Two disks that it has started, and that have never had a leader, show that no cluster came of it.
 void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking) {
   const auto* asked =
       std::ranges::find_if(ranking, [&](int member) { return members_.at(member).found_ms != 0; });
-  if (asked == ranking.end() && !std::ranges::all_of(members_, &GateReport::new_keys)) {
+  const bool was_cut_short =
+      std::ranges::count_if(members_, [](const GateReport& one) { return !one.standing.is_in_doubt(); }) >= 2;
+  if (asked == ranking.end() && !was_cut_short && !std::ranges::all_of(members_, &GateReport::new_keys)) {
     source_ = members_.at(ranking[0]).disk.empty() ? ranking[0] : ranking[1];
     obstacle_ = GateObstacle::kNoCluster;
     return;
