@@ -188,7 +188,7 @@ class CommandClient:
         return self.call("wait", {"ids": [job]}, job, "--json")
 
     def cancel(self, job):
-        return self.call("cancel", {"ids": [job]}, job, "--json", "--user", self.user, "--origin", "campaign")
+        return self.call("cancel", {"ids": [job]}, job, "--json", "--user", self.user)
 
     def trace(self, job, early=False):
         return self.call("trace", {"ids": [job], "early": early}, job, "--trace-out", "-")
@@ -196,7 +196,7 @@ class CommandClient:
     def nightly(self, manifest, night, verdict):
         """`verdict` is the right one for the manifest's only file."""
         return self.call("nightly", {"night": night, "verdict": verdict}, manifest, "--night", night,
-                         "--json", "--user", self.user)
+                         "--json", "--user", self.user, "--origin", "campaign")
 
     def report(self, manifest, night):
         return self.call("report", {"night": night}, manifest, "--night", night, "--json")

@@ -64,7 +64,11 @@ class Gauges:
             self.history.add("overflow", node=node.name)
 
 
+WORKERS_OWN_FILES = ("ringcheck-bookmark", "ringcheck-worker-secret")
+
+
 def leftovers(node):
-    """What a worker still holds. With every job ended, that should be nothing."""
-    files = [os.path.join(folder, name) for folder, _, names in os.walk(node.folder) for name in names]
+    """What a worker still holds of jobs. With every job ended, that should be nothing."""
+    files = [os.path.join(folder, name) for folder, _, names in os.walk(node.folder) for name in names
+             if name not in WORKERS_OWN_FILES]
     return [*files, *map(str, overflow_files(node)), *(f"process {pid}" for pid in node.children())]

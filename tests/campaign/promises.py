@@ -100,11 +100,14 @@ def ids_rise(evidence, answers):
         earliest = min(earliest, evidence.known_at[job_id])
 
 
+LEFT_OUT_OF_LISTS = {"levels", "searched_by"}
+
+
 def results_never_change(evidence, answers):
     for call, job in evidence.sightings:
         if job["state"] == "finished":
             result = evidence.results[job["job"]]
-            keys = (job.keys() | result.keys()) - (set() if "levels" in job else {"levels"})
+            keys = (job.keys() | result.keys()) - (set() if "levels" in job else LEFT_OUT_OF_LISTS)
             if changed := sorted(key for key in keys if job.get(key) != result.get(key)):
                 yield f"{describe(call)} changed {', '.join(changed)} of job {job['job']}"
         elif is_after(call, evidence.finished_at, job["job"]):
