@@ -12,6 +12,9 @@ namespace ringcheck {
 namespace {
 
 constexpr uint64_t kStatesOfAllSearches = 20'000;
+// A state can be very slow, so a search is also held to a multiple of the job's own.
+constexpr uint64_t kLeastStates = 1'000;
+constexpr uint64_t kMostGrowth = 16;
 constexpr std::string_view kDepthName = "depth";
 
 // `-D` gives all queue pairs one value, which must not lower that of any.
@@ -90,9 +93,11 @@ std::vector<LargerSearch> try_larger_bounds(const Program& written, const JobVer
   const std::vector<Bounds> searches = settings_to_try(safe);
   std::vector<LargerSearch> tried;
   for (const Bounds& settings : searches) {
+    const uint64_t max_states =
+        std::min(kStatesOfAllSearches / searches.size(), kLeastStates + kMostGrowth * safe.outcome.states);
     try {
       const Search search =
-          search_with(written.variant, safe.raised, settings, kStatesOfAllSearches / searches.size());
+          search_with(written.variant, safe.raised, settings, max_states);
       tried.push_back(try_with(search, settings, safe, errands));
     } catch (const InputError&) {
       tried.push_back({settings});

@@ -51,12 +51,22 @@ function safeFindings(job) {
 // Null if the job's trace is a shortest one.
 export function whyNotShortest({ violation, state, reason }) {
   if (violation?.minimal !== false) return null;
+  if (violation.doubt === "default_bound") {
+    return "This may not be the shortest violation: a default bound made a step wait, " +
+      "and more room may allow a shorter one.";
+  }
   if (state !== "finished") {
     return "Random runs met this violation. The search goes on, and will replace it with a shortest one, " +
       "which may be of another kind.";
   }
   return sentence("this may not be the shortest violation: " +
     (reason ?? "an earlier state may or may not be stuck"));
+}
+
+function roomOfHang(violation) {
+  const room = Object.entries(violation.confirmed_up_to).map(([name, value]) => `fabric.${name}=${value}`);
+  return "A step of this hang waits for room, however much there is. " +
+    `It is a hang with ${room.join(" ")} too; more was not tried.`;
 }
 
 function violationFindings(job) {
@@ -67,6 +77,7 @@ function violationFindings(job) {
   return section(`What happened (depth ${violation.depth}${place})`,
     html("div", { class: "story" }, violation.summary.map((text) => html("p", {}, prose(text)))),
     violation.minimal === false ? list("caveats", [whyNotShortest(job)]) : null,
+    violation.confirmed_up_to ? list("caveats", [roomOfHang(violation)]) : null,
     job.has_trace ? html("p", {}, html("a", { class: "button primary", href }, "Step through the trace"))
       : null);
 }
