@@ -96,8 +96,7 @@ std::vector<LargerSearch> try_larger_bounds(const Program& written, const JobVer
     const uint64_t max_states =
         std::min(kStatesOfAllSearches / searches.size(), kLeastStates + kMostGrowth * safe.outcome.states);
     try {
-      const Search search =
-          search_with(written.variant, safe.raised, settings, max_states);
+      const Search search = search_with(written.variant, safe.raised, settings, max_states);
       tried.push_back(try_with(search, settings, safe, errands));
     } catch (const InputError&) {
       tried.push_back({settings});

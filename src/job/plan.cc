@@ -179,7 +179,8 @@ JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const
 }
 
 NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early) const {
-  const std::optional<Progress> smaller = last_resort(next, "the search fits on no group of workers");
+  const std::optional<Progress> smaller =
+      last_resort(next, {.cause = Cause::kNoRoom, .reason = "the search fits on no group of workers"});
   if (early) cast_doubt(*early, Violated::kDefaultBound);
   return {.note = note_of(next),
           .note_if_too_large = smaller ? note_of(*smaller) : PlanNote(),
@@ -187,7 +188,8 @@ NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early)
 }
 
 // A round at the defaults may meet a violation long before one with more room would.
-std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now, const std::string& why) const {
+std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
+                                                      const SearchOutcome& too_large) const {
   if (now.phase != Phase::kUsual || now.kept || !now.waiting.empty() || now.room.raised.empty()) return {};
   const bool has_late = std::ranges::any_of(
       now.room.raised, [](const auto& bound) { return kind_of(bound.first) == kLateReceivesOfPair.name; });
@@ -195,7 +197,12 @@ std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now, const
   return Progress{.build = now.build,
                   .phase = Phase::kLastResort,
                   .every_step = now.every_step,
-                  .too_large = fmt::format("with {}, {}", with_values_of("", now.room.raised), why)};
+                  .too_large = {.cause = too_large.cause,
+                                .reason = fmt::format("{} with {}", too_large.reason,
+                                                      with_values_of("", now.room.raised)),
+                                .states = too_large.states,
+                                .depth = too_large.depth,
+                                .collision_probability = too_large.collision_probability}};
 }
 
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
@@ -315,8 +322,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     return go_on(next);
   }
   if (cause == Cause::kStateLimit || cause == Cause::kNoRoom) {
-    if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome.reason))
-      return go_on(*smaller);
+    if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
   }
   if (!open.empty() && (verdict.is(Verdict::kSafe) || cause == Cause::kNoProof)) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
@@ -407,15 +413,22 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
 }
 
 JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
-  std::string reason =
-      waiting.empty() ? "a late `post_recv` leaves it undecided" : undecided_by(*job_, waiting);
-  if (progress_.phase == Phase::kLastResort) {
-    reason =
-        fmt::format("no violation was found within the default bounds, but they made a step wait, and {}{}",
-                    progress_.too_large, waiting.empty() ? "" : "; " + how_to_state(*job_, waiting));
+  SearchOutcome& outcome = verdict.outcome;
+  outcome.violation.reset();
+  if (progress_.phase != Phase::kLastResort) {
+    verdict.withhold(Cause::kDefaultBound, waiting.empty() ? "a late `post_recv` leaves it undecided"
+                                                           : undecided_by(*job_, waiting));
+    return verdict;
   }
-  verdict.outcome.violation.reset();
-  verdict.withhold(Cause::kDefaultBound, std::move(reason));
+  const SearchOutcome& larger = progress_.too_large;
+  verdict.withhold(larger.cause,
+                   fmt::format("{}; the default bounds show no violation, but make a step wait{}",
+                               larger.reason, waiting.empty() ? "" : "; " + how_to_state(*job_, waiting)));
+  if (larger.states > 0) {
+    std::tie(outcome.states, outcome.depth, outcome.collision_probability) =
+        std::tie(larger.states, larger.depth, larger.collision_probability);
+    verdict.is_tallied = false;
+  }
   return verdict;
 }
 

@@ -93,7 +93,8 @@ class JobPlan {
     std::string round;        // The round's note.
     Needs open;               // What the round's safe searches have left open.
     Bounds waiting;           // What the last round that was safe left open. It is empty if there was none.
-    std::string too_large;    // In the last resort: why there is no `safe`.
+    SearchOutcome
+        too_large;  // In the last resort: how far the search with more room got, and why no further.
     std::optional<Kept> kept;
     // If it is not 0, the search takes every step, to look for a hang that merged steps show late or leave
     // undecided. It may have so many states.
@@ -111,7 +112,7 @@ class JobPlan {
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   Step after_round(Round::Ends ends, Progress next, const Errands& errands) const;
   Step after_chosen(JobVerdict verdict, bool may_be_false) const;
-  std::optional<Progress> last_resort(const Progress& now, const std::string& why) const;
+  std::optional<Progress> last_resort(const Progress& now, const SearchOutcome& too_large) const;
 
   Needs needs_after(const SearchOutcome& outcome, Claimed claim) const;
   JobVerdict for_job(JobVerdict verdict) const;

@@ -205,8 +205,10 @@ def test_a_violation_at_the_defaults_is_found_if_more_room_passes_the_jobs_limit
     options = "-DWRITES=12", "--max-states=100000", "--exhaustive"
     violation = check(tmp_path, GROWS + "final rx.x != 2;", *options, status=1)["violation"]
     assert (violation["minimal"], violation["doubt"]) == (False, "default_bound")
-    reason = check(tmp_path, GROWS, *options, status=3)["reason"]
-    assert "the search passed its limit of 100000 states" in reason and "`unplaced = 5;`" in reason
+    result = check(tmp_path, GROWS, *options, status=3)
+    assert result["cause"] == "max_states" and result["states"] > 100000
+    assert "states with fabric.unplaced.link=10" in result["reason"]
+    assert "`unplaced = 5;`" in result["reason"]
 
 
 @pytest.mark.parametrize("option, status", [("-DRINGS=2", 0), ("-DBUG=OLD_LINK_OPEN", 1)])
