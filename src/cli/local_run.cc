@@ -13,6 +13,7 @@
 #include "cli/terminal.h"
 #include "language/frontend.h"
 #include "report/result.h"
+#include "report/stored_result.h"
 #include "report/verdict_text.h"
 
 namespace ringcheck::cli {
@@ -122,7 +123,9 @@ class LocalRun {
     job.erase("tags");
     row.label = variant_label(listed.file, listed.defines);
     if (row.standing == NightRow::kNotSubmitted) row.verdict = night_.not_submitted();
-    if (job.at("reason") == kInterruptedReason && job.at("verdict") == "incomplete") {
+    if (const StoredResult result(job); catch_interrupts() && !job.contains("error") &&
+                                        result.verdict == Verdict::kIncomplete &&
+                                        result.cause == Cause::kStopped) {
       row.standing = NightRow::kUndecided;  // Even if an `incomplete` was expected.
       row.problem = kInterruptedReason;
       row.findings.clear();

@@ -6,9 +6,9 @@
 
 #include "cli/terminal.h"
 #include "language/frontend.h"
-#include "report/caveats.h"
 #include "report/profile.h"
 #include "report/result.h"
+#include "report/stored_result.h"
 #include "report/trace_html.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
@@ -25,14 +25,15 @@ void check_outputs(const ShowOptions& options) {
 }
 
 ExitStatus status_of(const nlohmann::json& job, const ShowOptions& options) {
-  if (job.at("verdict") == "violation") return ExitStatus::kViolation;
-  if (job.at("verdict") == "incomplete") return ExitStatus::kIncomplete;
-  if (const std::string why = vacuity(job); !why.empty()) {
-    print_note(fmt::format("{}: error: it is safe, but {}", variant_label(job), why));
+  const StoredResult result(job);
+  if (result.verdict == Verdict::kViolation) return ExitStatus::kViolation;
+  if (result.verdict == Verdict::kIncomplete) return ExitStatus::kIncomplete;
+  if (!result.vacuity.empty()) {
+    print_note(fmt::format("{}: error: it is safe, but {}", variant_label(job), result.vacuity));
     return ExitStatus::kIncomplete;
   }
   if (!options.require_covers) return ExitStatus::kOk;
-  const std::vector<std::string> missed = missed_covers(job);
+  const std::vector<std::string>& missed = result.missed_covers;
   for (const std::string& name : missed) {
     print_note(fmt::format("{}: error: the cover \"{}\" is required, but was never reached",
                            variant_label(job), name));

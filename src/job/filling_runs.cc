@@ -5,6 +5,7 @@
 #include <boost/container_hash/hash.hpp>
 #include <random>
 #include <unordered_map>
+#include <utility>
 
 #include "language/length/length.h"
 #include "merge/hang_graph.h"
@@ -15,14 +16,16 @@ namespace {
 
 // The queue may fill only after a handshake or a failover, so each run begins with so many steps at random.
 constexpr std::array<uint32_t, 6> kFreeSteps = {0, 10, 30, 100, 500, 2500};
+constexpr uint32_t kFaultsWhileFree = 4;  // About so many of those may be faults.
+// Runs that end early are followed by more.
 constexpr uint32_t kMostRuns = 120;
-constexpr uint32_t kFullRuns =
-    6;  // Runs that end early are followed by more, for as many steps as these take.
-constexpr uint32_t kStepsForAPlace = 16;  // For each thread.
-constexpr uint32_t kFaultsWhileFree = 4;  // About so many of the free steps may be one.
+constexpr uint64_t kStepsOfAllRuns = 8'000;
+// A run ends once its state has not grown for so many steps of each thread.
+constexpr uint32_t kPatience = 100;
 constexpr uint32_t kStepsBetweenLooks = 7;
-// Most queues that can fill at all stop short of this, which is quick to see.
-constexpr uint32_t kFirstRoom = 48;
+// Where a long queue can be drained in any order, each step is slow. A queue that is still growing after this
+// much work is too long for any search, and counts as full.
+constexpr uint64_t kMostWork = 2'000'000'000;
 constexpr int64_t kLongLength = 100'000;
 
 bool drains(const Fabric& fabric, const State& state, Step step, const DefaultBound& bound) {
@@ -42,10 +45,6 @@ bool drains(const Fabric& fabric, const State& state, Step step, const DefaultBo
   return step.kind == kPlace || is_of_datagram(step.kind);
 }
 
-uint64_t steps_to_fill(const State& state, const DefaultBound& bound) {
-  return uint64_t{kStepsForAPlace} * bound.value * (state.threads.size() + 1);
-}
-
 size_t hash_of_threads(const State& state) {
   size_t hash = 0;
   for (const ThreadState& thread : state.threads) {
@@ -61,10 +60,16 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
   std::mt19937_64 random(seed);
   Coverage reached(fabric.program());
   const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
-  const uint64_t most = free_steps + steps_to_fill(state, bound);
+  const uint64_t patience = kPatience * (state.threads.size() + 2);
   std::unordered_map<size_t, uint64_t> first_seen;
+  std::string bytes;
+  encode(state, bytes);
+  const size_t least = bytes.size();
+  size_t largest = least;
+  uint64_t grew_at = free_steps;
+  uint64_t work = 0;
   uint64_t taken = 0;
-  for (; taken < most && !reached.flags[bound.point]; ++taken, ++spent) {
+  for (; taken < grew_at + patience && work < kMostWork && !reached.flags[bound.point]; ++taken, ++spent) {
     first_seen.emplace(hash_of_threads(state), taken);
     std::vector<Step> steps = sample_steps(fabric, state, random);
     const bool is_free = taken < free_steps;
@@ -74,34 +79,24 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
         steps, [&](Step step) { return is_free || !drains(fabric, state, step, bound); });
     const size_t others = steps.size() - draining.size();
     if (others == 0 || taken % kStepsBetweenLooks == 0) fabric.observe(state, reached);
+    if (!is_free && taken % kStepsBetweenLooks == 0) {
+      encode(state, bytes);
+      if (bytes.size() > std::exchange(largest, std::max(largest, bytes.size()))) grew_at = taken;
+    }
+    work += (largest - least) * (1 + draining.size());
     if (steps.empty()) break;
     if (!fabric.apply(state, steps[random() % (others > 0 ? others : steps.size())], &reached).ok()) break;
   }
-  if (!reached.flags[bound.point]) return Filling::kNever;
+  if (!reached.flags[bound.point] && work < kMostWork) return Filling::kNever;
   const auto seen = first_seen.find(hash_of_threads(state));
   return seen != first_seen.end() && seen->second < taken / 2 ? Filling::kInACycle : Filling::kOnce;
-}
-
-// The other defaults have as much room, so that none of them holds the run back.
-bool fills_with(const Program& written, const std::string& name, uint32_t room) {
-  Bounds roomy;
-  for (const DefaultBound& bound : default_bounds(written, written))
-    roomy[bound.name] = std::clamp(room, std::min(bound.value, most_of(bound.name)), most_of(bound.name));
-  const Program program = with_bounds(written, roomy);
-  const Fabric fabric(program);
-  State start;
-  return fabric.start(start).ok() &&
-         std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
-           return bound.name == name && filling_of(fabric, start, bound) != Filling::kNever;
-         });
 }
 
 }  // namespace
 
 Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound) {
   uint64_t spent = 0;
-  const uint64_t allowed = kFullRuns * steps_to_fill(start, bound);
-  for (uint32_t run = 0; run < kMostRuns && (run < kFreeSteps.size() || spent < allowed); ++run) {
+  for (uint32_t run = 0; run < kMostRuns && (run < kFreeSteps.size() || spent < kStepsOfAllRuns); ++run) {
     if (const Filling filling = run_fills(fabric, start, bound, run, spent); filling != Filling::kNever)
       return filling;
   }
@@ -113,7 +108,16 @@ bool is_endless(const Program& written, const std::string& name) {
     const std::optional<Program> fixed = program_at_length(written, kLongLength);
     return !fixed || is_endless(*fixed, name);
   }
-  return fills_with(written, name, kFirstRoom) && fills_with(written, name, most_of(name));
+  // The other defaults have as much room, so that none of them holds the run back.
+  Bounds most;
+  for (const DefaultBound& bound : default_bounds(written, written)) most[bound.name] = most_of(bound.name);
+  const Program program = with_bounds(written, most);
+  const Fabric fabric(program);
+  State start;
+  return fabric.start(start).ok() &&
+         std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
+           return bound.name == name && filling_of(fabric, start, bound) != Filling::kNever;
+         });
 }
 
 }  // namespace ringcheck

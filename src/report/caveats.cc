@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "language/tables/settings.h"
+#include "report/stored_result.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -71,7 +72,7 @@ void note_assumptions(const json& result, Sentences& out) {
   const json& coverage = result.at("coverage");
   if (const Sentences some = cutting(coverage, false); !some.empty()) {
     out.push_back(fmt::format(
-        fmt::runtime(vacuity(result).empty()
+        fmt::runtime(StoredResult(result).vacuity.empty()
                          ? "The verdict rests on `assume`, which cut some runs short at {}."
                      : result.at("aborts_reached") ? "`assume` cut every run that did not abort, at {}."
                                                    : "`assume` cut every run, at {}."),
@@ -170,26 +171,10 @@ std::string options_of_larger(const json& larger) {
   return fmt::format("`{}`", fmt::join(options, " "));
 }
 
-std::string vacuity(const json& result) {
-  if (!is_safe_result(result)) return "";
-  const json progress = result.value("progress_reached", json());
-  if (progress.is_boolean()) return progress == true ? "" : "no run makes progress";
-  return result.at("done_reached") == true ? "" : "no run finishes";
-}
-
 std::vector<std::string> mods_that(const json& coverage, bool wrapped) {
   std::vector<std::string> names;
   for (const json& mod : coverage.value("mods", json::array())) {
     if (mod.at("wrapped") == wrapped) names.push_back(mod.at("name"));
-  }
-  return names;
-}
-
-std::vector<std::string> missed_covers(const json& result) {
-  std::vector<std::string> names;
-  if (!is_safe_result(result)) return names;
-  for (const json& cover : result.at("coverage").at("covers")) {
-    if (!cover.at("reached")) names.push_back(cover.at("name"));
   }
   return names;
 }

@@ -13,13 +13,6 @@ std::vector<std::string> caveats(const nlohmann::json& result);
 // The `-D` options that repeat the search of an item of `larger_bounds`.
 std::string options_of_larger(const nlohmann::json& larger);
 
-// Why a `safe` result must not pass: no run of the variant does its work. Empty if some run does, and for any
-// other result.
-std::string vacuity(const nlohmann::json& result);
-
-// The names of the user's covers that a `safe` result did not reach.
-std::vector<std::string> missed_covers(const nlohmann::json& result);
-
 // The names of the words and variables that wrapped, or that did not. Results before 0.3.0 name none.
 std::vector<std::string> mods_that(const nlohmann::json& coverage, bool wrapped);
 

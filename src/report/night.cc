@@ -14,6 +14,7 @@
 #include "report/caveats.h"
 #include "report/length_text.h"
 #include "report/result.h"
+#include "report/stored_result.h"
 #include "report/verdict_text.h"
 #include "report/weakenings.h"
 
@@ -50,29 +51,27 @@ std::string outcome_of(const json& job) {
 }
 
 void judge_row(NightRow& row, const json& job, bool require_covers) {
-  const json& verdict = job.at("verdict");
+  const StoredResult result(job);
+  const std::optional<Verdict> verdict = result.verdict;
   const std::vector<std::string_view> kinds = expected_kinds(row.expected);
-  const bool matches =
-      kinds.empty() ? verdict == row.expected
-                    : verdict == "violation" &&
-                          std::ranges::count(kinds, job.at("violation").at("kind").get<std::string>()) > 0;
-  const std::vector<std::string> missed = missed_covers(job);
+  const bool matches = kinds.empty() ? verdict && verdict_name(*verdict) == row.expected
+                                     : std::ranges::count(kinds, result.kind) > 0;
+  const std::vector<std::string>& missed = result.missed_covers;
   if (job.contains("error")) {
     const std::string error = job.at("error");
     row.standing = NightRow::kNotSubmitted;
     row.problem = error.substr(0, error.find('\n'));
     row.findings.clear();
   } else if (!matches) {
-    row.standing =
-        verdict.is_null() || verdict == "incomplete" ? NightRow::kUndecided : NightRow::kUnexpected;
-    row.problem = fmt::format("expected {}, but it is {}{}", row.expected, verdict.is_null() ? "still " : "",
-                              row.verdict);
-  } else if (verdict == "incomplete" && !is_of_the_variant(cause_in(job))) {
+    row.standing = !verdict || verdict == Verdict::kIncomplete ? NightRow::kUndecided : NightRow::kUnexpected;
+    row.problem =
+        fmt::format("expected {}, but it is {}{}", row.expected, verdict ? "" : "still ", row.verdict);
+  } else if (verdict == Verdict::kIncomplete && !is_of_the_variant(result.cause)) {
     row.standing = NightRow::kUndecided;
     row.problem = "incomplete, but not at its limits";
-  } else if (const std::string why = vacuity(job); !why.empty()) {
+  } else if (!result.vacuity.empty()) {
     row.standing = NightRow::kUndecided;
-    row.problem = "safe, but " + why;
+    row.problem = fmt::format("safe, but {}", result.vacuity);
   } else if (!missed.empty() && (require_covers || tag_of(job, kCoversTag) == "required")) {
     row.standing = NightRow::kUndecided;
     row.problem = "safe, but a required cover was never reached: " + listed(missed);

@@ -7,7 +7,6 @@
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <regex>
 
 #include "base/build_id.h"
 #include "language/frontend.h"
@@ -16,6 +15,7 @@
 #include "report/caveats.h"
 #include "report/grounds.h"
 #include "report/profile.h"
+#include "report/stored_result.h"
 
 namespace ringcheck {
 namespace {
@@ -25,44 +25,6 @@ using nlohmann::json;
 constexpr std::array kEngineNames = {"fast", "reference", "reference-literal", "simulate", "replay"};
 constexpr std::array kVerdictNames = {"safe", "violation", "incomplete"};
 constexpr std::array kDoubtNames = {"", "not_searched_for", "undecided_hang", "default_bound"};
-constexpr std::array kCauseNames = {"",
-                                    "stopped",
-                                    "max_states",
-                                    "max_depth",
-                                    "stop_point",
-                                    "no_room",
-                                    "bad_variant",
-                                    "failed_check",
-                                    "maybe_stuck",
-                                    "left_out_runs",
-                                    "default_bound",
-                                    "no_proof",
-                                    "no_trace",
-                                    "rejected_trace",
-                                    "missed"};
-static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kMissed) + 1);
-
-// Results before 0.5.0 have only a sentence.
-Cause cause_in_old(const json& result) {
-  static const std::array<std::pair<Cause, std::regex>, 8> kSentences = {{
-      {Cause::kStateLimit, std::regex("^the search passed its limit of \\d+ states$")},
-      {Cause::kDepthLimit, std::regex("^the search (passed|reached) its limit of depth \\d+$")},
-      {Cause::kMaybeStuck, std::regex("^(the|a) search for progress ")},
-      {Cause::kNoProof, std::regex("^no proof for every ")},
-      {Cause::kDefaultBound, std::regex("^a default bound leaves it undecided: ")},
-      {Cause::kBadVariant, std::regex("`any` .*has more than |^the loops around line \\d+ reach the limit ")},
-      {Cause::kLeftOutRuns, std::regex("^no violation was found, but on Arm ")},
-      {Cause::kMissed, std::regex("a bug in ringcheck$")},
-  }};
-  const json reason = result.value("reason", json());
-  if (!reason.is_string()) return Cause::kNone;
-  for (const auto& [cause, sentence] : kSentences) {
-    if (!result.contains("level_samples") && std::regex_search(reason.get<std::string>(), sentence))
-      return cause;
-  }
-  return Cause::kStopped;
-}
-
 const char* name_in(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
 
 // Every key, for a search that found nothing and says nothing.
@@ -177,7 +139,7 @@ json larger_json(const LargerSearch& larger) {
 json stopped_json(const Variant& variant, const Stopped& stopped) {
   json result = blank_result(variant, Engine::kFast, stopped.seconds);
   result.update({{"reason", stopped.reason},
-                 {"cause", name_in(kCauseNames, Cause::kStopped)},
+                 {"cause", name_of(Cause::kStopped)},
                  {"states", stopped.states},
                  {"depth", stopped.depth},
                  {"workers", stopped.workers},
@@ -229,7 +191,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   json result = blank_result(program.variant, verdict.engine, seconds);
   result["verdict"] = name_in(kVerdictNames, verdict.outcome.verdict);
   if (!verdict.outcome.reason.empty()) result["reason"] = verdict.outcome.reason;
-  if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_in(kCauseNames, verdict.outcome.cause);
+  if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_of(verdict.outcome.cause);
   add_counts(result, verdict);
   add_violations(result, verdict);
   add_grounds(result, program, reached);
@@ -270,17 +232,9 @@ Result make_result(const Program& program, const Trace& trace) {
           {.verdict = Verdict::kViolation, .violation_depth = trace.depth()}};
 }
 
-Cause cause_in(const json& result) {
-  const auto named = result.find("cause");
-  if (named == result.end()) return cause_in_old(result);
-  if (!named->is_string()) return Cause::kNone;
-  const auto* name = std::ranges::find(kCauseNames, std::string_view(named->get_ref<const std::string&>()));
-  return name == kCauseNames.end() ? Cause::kStopped : static_cast<Cause>(name - kCauseNames.begin());
-}
-
 void fall_back_on(json& result, json violation) {
-  if (result.at("verdict") == "safe")
-    result.update({{"reason", kMissedReason}, {"cause", name_in(kCauseNames, Cause::kMissed)}});
+  if (StoredResult(result).verdict == Verdict::kSafe)
+    result.update({{"reason", kMissedReason}, {"cause", name_of(Cause::kMissed)}});
   result["verdict"] = "violation";
   result["violation"] = std::move(violation);
   result["caveats"] = caveats(result);

@@ -52,9 +52,6 @@ Result make_result(const Variant& variant, const Stopped& stopped);
 // The same in no time, with no `bounds` or `assumptions`, and with only the parameters that were set.
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped);
 
-// Why a stored result stopped short, whichever release wrote it.
-Cause cause_in(const nlohmann::json& result);
-
 // As JobVerdict::fall_back_on(), for a stored result.
 void fall_back_on(nlohmann::json& result, nlohmann::json violation);
 

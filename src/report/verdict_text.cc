@@ -9,7 +9,7 @@
 #include "language/tables/settings.h"
 #include "report/caveats.h"
 #include "report/length_text.h"
-#include "report/result.h"
+#include "report/stored_result.h"
 #include "report/weakenings.h"
 
 namespace ringcheck {
@@ -135,7 +135,7 @@ const char* why_not_minimal(const json& job) {
     return "a default bound made a step wait, and more room may allow a shorter one";
   if (field(job, "engine") == "simulate") return "it comes from a random run";
   if (job.at("state") != "finished") return "it comes from a random run, and the search goes on";
-  if (cause_in(job) == Cause::kMissed) return "the search did not find it";
+  if (StoredResult(job).cause == Cause::kMissed) return "the search did not find it";
   if (!field(job, "reason").is_null()) return "it comes from a random run, and the search was cut short";
   return "an earlier state may or may not be stuck";
 }

@@ -9,6 +9,7 @@
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
+#include "report/stored_result.h"
 #include "report/verdict_text.h"
 #include "search/outcome.h"
 
@@ -122,6 +123,15 @@ TEST(Result, IsBehindAShorterEarlyTrace) {
   EXPECT_FALSE((Gist{Verdict::kViolation, 9, 4}.is_behind(4)));
   EXPECT_TRUE((Gist{Verdict::kViolation, 9, 5}.is_behind(4)));
   EXPECT_TRUE((Gist{Verdict::kSafe, 9}.is_behind(4)));
+}
+
+TEST(StoredResult, TakesTheCauseOfAnOldResultFromItsSentence) {
+  json result = {{"verdict", "incomplete"}, {"reason", "the search passed its limit of 10 states"}};
+  EXPECT_EQ(StoredResult(result).cause, Cause::kStateLimit);
+  result["cause"] = "no_room";
+  EXPECT_EQ(StoredResult(result).cause, Cause::kNoRoom);
+  EXPECT_EQ(StoredResult(json{{"verdict", "incomplete"}, {"reason", "cancelled by ann"}}).cause,
+            Cause::kStopped);
 }
 
 TEST(Caveats, EveryRunAborts) {

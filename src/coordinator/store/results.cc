@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "report/result.h"
+#include "report/stored_result.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -34,8 +35,10 @@ json stand_in(const Blobs& blobs, const Compiling& compiling, const Job& job, co
       fmt::format("it ended as `{}`, but its result is damaged on all three coordinators; submit it again",
                   job.ending->verdict);
   if (result.is_null()) result = bare_result(job.submission, reason);
-  result.update(
-      {{"reason", reason}, {"cause", "stopped"}, {"states", job.ending->states}, {"damaged", true}});
+  result.update({{"reason", reason},
+                 {"cause", name_of(Cause::kStopped)},
+                 {"states", job.ending->states},
+                 {"damaged", true}});
   return result;
 }
 
@@ -45,7 +48,7 @@ json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
   json result = parse_result(*stored);
   if (!with_levels && result.contains("levels")) result["levels"] = json::array();
   // Its scheduler could not read the early trace, or was of a release that has none.
-  if (job.early && result.at("verdict") != "violation" &&
+  if (job.early && StoredResult(result).verdict != Verdict::kViolation &&
       !add_early_violation(blobs, compiling, *job.early, result))
     return stand_in(blobs, compiling, job, job.early->violation);
   return result;
@@ -64,7 +67,7 @@ bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const E
   const std::optional<std::string> trace = blobs.try_load(early.trace);
   const json replayed = violation ? json() : replayed_result(compiling, trace);
   if (!violation && replayed.is_null()) return false;
-  const bool was_safe = result.at("verdict") == "safe";
+  const bool was_safe = StoredResult(result).verdict == Verdict::kSafe;
   fall_back_on(result, violation ? json::parse(*violation) : replayed.at("violation"));
 
   const auto is_wanted = [](int, json::parse_event_t event, const json& key) {
@@ -73,7 +76,7 @@ bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const E
   const json file = trace ? json::parse(*trace, is_wanted, false) : json();
   if (!file.contains("build") || file.at("build") == result.value("build", json())) return true;
   if (was_safe) {
-    result["cause"] = "stopped";
+    result["cause"] = name_of(Cause::kStopped);
     result["reason"] = fmt::format(
         "another build showed this violation, and a later search on version {} of the fabric found none; "
         "submit "

@@ -1,0 +1,29 @@
+// A result object that has come from a store or over the API, read into the values that decisions need. It
+// may be of any release, and of a job that has not finished. Thread-safe.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "report/gist.h"
+
+namespace ringcheck {
+
+// As a result spells it.
+std::string_view name_of(Cause cause);
+
+struct StoredResult {
+  explicit StoredResult(const nlohmann::json& result);
+
+  std::optional<Verdict> verdict;
+  Cause cause = Cause::kNone;
+  std::string kind;  // Of its violation, if it has one. A later release may know more kinds.
+  // Of a `safe`: why it must not pass, if no run of the variant does its work,
+  std::string_view vacuity;
+  std::vector<std::string> missed_covers;  // and the names of the user's covers that it did not reach.
+};
+
+}  // namespace ringcheck
