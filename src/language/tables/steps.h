@@ -111,6 +111,25 @@ constexpr StepRow time_out_row(std::string_view name, bool is_fault, Guards enab
           .enables = kErrorEnables | enables, .disables = kErrorDisables, .told = told};
 }
 
+constexpr StepRow piece_row(StepKind kind) {
+  using enum StepKind;
+  using enum StepRow::Actor;
+  using enum StepRow::Subject;
+  switch (kind) {
+    case kPieceAtRequester: return {.name = "piece_at_requester", .subject = kPiece, .has_choices = true, .words = {Access::kSource, Access::kResult}};
+    case kPieceAtResponder: return {.name = "piece_at_responder", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = {Access::kSampled, 0}};
+    case kRepeatWord: return {.name = "repeat_word", .actor = kPeer, .subject = kPiece, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .told_of_word = "accepts {request} of {word} on {qp} again"};
+    case kCompleteAny: return {.name = "complete_any", .subject = kPiece, .has_choices = true, .words = kNoWords,
+        .told = "gets the acknowledgement of {request} on {qp}"};
+    case kResendWord: return {.name = "resend_word", .subject = kPiece, .has_choices = true, .is_fault = true, .words = {Access::kSource, 0},
+        .told_of_word = "reads the source {word} again| = {value} ({request} on {qp}), because no acknowledgement came"};
+    case kNoticeOutruns: return {.name = "notice_outruns", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = kNoWords,
+        .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
+    default: return {};
+  }
+}
+
 constexpr StepRow datagram_row(StepKind kind) {
   using enum StepKind;
   using enum StepRow::Actor;
@@ -121,6 +140,7 @@ constexpr StepRow datagram_row(StepKind kind) {
   switch (kind) {
     case kAcceptDatagram: return row("accept_datagram", kPeer, false, "accepts {request} on {qp}");
     case kRepeatDatagram: return row("repeat_datagram", kPeer, true, "accepts a copy of {request} on {qp}|, which is still in flight");
+    case kDatagramOutruns: return row("datagram_outruns", kPeer, false, "drops {request} on {qp}|, because the doorbell of its receive has yet to come");
     case kDrop: return row("drop", kEnd, false, "loses {request} on {qp}");
     case kDropByLoss: return row("drop_by_loss", kEnd, true, "loses {request} on {qp}");
     case kDropByLinkFailure: return row("drop_by_link_failure", kEnd, true, "loses {request} on {qp}|, because path {path} fails");
@@ -223,14 +243,8 @@ constexpr StepRow step_row(StepKind kind) {
     case kGetDenial: return time_out_row("get_denial", false, of(), "gets ACCESS for {request} on {qp}");
     case kDrain: return {.name = "drain", .actor = kAdapter, .has_choices = true, .words = {0, Access::kTarget | Access::kResult},
         .enables = of(kSample), .disables = of(), .told_of_word = "makes {word}| = {value} visible in device memory"};
-    case kPieceAtRequester: return {.name = "piece_at_requester", .subject = kPiece, .has_choices = true, .words = {Access::kSource, Access::kResult}};
-    case kPieceAtResponder: return {.name = "piece_at_responder", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = {Access::kSampled, 0}};
-    case kRepeatWord: return {.name = "repeat_word", .actor = kPeer, .subject = kPiece, .has_choices = true, .is_fault = true, .words = kNoWords,
-        .told_of_word = "accepts {request} of {word} on {qp} again"};
-    case kCompleteAny: return {.name = "complete_any", .subject = kPiece, .has_choices = true, .words = kNoWords,
-        .told = "gets the acknowledgement of {request} on {qp}"};
-    case kResendWord: return {.name = "resend_word", .subject = kPiece, .has_choices = true, .is_fault = true, .words = {Access::kSource, 0},
-        .told_of_word = "reads the source {word} again| = {value} ({request} on {qp}), because no acknowledgement came"};
+    case kPieceAtRequester: case kPieceAtResponder: case kRepeatWord: case kCompleteAny: case kResendWord:
+    case kNoticeOutruns: return piece_row(kind);
     case kLand: return {.name = "land", .subject = kAnyRequest, .has_choices = true, .words = {0, Access::kResult},
         .enables = of(kAcknowledge, kDrain, kSample), .disables = of(kAcknowledge, kLoseAcknowledgement),
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}, ahead of its completion"};
@@ -240,11 +254,8 @@ constexpr StepRow step_row(StepKind kind) {
     case kRaise: return {.name = "raise", .words = kNoWords,
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
-    case kNoticeOutruns: return {.name = "notice_outruns", .actor = kPeer, .subject = kPiece, .has_choices = true, .words = kNoWords,
-        .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
-    case kDatagramOutruns: return {.name = "datagram_outruns", .actor = kPeer, .subject = kDatagram, .has_choices = true, .words = kNoWords,
-        .told = "drops {request} on {qp}|, because the doorbell of its receive has yet to come"};
-    case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure: return datagram_row(kind);
+    case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
+    case kDatagramOutruns: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
     case kNoReceiveByFault: return aftermath_row(kind);
   }
