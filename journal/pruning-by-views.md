@@ -56,3 +56,14 @@ The simplest order won, and it is the one that the earlier prototype had pointed
   finding is expanded again without masks.
 - Guards were to be exact, since a mask may only name actions that were enabled. But whether a lazy `poll` is enabled is known
   only by trying it. So actions are taken lowest first, and "enabled" is whatever has given a successor or was skipped.
+
+## Why it was deleted
+
+Pulled steps replaced it wherever they apply. On all 22 benchmark protocols, a search without pruning took exactly the same number of transitions in its first 5,000 states. On two variants that take small steps it saved 2.6 and 3.5 times
+the transitions, but only 1.05 and 1.4 times the time. It cost 8 bytes for each waiting state, a second expansion of each failing level, and a footprint for each new step of the fabric.
+
+It also made a level's coverage depend on the order of arrival, since a mask hides the steps that would reach a point. A bound can be raised at its first wait only if that level is the same on every group.
+Without it, coverage and transitions were the same in every level of 1,500 random variants, on one member and on 2 to 8. So were the results of 33 protocols, pulled and not, on one thread and on three.
+The judge of hangs and the tape were suspected too, but the first has coverage of its own, and the second reached no other points.
+
+One more cause was found by reading. After a rewind the group knows points of later levels, and would have stopped too early. So it keeps each point's first level, and not a flag.

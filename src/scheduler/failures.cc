@@ -46,6 +46,7 @@ void start_afresh(State& state, JobEntry& job, WorkerEntry& leader, const std::s
   state.forget_holders(job);
   state.note_outcome(job, std::nullopt);
   job.note.finding.clear();
+  job.note.fit = {};
   job.progress = {};
 }
 

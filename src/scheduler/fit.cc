@@ -16,6 +16,9 @@ namespace {
 constexpr double kMemoryFill = 0.8;      // A search begins to overflow at 0.85.
 constexpr double kFullFill = 0.9;        // Of a disk.
 constexpr double kEmptyFill = 1.0 / 32;  // Clearing such a disk would hardly make it larger.
+// A job that has found its violation has fitted. At the edge of its room it does so only by chance, as the
+// members' shares depend on timing.
+constexpr uint32_t kRetriesForATrace = 16;
 constexpr int64_t kCrowdedMs = 10'000;
 // Guests leave sooner, unless they have nowhere to go or a result to make.
 constexpr int64_t kLongestVisitMs = 300'000;
@@ -137,9 +140,10 @@ void take_shortage(State& state, JobEntry& job) {
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
   if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
   // A group that has grown since its last try is still laid out for fewer, and gets a try of its own.
-  const bool retried = shortage.room_bytes <= job.retried_room_bytes;
+  job.retries = shortage.room_bytes > job.retried_room_bytes ? 0 : job.retries + 1;
   job.retried_room_bytes = std::max(job.retried_room_bytes, shortage.room_bytes);
-  if (!retried || crowded) return try_once_more(state, job);
+  const bool has_fitted = job.note.fit.members > 0 && size >= job.note.fit.members;
+  if (job.retries < (has_fitted ? kRetriesForATrace : 1) || crowded) return try_once_more(state, job);
   job.note.shortages.push_back(shortage);
   job.retried_room_bytes = 0;
   state.remove_members(job);
@@ -183,8 +187,8 @@ void check_fit(State& state, JobEntry& job) {
   }
   if (return_to_drained(state, job)) find_candidates(state, job);
   wait_for_neighbours(state, job);
-  // While new names keep coming, a cluster is starting.
-  if (job.members.empty() && job.usable == 0 &&
+  // While new names keep coming, a cluster is starting. A found violation is worth waiting for new workers.
+  if (job.members.empty() && job.usable == 0 && state.in_service >= job.note.fit.members &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
     if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
     peak = 1;

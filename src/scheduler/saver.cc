@@ -6,6 +6,7 @@
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reach, states, depth)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fit, members, partitions)
 }  // namespace ringcheck
 
 namespace ringcheck::fleet {
@@ -19,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
                                                 stage_if_too_large, earlier_bytes, whole, attempt,
-                                                searched_by)
+                                                searched_by, fit)
 
 namespace {
 

@@ -315,6 +315,9 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   Assignment& assignment = group->assignment = {.term = job.term, .leader = job.leader};
   assignment.suspend = job.phase == Phase::kSuspending;
   assignment.last_try = job.retried_room_bytes > 0;
+  // Other numbers share the states out otherwise, which may suit where luck was needed.
+  const Fit& fit = job.note.fit;
+  assignment.fitted_partitions = job.retries % 2 == 0 ? fit.partitions : fit.members * (job.retries / 2 + 1);
   assignment.losses_per_worker_s = job.told_losses = losses;
   group->trial = !job.is_large();
   group->recoveries = job.note.recoveries;
@@ -353,8 +356,9 @@ void State::publish(JobEntry& job) {
   if (!waits) job.unsent.reset();
 }
 
-void State::note_finding(JobEntry& job, const std::string& finding) {
+void State::note_finding(JobEntry& job, const std::string& finding, Fit fit) {
   if (finding.empty() || std::exchange(job.note.finding, finding) == finding) return;
+  job.note.fit = fit;
   unsaved.insert({Record::kNote, job.id()});
   notes_are_urgent = true;
 }

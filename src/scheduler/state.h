@@ -169,6 +169,7 @@ struct JobNote {
   std::vector<Shortage> shortages;
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
+  Fit fit;                     // Likewise.
   std::vector<uint8_t> found;  // SearchEntry::found, unless that is too long.
 };
 
@@ -195,6 +196,7 @@ struct SearchEntry {
   std::string last_straw;  // The same: how a machine failed it after its time to wait for a repair was over.
   // The same: the most room on which it ran out, with all workers, and was given another try.
   uint64_t retried_room_bytes = 0;
+  uint32_t retries = 0;          // On that room.
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;
@@ -383,7 +385,7 @@ struct State {
   void publish(JobEntry& job);
 
   // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.
-  void note_finding(JobEntry& job, const std::string& finding);
+  void note_finding(JobEntry& job, const std::string& finding, Fit fit = {});
   void note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome);
 
   // Ends the search and queues the result to be saved. The logs stay until it is.

@@ -49,6 +49,12 @@ struct MemberConfig {
   uint64_t program_bytes = 0;   // About so much of `memory_bytes` is not for states.
 };
 
+// The shape of a group in which a search has fitted. All zeros if none is known.
+struct Fit {
+  uint32_t members = 0;
+  uint32_t partitions = 0;
+};
+
 // A job's group. Send it to every worker that it lists, in any order; only the leader acts on the list.
 //
 // To grow, add members. To drain one, move it to `leaving` and wait for MemberStatus::released. Both take
@@ -68,6 +74,8 @@ struct Assignment {
   // that changes nothing else costs the search nothing.
   double losses_per_worker_s = 0;
   bool last_try = false;  // If the group runs out of room, it will get no more members.
+  // If not 0, the job has fitted before, and a search that starts afresh tries so many partitions first.
+  uint32_t fitted_partitions = 0;
 };
 
 enum class MemberPhase : uint8_t {
@@ -95,6 +103,7 @@ struct MemberStatus {
   uint32_t traced_steps = 0;
   // Once a violation is found that will get a trace, its kind and depth, as a clause.
   std::string finding;
+  Fit fit;                                    // Of the group that found it.
   uint32_t level = 0;                         // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;                        // In the closed levels.
   uint64_t width = 0;                         // Of the last closed level.

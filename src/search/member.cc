@@ -244,6 +244,7 @@ MemberStatus Member::Parts::status() const {
       .closed_levels = levels,
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
       .finding = setup.config.limits.traces ? finding_in(knowledge) : "",
+      .fit = knowledge.history.fit,
       .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,

@@ -362,6 +362,8 @@ size_t Shard::fixed_bytes(uint32_t partition) const {
 
 void Shard::set_memory_budget(size_t bytes) { impl_->partitions.arena.set_budget(bytes); }
 
+void Shard::be_frugal() { impl_->partitions.arena.is_frugal = true; }
+
 Expander& Shard::expander() { return *impl_->expander; }
 
 }  // namespace ringcheck

@@ -249,6 +249,9 @@ class Shard {
   size_t fixed_bytes(uint32_t partition) const;   // Of those, what it takes however few states it has.
 
   void set_memory_budget(size_t bytes);
+  // Keeps its tables as full as they can be, even while memory is plentiful. That is slower, and takes less
+  // room at the peak, since no table shrinks.
+  void be_frugal();
 
   // For coverage(), and for walking back a trace.
   Expander& expander();

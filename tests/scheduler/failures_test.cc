@@ -130,8 +130,10 @@ TEST_F(Blame, AnOutcomeFromOutsideTheGroupEndsItsSearch) {
   EXPECT_TRUE(placed.back().start.found);
 }
 
-TEST_F(Blame, AGroupThatGrowsDuringItsSecondTryForRoomGetsAnother) {
-  const auto run_out_of_room = [&] {
+class Room : public Blame {
+ protected:
+  // Gives how many members were started anew.
+  size_t run_out_of_room() {
     const size_t starts = placed.size();
     for (int turns = 0; turns < 1000 && placed.size() == starts && saved.empty(); ++turns) {
       for (auto& [link, report] : reports) {
@@ -143,7 +145,41 @@ TEST_F(Blame, AGroupThatGrowsDuringItsSecondTryForRoomGetsAnother) {
       run_for(100);
     }
     return placed.size() - starts;
-  };
+  }
+
+  // The next scheduler and the next members know of it only by the job's note.
+  void find_violation_and_lose_it(Fit fit) {
+    reach({.phase = MemberPhase::kTracing, .finding = "a violation was found", .fit = fit});
+    run_for(2000);
+    task().status = {};
+    change_scheduler();
+    run_for(2000);
+  }
+};
+
+TEST_F(Room, AJobThatHasFoundItsViolationTriesManyTimesAsItFitted) {
+  add_workers({4});
+  submit();
+  find_violation_and_lose_it({.members = 1, .partitions = 14});
+  int tries = 0;
+  for (; run_out_of_room() > 0; ++tries) EXPECT_EQ(assignment.fitted_partitions, tries % 2 == 0 ? 14 : tries / 2 + 1);
+  EXPECT_EQ(tries, 16);
+  EXPECT_THAT(saved[job], HasSubstr("a violation was found"));
+}
+
+TEST_F(Room, AJobThatHasFoundItsViolationWaitsForAsManyWorkersAsItHad) {
+  add_workers({4});
+  submit();
+  find_violation_and_lose_it({.members = 2, .partitions = 16});
+  EXPECT_EQ(run_out_of_room(), 1);
+  EXPECT_EQ(run_out_of_room(), 0);
+  EXPECT_TRUE(saved.empty());
+  add_workers({4});
+  run_for(10'000);
+  EXPECT_EQ(scheduler->status(job)->workers, 2);
+}
+
+TEST_F(Room, AGroupThatGrowsDuringItsSecondTryGetsAnother) {
   add_workers({4});
   submit();
   ASSERT_EQ(run_out_of_room(), 1);

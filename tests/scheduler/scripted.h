@@ -29,7 +29,8 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
       tasks = {{.job = start->job->id, .identity = identity_of(*start->job), .member = start->member}};
       tasks[0].describes = start->found.has_value();
     } else if (const auto* assign = std::get_if<Assign>(&message)) {
-      tasks.at(0).term = assign->group->assignment.term;
+      assignment = assign->group->assignment;
+      tasks.at(0).term = assignment.term;
       tasks.at(0).group_size = 1;
       tasks.at(0).saved_names = assign->group->saved_names;
       tasks.at(0).leader = tasks.at(0).trial = tasks.at(0).guest = true;
@@ -123,6 +124,7 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
   JobId job = 0;
   std::map<LinkId, Report> reports;
   std::deque<Placed> placed;
+  Assignment assignment;  // The latest.
   std::map<JobId, std::string> saved;
   std::map<LinkId, uint64_t> sizes;
   JobResult last_result;

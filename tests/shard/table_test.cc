@@ -71,6 +71,15 @@ TEST(Table, FitsSixteenBytesAStateNearItsBudget) {
   for (size_t index = 0; index < count; ++index) ASSERT_TRUE(table.erase(draw(random)));
 }
 
+TEST(Table, IsTightFromTheStartIfItsArenaIsFrugal) {
+  Arena arena(SIZE_MAX);
+  arena.is_frugal = true;
+  Table table(arena);
+  std::mt19937_64 random(3);
+  while (table.size() < 200'000) table.insert(draw(random));
+  EXPECT_LE(table.bytes(), 17 * table.size());
+}
+
 TEST(Table, ThreadsShareTheStoreOfSegments) {
   std::vector<std::jthread> threads;
   threads.reserve(4);

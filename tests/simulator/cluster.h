@@ -16,7 +16,8 @@ namespace ringcheck::simulator {
 
 struct Cluster {
   Cluster(uint64_t seed, const Options& options)
-      : world(seed, options), scenario(draw_scenario(seed, world.dice)) {}
+      : world(seed, options),
+        scenario(options.walks ? draw_walk(world.dice) : draw_scenario(seed, world.dice)) {}
 
   World world;
   const Scenario scenario;

@@ -120,6 +120,24 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   return scenario;
 }
 
+Scenario draw_walk(Dice& dice) {
+  Scenario scenario;
+  do {
+    scenario = draw_scenario(1, dice);
+  } while (scenario.workers > kSmallFleet || !scenario.jobs[0].specimen->outcome().violation);
+  scenario.jobs.resize(1);
+  scenario.jobs[0].searches = 1;
+  scenario.jobs[0].spec.workers = 0;
+  scenario.memory = Memory::kCramped;
+  scenario.worker.memory_bytes =
+      scenario.jobs[0].specimen->peak_memory_bytes * dice.between(60, 130) / 100 / scenario.workers;
+  scenario.overflows = false;
+  scenario.memory_percent.assign(scenario.workers, 100);
+  scenario.strikes = 0;
+  scenario.ambushes = dice.between(1, 5);
+  return scenario;
+}
+
 std::string describe(const Scenario& scenario) {
   const fleet::WorkerConfig& worker = scenario.worker;
   const Weather& weather = scenario.weather;

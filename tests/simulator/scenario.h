@@ -64,6 +64,7 @@ struct Scenario {
 };
 
 Scenario draw_scenario(uint64_t seed, Dice& dice);
+Scenario draw_walk(Dice& dice);  // See Options::walks.
 
 std::string describe(const Scenario& scenario);
 

@@ -49,6 +49,13 @@ TEST(Simulator, HundredsOfNightsKeepEveryPromiseAndMeetEveryPath) {
   }
 }
 
+TEST(Simulator, AJobThatBarelyFitsShipsItsViolationWhateverStrikesTheWalk) {
+  Summary summary = simulate_nights(
+      {.first_seed = 1, .seeds = 1200, .threads = kThreads, .keep_going = true, .options = {.walks = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  EXPECT_GT(summary.total.counts["jobs too big for a cramped fleet"], 0);
+}
+
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
   for (const uint64_t seed : {
            9593,    // An outcome reaches a new scheduler after it has begun the search again.

@@ -10,7 +10,8 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_
       faults_.insert(faults_.end(), dice_.chance(50) ? fault.weight : 0, &fault);
   }
   for (int left = cluster.scenario.ambushes; left > 0; --left) {
-    const auto moment = static_cast<Moment>(dice_.between(0, kMomentNames.size() - 1));
+    const auto moment = world_.options.walks ? Moment::kTraceWalk
+                                             : static_cast<Moment>(dice_.between(0, kMomentNames.size() - 1));
     const bool frequent = moment >= Moment::kSurvey && moment <= Moment::kCheckpoint;
     ambushes_.push_back({moment, spread(dice_, 1, frequent ? 128 : 3) - 1});
   }

@@ -29,6 +29,8 @@ struct Options {
   bool print_log = false;
   // Lets a night pass in which the product's own checks caught a fault of its own, if the answers are right.
   bool answers_only = false;
+  // Every night has one broken variant, a fleet that it barely fits, and faults in the walk back.
+  bool walks = false;
 };
 
 struct Record {

@@ -154,6 +154,7 @@ bool Knowledge::learn(const News& news, size_t state_words) {
   }
   history.worked_us = std::max(history.worked_us, news.history.worked_us);
   history.expanded = std::max(history.expanded, news.history.expanded);
+  history.fit = history.fit.members > 0 ? history.fit : news.history.fit;
   if (!news.ending) {
     return true;
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "search/assignment.h"
 #include "search/common/encoding.h"
 #include "search/outcome.h"
 
@@ -98,6 +99,7 @@ struct History {
   // The members' time in rounds, added up, and the states that they have expanded in it.
   uint64_t worked_us = 0;
   uint64_t expanded = 0;
+  Fit fit;  // As in MemberStatus.
 };
 
 // The level whose expansion first reached each coverage point. A rewind leaves it ahead of the search.

@@ -61,7 +61,8 @@ Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgre
       links_(links),
       established_(established),
       previous_(previous),
-      last_try_(assignment.last_try) {
+      last_try_(assignment.last_try),
+      fitted_partitions_(std::min(assignment.fitted_partitions, kMaxPartitions)) {
   std::vector<MemberId>& participants = survey_.participants = ordered_like(previous, assignment.members);
   survey_.members = participants.size();
   survey_.suspend = assignment.suspend;
@@ -211,7 +212,8 @@ bool Leader::may_fit_afresh() {
   const std::optional<Ending>& ending = knowledge_.ending;
   const uint32_t trail_level = ending && ending->trail ? ending->trail->level : 0;
   uint32_t few_partitions = retries_.few_partitions;
-  if ((!is_coarse && trail_level == 0) || retries_.searched_again_at == trail_level) {
+  if ((!is_coarse && trail_level == 0 && fitted_partitions_ == 0) ||
+      retries_.searched_again_at == trail_level) {
     few_partitions = few_partitions == 0 ? fewest_partitions() : 0;
     if (few_partitions == 0) {
       return false;
@@ -327,7 +329,8 @@ void Leader::judge_survey() {
   if (knowledge_.settled() || wanted_members_ > 0) {
     return;
   }
-  survey_.partitions = last_try_ ? retries_.few_partitions : 0;
+  survey_.partitions =
+      last_try_ && retries_.few_partitions > 0 ? retries_.few_partitions : fitted_partitions_;
   survey_.by_memory = retries_.members == survey_.members;
   survey_.distrust_memory = failed_check;
   afresh_ = searches_again || (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
@@ -354,6 +357,7 @@ void Leader::send_plan(EpochPlan plan) {
   // With one hop, each member may hold a window from every other.
   plan.may_be_direct =
       uint64_t{plan.members} * setup_.config.tuning.window_bytes <= setup_.config.memory_bytes / 16;
+  plan.frugal = last_try_ && fitted_partitions_ > 0;
   plan.lends = plan.level == progress_.level && progress_.lends;
   history.most_members = std::max(history.most_members, plan.members);
   const std::string encoded = encode(Control::kPlan, plan);

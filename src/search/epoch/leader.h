@@ -79,6 +79,7 @@ class Leader {
   std::optional<MemberId> asked_;            // For rows.
   std::set<MemberId> unhelpful_;             // Their rows do not continue the ledger.
   bool last_try_;
+  uint32_t fitted_partitions_;
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;

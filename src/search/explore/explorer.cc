@@ -262,6 +262,7 @@ void Explorer::close_audit(const RoundReport& all) {
       ending_->reason.clear();  // The limit was passed in the last level.
     }
     knowledge_.ending = ending_;
+    knowledge_.history.fit = {epoch_.plan.members, share_.layout.partitions};
   } else {
     end_.paused = pausing_;
   }

@@ -107,6 +107,7 @@ struct EpochPlan {
   bool suspending = false;     // The epoch only takes a checkpoint.
   bool distrust_memory = false;
   bool wipe_logs = false;
+  bool frugal = false;     // The job has found a violation, and has since run out of room.
   bool regrouped = false;  // Members have been lost, or are leaving.
 
   // For a plan that came from a peer.

@@ -43,6 +43,9 @@ void Loader::prepare_share(uint64_t floor) {
     share_ = std::make_unique<Share>(epoch_.setup, log_, plan_.layout);
   }
   Share& share = *share_;
+  if (plan_.frugal) {
+    share.shard.be_frugal();
+  }
   std::erase_if(share.partitions,
                 [&](uint32_t partition) { return plan_.sources[partition] != epoch_.self; });
   std::vector<Route> routes(plan_.layout.partitions, kRouteHere);

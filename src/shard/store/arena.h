@@ -51,6 +51,7 @@ class Arena {
   // A table should be split rather than grow past this. One that is about to sets `split_due`.
   const size_t table_bytes;
   bool split_due = false;
+  bool is_frugal = false;  // See Shard::be_frugal().
   bool can_spill = false;  // There is a disk, and it was not full when last tried.
 
  private:

@@ -19,6 +19,7 @@ struct Loads {
 constexpr Loads kTightestLoads = {90, 81, 4};
 
 Loads loads_for(const Arena& arena) {
+  if (arena.is_frugal) return kTightestLoads;
   const double fill = arena.fill();
   if (fill < 0.3) return {66, 33, 1};
   // The tightest tables cost more time than moving their excess to disk does.
