@@ -1,6 +1,6 @@
 # A job that only just fitted can lose its violation to a fault in the walk back
 
-State: fixed
+State: partly fixed
 
 **Found by** a fixer of the scheduler (a model), in seed 9015590 of the simulator. It has not been shown on real processes.
 
@@ -21,7 +21,7 @@ Besides, only the members' memory has the violating state until the next checkpo
 3. Tables that double while memory is plentiful never shrink, so the peak holds room that nothing needs.
 4. A revoked worker is not awaited, so the job was too large for the rest before that machine came back under a new id.
 
-**Fix.** The group that finds a violation records its size and partitions, and the job's note keeps them. On as many members the job then gets 16 more tries. Each starts with those partitions, and keeps its tables full from the start.
+**Fix.** The group that finds a violation records its size and partitions, and the job's note keeps them. On as many members the job then gets 16 more tries. Every second one starts with those partitions, and each keeps its tables full from the start.
 With fewer workers in service it waits. The trace is still the one that `check` gives.
 
 | step | nights that failed |
@@ -29,14 +29,16 @@ With fewer workers in service it waits. The trace is still the one that `check` 
 | before | 19 of 8,000 |
 | the partitions that fitted, and 16 tries | 3 of 8,000 |
 | and full tables | 6 of 16,000: four by revoking, one whose partitions a new leader did not know, and one that spent its tries on too few workers |
-| and the fit in the members' history, the tries only on as many members, and the wait | RESULT |
+| and the fit in the members' history, the tries only on as many members, and the wait | 3 of 40,000 |
+| and other numbers of partitions in every second try | 2 of 40,000, which is too few to show a gain |
 
 **Wrong guesses.** The wait first went by the most workers on which the job had run out of room. That counts shortages from before the violation was found, and 14 of 16,000 failed.
 
-**What was not built.** A checkpoint before the walk: a job that barely fits has filled its disks too, so it has no room for one. The violating state in the note: it shortens the search by at most nine levels, and a ring's peak is often long before its end.
+**What was not built.** A checkpoint before the walk: a job that barely fits has filled its disks too, so it has no room for one. The violating state and the ledger in the note: that shortens the search by at most nine levels, and a ring's peak is often long before its end.
 A search that drops a share of its states: it can miss a violation that one history leads to, and would give another trace.
 
-**What is left.** Nothing proves that one of 16 tries fits. A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
+**What is left.** Nothing proves that one of 16 tries fits. The three nights that were read had fitted their last level by luck, and then lost every copy of the violating state. That state and the ledger in the note would spare them that level.
+No test is expected to fail, since any change to the sources gives their seeds other nights. A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
 
 **Cost.** None until a job with a violation runs out of room. One that never fits again now searches up to 17 times, where it searched twice.
 

@@ -68,13 +68,21 @@ std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, dou
                      with_commas(static_cast<uint64_t>(states_per_s)));
 }
 
+Reductions reductions_of(const CheckOptions& options) {
+  Reductions reductions = options.small_steps ? kSmallSteps : Reductions();
+  for (const std::string& name : options.without)
+    reductions = reductions.without(kReductions.find(name).value());
+  // A thread's eager step can meet a violation before others have had the time to meet theirs.
+  return options.all_kinds ? reductions.without(Reduction::kEagerSteps) : reductions;
+}
+
 JobPlan plan_of(const Program& program, const CheckOptions& options) {
   PlanOptions plan{.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
                    .exhaustive = options.exhaustive,
                    .second_search = !options.no_second_search};
   if (options.chooses_steps()) {
     plan.chosen = {.engine = options.engine(),
-                   .compile = {.pulls = !options.small_steps},
+                   .compile = {reductions_of(options)},
                    .every_step = options.small_steps,
                    .late_receives = options.all_kinds};
   }
@@ -154,7 +162,7 @@ JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& option
   const Program& program = *plan.due().program;
   const auto semantics = plan.due().engine == Engine::kLiteral
                              ? literal_semantics(program, {.repaired_losses = options.retransmit})
-                             : merged_semantics(program, {.keep_all_kinds = options.all_kinds});
+                             : merged_semantics(program, plan.due().compile.reductions);
   const ReferenceResult found = search_reference(*semantics, options, progress);
   JobPlan::Step step = plan.next(found);
   if (std::holds_alternative<JobVerdict>(step)) traces = found.traces;
@@ -197,10 +205,10 @@ Searched search(const Program& program, const CheckOptions& options,
 }
 
 // An interrupt only ends the sampling.
-void explain_limit_until_interrupt(JobVerdict& verdict) {
+void explain_cost_until_interrupt(JobVerdict& verdict) {
   std::stop_source stop;
   const std::future<void> explained = std::async(std::launch::async, [&] {
-    explain_limit(verdict, Errands(ChildControl{.stop = stop.get_token(), .alone = true}));
+    explain_cost(verdict, Errands(ChildControl{.stop = stop.get_token(), .alone = true}));
   });
   while (explained.wait_for(kInterruptPollTime) != std::future_status::ready) {
     if (catch_interrupts()) stop.request_stop();
@@ -324,7 +332,7 @@ ExitStatus check_variant(const Program& program, const std::string& file, const 
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
-  explain_limit_until_interrupt(searched.verdict);
+  explain_cost_until_interrupt(searched.verdict);
   nlohmann::json job = result_json(searched.verdict, searched.seconds);
   job["file"] = file;
   if (options.assumptions && searched.verdict.is(Verdict::kSafe))

@@ -47,10 +47,13 @@ struct CheckOptions {
   // 1,189 times fewer states of the coupled protocols than the steps of 0.2.0. Turn it on to test pulling.
   // See journal/pulled-steps.md.
   bool small_steps = false;
+  // Gains a search without the reductions of these names, to measure one or to find which loses a run. Empty,
+  // since each saves states. See journal/table-of-reductions.md.
+  std::vector<std::string> without;
   bool no_second_search = false;  // add_search_options() explains it.
   ShowOptions show;
 
-  bool chooses_steps() const { return engine() != Engine::kFast || small_steps; }
+  bool chooses_steps() const { return engine() != Engine::kFast || small_steps || !without.empty(); }
 
   Engine engine() const {
     return literal || retransmit    ? Engine::kLiteral

@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "language/frontend.h"
 #include "report/profile.h"
+#include "report/reductions.h"
 #include "report/result.h"
 #include "report/stored_result.h"
 #include "report/trace_html.h"
@@ -63,7 +64,7 @@ ExitStatus show_result(const nlohmann::json& job, const std::string& trace_file,
   if (!options.output_is_taken()) {
     const TextStyle style = output_style();
     print_output(verdict_text(job, style) + grounds_text(job, style) + weakenings_text(job, style) +
-                 profile_text(job, style));
+                 profile_text(job, style) + reductions_text(job, style));
     if (!trace_file.empty()) print_output('\n' + events_text(trace_file, options, style));
   }
   save_trace(trace_file, options);

@@ -17,7 +17,7 @@ namespace compiler {
 NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSource source)
     : program(std::move(checked)),
       options(chosen),
-      plan(program, {}),
+      plan(program, options.reductions),
       layout(plan),
       table(plan, layout),
       source_(std::move(source)),
@@ -41,7 +41,7 @@ std::span<const uint8_t> NativeModel::start() {
   }
   initial_coverage_.assign(stepper.coverage().begin(), stepper.coverage().end());
   // A run at a length of `any` can be in doubt.
-  if (options.pulls && !initial_violation_ && program.sequences.empty()) {
+  if (plan.reductions.applies(Reduction::kPulledSteps) && !initial_violation_ && program.sequences.empty()) {
     reach_covers(program, table, quick_, initial_state_, initial_coverage_);
   }
   return initial_coverage_;
@@ -52,10 +52,8 @@ std::string NativeModel::code(CodeEffort effort) const {
 }
 
 std::unique_ptr<Expander> NativeModel::expander() const {
-  // Pulling does not keep each fair run, and is argued only for atomics that wait for all before them.
-  const bool is_argued =
-      std::ranges::none_of(plan.directions, &Direction::atomics_pass) && !keeps_fair_runs(program);
-  return options.pulls && pulls.has_events() && is_argued ? pulled_expander(*this) : small_expander();
+  return plan.reductions.applies(Reduction::kPulledSteps) && pulls.has_events() ? pulled_expander(*this)
+                                                                                : small_expander();
 }
 
 void NativeModel::optimise() const {
@@ -94,9 +92,15 @@ void check_state_width(const Program& program) {
   [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
 }
 
-std::string generate_code(const Program& program, CodeEffort effort) {
+std::vector<ReductionOff> reductions_off(const Program& program, Reductions reductions) {
   check_step_count(program);
-  const Plan plan(program, {});
+  const Plan plan(program, reductions);
+  return compiler::with_native_gaps(plan, compiler::ActionTable(plan, compiler::Layout(plan))).off(plan);
+}
+
+std::string generate_code(const Program& program, Reductions reductions, CodeEffort effort) {
+  check_step_count(program);
+  const Plan plan(program, reductions);
   const compiler::Layout layout(plan);
   return write_kernel(plan, layout, compiler::ActionTable(plan, layout), effort);
 }

@@ -8,13 +8,14 @@
 
 #include "compiler/model.h"
 #include "language/program.h"
+#include "merge/reductions.h"
 
 namespace ringcheck {
 
 inline constexpr size_t kMaxStateBytes = 4096;
 
 struct CompileOptions {
-  bool pulls = true;  // Whether the model's expander takes pulled steps, or small ones.
+  Reductions reductions;
   // Where the length is `any`: 0 at first, and one more after each false alarm. It changes no native code.
   uint32_t refinement = 0;
 };
@@ -23,10 +24,13 @@ struct CompileOptions {
 // analyse. Quick: it compiles nothing.
 void check_state_width(const Program& program);
 
+// Those that a search would do without, and why. It throws as that does, and compiles nothing either.
+std::vector<ReductionOff> reductions_off(const Program& program, Reductions reductions);
+
 enum class CodeEffort : uint8_t { kQuickToCompile, kQuickToRun };
 
 // An object file for this processor. It may take minutes and gigabytes. Throws InputError if it is far more.
-std::string generate_code(const Program& program, CodeEffort effort);
+std::string generate_code(const Program& program, Reductions reductions, CodeEffort effort);
 
 // Stands in for generate_code(), and may throw InputError.
 using CodeSource = std::function<std::string(CodeEffort)>;

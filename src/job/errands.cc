@@ -17,17 +17,16 @@ namespace {
 struct Recipe {
   Variant variant;
   uint32_t part = kNone;
-  bool is_hasty = false;
-  bool takes_every_step = false;
+  Reductions reductions;
 
   Program build() const {
-    Program whole = with_every_step(with_haste(build_program(variant), is_hasty), takes_every_step);
+    Program whole = build_program(variant);
     return part == kNone ? whole : independent_parts(whole).at(part);
   }
 };
 
 Recipe recipe_of(const Search& search) {
-  return {search.program->variant, search.part, search.program->is_hasty, search.program->takes_every_step};
+  return {search.program->variant, search.part, search.compile.reductions};
 }
 
 struct CodeRequest {
@@ -73,14 +72,15 @@ using ChildRequest =
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
   try {
-    return {.object = generate_code(program, request.effort)};
+    return {.object = generate_code(program, request.program.reductions, request.effort)};
   } catch (const InputError& error) {
     return {.refusal = error.what()};
   }
 }
 
 Replayed reply_to(const ReplayRequest& request) {
-  return replay_found(build_program(request.written), request.program.build(), request.found);
+  return replay_found(build_program(request.written), request.program.build(), request.program.reductions,
+                      request.found);
 }
 
 bool reply_to(const EndlessRequest& request) {
@@ -100,7 +100,8 @@ SmallOutcome reply_to(const SearchRequest& request) {
     const Program program = request.program.build();
     SearchOutcome outcome = search_on_threads(compile(program, request.compile), {.limits = request.limits});
     if (outcome.violation && request.limits.traces &&
-        !replay_found(build_program(request.written), program, *outcome.violation).violation) {
+        !replay_found(build_program(request.written), program, request.compile.reductions, *outcome.violation)
+             .violation) {
       return {};
     }
     return outcome;
@@ -113,7 +114,7 @@ SmallOutcome reply_to(const SearchRequest& request) {
 
 std::optional<Profile> reply_to(const ProfileRequest& request) {
   try {
-    return profile_states(with_haste(build_program(request.variant)));
+    return profile_states(build_program(request.variant));
   } catch (const InputError&) {
     return {};
   }
@@ -189,6 +190,22 @@ std::optional<Profile> Errands::profile(const Variant& variant) const {
   return unless_too_large([&] { return profile_or_fail(variant); });
 }
 
+std::vector<ReductionOff> Errands::reductions_off(std::span<const Program> programs,
+                                                  Reductions reductions) const {
+  std::vector<ReductionOff> all;
+  try {
+    const Interruptible analysis(control_ ? control_->stop : std::stop_token());
+    for (const Program& program : programs) {
+      for (ReductionOff& off : ringcheck::reductions_off(program, reductions)) add_to(all, std::move(off));
+    }
+    return all;
+  } catch (const Interrupted&) {
+    return {};
+  } catch (const InputError&) {
+    return {};  // The verdict says why it cannot be compiled.
+  }
+}
+
 std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control) {
   try {
     const Interruptible analysis(control.stop);
@@ -198,10 +215,15 @@ std::shared_ptr<const Model> compile_search(const Search& search, const ChildCon
   }
 }
 
-void explain_limit(JobVerdict& verdict, const Errands& errands) {
+void explain_cost(JobVerdict& verdict, const Errands& errands) {
+  if (verdict.engine != Engine::kFast) return;
+  verdict.reductions_off =
+      verdict.outcome.parts > 1
+          ? errands.reductions_off(independent_parts(*verdict.program).programs, verdict.reductions)
+          : errands.reductions_off({verdict.program.get(), 1}, verdict.reductions);
   const Cause cause = verdict.outcome.cause;
   const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit || cause == Cause::kNoRoom;
-  if (is_limit && verdict.is(Verdict::kIncomplete) && verdict.engine == Engine::kFast && !verdict.length)
+  if (is_limit && verdict.is(Verdict::kIncomplete) && !verdict.length)
     verdict.profile = errands.profile(verdict.program->variant);
 }
 

@@ -33,6 +33,10 @@ class Errands {
   // The same, but it throws if the machine is too small. Takes seconds.
   std::optional<Profile> profile_or_fail(const Variant& variant) const;
 
+  // Of all those programs together. It only analyses them, in this process, and gives nothing if it is
+  // stopped.
+  std::vector<ReductionOff> reductions_off(std::span<const Program> programs, Reductions reductions) const;
+
  private:
   std::string ask(std::string_view what, const std::string& request) const;
   template <typename Ask>
@@ -44,8 +48,8 @@ class Errands {
 // Throws as compile() and call_child() do. Model::optimise() heeds the same stop token.
 std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control);
 
-// Adds a profile to a verdict that is incomplete at a limit of the search.
-void explain_limit(JobVerdict& verdict, const Errands& errands);
+// Adds the reductions that were off, and a profile if the verdict is incomplete at a limit of the search.
+void explain_cost(JobVerdict& verdict, const Errands& errands);
 
 // Throws ChildFailed if this machine cannot compile even the smallest variant.
 void test_children();

@@ -50,7 +50,8 @@ Search search_with(Variant variant, Bounds raised, const Bounds& settings, uint6
   const bool is_proof = has_any_length(*written);
   return {.written = written,
           .raised = raised,
-          .program = std::make_shared<const Program>(with_haste(with_bounds(*written, raised))),
+          .program = std::make_shared<const Program>(with_bounds(*written, raised)),
+          .compile = {kHasty},
           .limits = {.max_states = max_states, .traces = !is_proof, .stops_at_doubt = true},
           .aim = is_proof ? Search::Aim::kProve : Search::Aim::kDecide};
 }

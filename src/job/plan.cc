@@ -18,16 +18,15 @@
 namespace ringcheck {
 namespace {
 
-bool is_hasty_beside_cuts(const Program& program) {
-  return has_avoidable_end(program) && !keeps_fair_runs(program);
-}
-
 // The search for a hidden hang may have this many states, or as many as the search before it had.
 constexpr uint64_t kStatesForHangs = 1'000'000;
 
 // Whether a search with every step could meet a hang before that depth, though this one did not.
-bool may_hide_hang(const Program& program, const SearchOutcome& outcome, uint32_t depth) {
-  return !keeps_fair_runs(program) &&
+bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, uint32_t depth) {
+  const Program& program = *search.program;
+  const Reductions reductions = search.compile.reductions;
+  return !reductions.is_off(Reduction::kEagerSteps) &&
+         (needs_of(program, reductions) & Preserved::kFairRuns) == 0 &&
          ((has_avoidable_end(program) && outcome.undecided_depth.value_or(depth) < depth) ||
           (Points::kWayByOldValue < outcome.coverage.size() &&
            outcome.coverage[Points::kWayByOldValue] != 0));
@@ -115,14 +114,16 @@ JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& 
 std::shared_ptr<const Round> JobPlan::make_round() const {
   const ChosenSteps steps = progress_.phase == Phase::kChosen ? options_.chosen.value() : ChosenSteps();
   const Bounds raised = steps.late_receives ? all_late_receives(*job_) : progress_.room.raised;
-  Search whole{
-      .written = job_,
-      .raised = raised,
-      .program = std::make_shared<const Program>(with_every_step(
-          with_haste(with_bounds(*job_, raised), !progress_.every_step), progress_.states_for_hangs != 0)),
-      .engine = steps.engine,
-      .compile = steps.compile,
-      .limits = options_.limits};
+  Search whole{.written = job_,
+               .raised = raised,
+               .program = std::make_shared<const Program>(with_bounds(*job_, raised)),
+               .engine = steps.engine,
+               .compile = steps.compile,
+               .limits = options_.limits};
+  Reductions& reductions = whole.compile.reductions;
+  if (progress_.states_for_hangs != 0) reductions = reductions.without(Reduction::kEagerSteps);
+  if (!progress_.every_step && !reductions.is_off(Reduction::kEagerSteps))
+    reductions.waived |= Preserved::kFairRuns;
   const bool has_parts = !options_.exhaustive && progress_.phase != Phase::kChosen;
   if (has_any_length(*job_) && steps.engine == Engine::kFast)
     return length_round(std::move(whole), progress_.round, has_parts);
@@ -147,7 +148,7 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
     return after_violation(outcome, std::move(next), errands);
   // After a search of forms, the round first goes on with fixed lengths and further refinements.
   if (outcome.cause == Cause::kMaybeStuck && !has_any_length(*due_.program) &&
-      is_hasty_beside_cuts(*due_.program)) {
+      may_hide_hangs(*due_.program, due_.compile.reductions)) {
     next.every_step = true;
     return go_on(next);
   }
@@ -261,7 +262,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     if (next.room.raise(due_, needs, errands)) return go_on(next, std::move(kept));
   }
   if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
-      may_hide_hang(*due_.program, outcome, depth)) {
+      could_show_hang_sooner(due_, outcome, depth)) {
     next.phase = Phase::kShorten;
     next.states_for_hangs = std::max(kStatesForHangs, outcome.states);
     // That search settles what this one left undecided.
@@ -317,7 +318,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
   const Cause cause = verdict.outcome.cause;
   Needs open = std::exchange(next.open, {});
   next.round.clear();
-  if (ends.maybe_stuck && is_hasty_beside_cuts(*verdict.program)) {
+  if (ends.maybe_stuck && may_hide_hangs(*verdict.program, due_.compile.reductions)) {
     next.every_step = true;
     return go_on(next);
   }
@@ -380,6 +381,7 @@ Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
 
 JobVerdict JobPlan::for_job(JobVerdict verdict) const {
   verdict.job = job_;
+  verdict.reductions = due_.compile.reductions;
   verdict.raised = progress_.room.raised;
   if (verdict.length && verdict.length->searched && !progress_.open.empty()) verdict.length->skipped = true;
   return verdict;

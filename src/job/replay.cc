@@ -88,8 +88,7 @@ bool observe_all_from(const Semantics& semantics, const State& start, Observer& 
 // What can follow a trace's last state without a fault. A team with no work has no way, whatever room it has.
 class HangSight {
  public:
-  HangSight(const Program& searched, const Trace& trace)
-      : program_(with_haste(searched, false)), goal_(trace.violation.goal) {
+  HangSight(const Program& searched, const Trace& trace) : program_(searched), goal_(trace.violation.goal) {
     const std::optional<State> last = last_state(program_, trace);
     if (!last || !fabric_.quiet(*last)) return;
     start_ = without_faults(program_, *last);
@@ -189,11 +188,12 @@ Footing footing_of(const Program& written, const Program& searched, const Trace&
                                                        : Footing();
 }
 
-Replayed replay_found(const Program& written, const Program& searched, const FoundViolation& found) {
+Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
+                      const FoundViolation& found) {
   try {
-    const auto semantics = merged_semantics(searched);
+    const auto semantics = merged_semantics(searched, reductions);
     TraceMaker maker(*semantics);
-    spell_out(searched, found.path, found.kind, std::ref(maker));
+    spell_out(searched, reductions, found.path, found.kind, std::ref(maker));
     const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
     Footing footing = footing_of(written, searched, trace);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "job/default_bounds.h"
+#include "merge/reductions.h"
 
 namespace ringcheck {
 
@@ -15,8 +16,9 @@ struct Replayed {
   std::string obstacle;               // as a clause.
 };
 
-// `searched` is `written` with raised bounds.
-Replayed replay_found(const Program& written, const Program& searched, const FoundViolation& found);
+// `searched` is `written` with raised bounds, and `reductions` are those of its search.
+Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
+                      const FoundViolation& found);
 
 // What a trace of `searched` rests on.
 struct Footing {

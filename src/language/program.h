@@ -434,11 +434,6 @@ struct Program {
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
   bool tracks_blame = false;  // Some `abort` has a witness, so a state tells what caused each error.
-  // Its search keeps all reductions beside an avoidable `abort`, and is undecided where they could hide a
-  // hang. Only the fast engine can search such a program. See docs/design/stuck.md.
-  bool is_hasty = false;
-  // Its search has no pulled steps and no eager steps of threads, so each hang shows at its least depth.
-  bool takes_every_step = false;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -561,23 +556,6 @@ inline bool has_avoidable(const Program& program, Code end) {
 
 inline bool has_avoidable_end(const Program& program) {
   return has_avoidable(program, Code::kCut) || has_avoidable(program, Code::kAbort);
-}
-
-// Whether a run is fair depends on each quiet state that its threads pass, so a search that has to tell may
-// leave none out.
-inline bool keeps_fair_runs(const Program& program) {
-  return program.takes_every_step || has_avoidable(program, Code::kCut) ||
-         (has_avoidable(program, Code::kAbort) && !program.is_hasty);
-}
-
-inline Program with_haste(Program program, bool is_hasty = true) {
-  program.is_hasty = is_hasty;
-  return program;
-}
-
-inline Program with_every_step(Program program, bool takes_every_step) {
-  program.takes_every_step = takes_every_step;
-  return program;
 }
 
 inline bool is_on_lock(const Program& program, const Instruction& at) {

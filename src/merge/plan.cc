@@ -135,8 +135,9 @@ Direction plan_direction(const Plan& plan, EndId end) {
 
 }  // namespace
 
-Plan::Plan(const Program& checked, const MergeOptions& options)
+Plan::Plan(const Program& checked, Reductions asked)
     : program(checked),
+      may_hide_hangs(ringcheck::may_hide_hangs(checked, asked)),
       liveness(checked),
       stale(checked),
       usage(find_usage(checked)),
@@ -144,7 +145,8 @@ Plan::Plan(const Program& checked, const MergeOptions& options)
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));
   }
-  const bool keeps_every_step = options.keep_all_kinds || keeps_fair_runs(program);
+  reductions = ChosenReductions(*this, asked);
+  const bool keeps_every_step = !reductions.applies(Reduction::kEagerSteps);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(keeps_every_step ? std::vector<bool>(program.threads[thread].code.size())
                                      : find_eager_steps(program, usage, can_fail, thread));

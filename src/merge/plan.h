@@ -11,16 +11,11 @@
 #include "merge/action.h"
 #include "merge/dead/dead_values.h"
 #include "merge/liveness.h"
+#include "merge/reductions.h"
 #include "merge/stale_words.h"
 #include "merge/usage.h"
 
 namespace ringcheck {
-
-struct MergeOptions {
-  // A thread's eager step can meet a violation before others have had the time to meet theirs. With this no
-  // thread's step is eager, so that every kind stays reachable.
-  bool keep_all_kinds = false;
-};
 
 // What one end posts, from its send queue to its peer's notice queue.
 struct Direction {
@@ -45,7 +40,7 @@ struct Direction {
 };
 
 struct Plan {
-  Plan(const Program& checked, const MergeOptions& options);
+  Plan(const Program& checked, Reductions asked);
 
   bool starts_step(uint32_t thread, Pc pc) const;  // Whether a merged step can start there.
   // How many ages a thread's step can load, if it rests at `pc` and picks that arm. For a `poll` of a
@@ -62,11 +57,13 @@ struct Plan {
   const DeadValues& dead() const;
 
   const Program& program;
+  bool may_hide_hangs;  // As the function of that name.
   Liveness liveness;
   StaleWords stale;
   Usage usage;
-  std::vector<bool> can_fail;                // For each end: it can go into error.
-  std::vector<Direction> directions;         // For each end, as the requester.
+  std::vector<bool> can_fail;         // For each end: it can go into error.
+  std::vector<Direction> directions;  // For each end, as the requester.
+  ChosenReductions reductions;
   std::vector<std::vector<bool>> eager;      // By thread and pc.
   std::vector<std::set<Pc>> buffered_posts;  // By thread. Its other posts wait for the store buffer to empty.
 

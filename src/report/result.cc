@@ -15,6 +15,7 @@
 #include "report/caveats.h"
 #include "report/grounds.h"
 #include "report/profile.h"
+#include "report/reductions.h"
 #include "report/stored_result.h"
 
 namespace ringcheck {
@@ -204,6 +205,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (verdict.length) add_length(result, verdict, *verdict.length);
   for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
   if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
+  add_reductions_off(result, verdict.reductions_off);
   result["caveats"] = caveats(result);
   return result;
 }

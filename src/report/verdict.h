@@ -10,6 +10,7 @@
 
 #include "compiler/profile/profile.h"
 #include "language/program.h"
+#include "merge/reductions.h"
 #include "search/outcome.h"
 
 namespace ringcheck {
@@ -89,6 +90,8 @@ struct JobVerdict {
   std::vector<LargerSearch> larger;
   std::optional<LengthFacts> length;
   std::optional<Profile> profile;
+  Reductions reductions;                     // That its search asked for,
+  std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 
   bool is(Verdict verdict) const { return outcome.verdict == verdict; }
   std::vector<bool> reached() const;  // A flag for each of the program's points.

@@ -60,7 +60,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   JobVerdict& verdict = std::get<JobVerdict>(step);
   const Cause cause = verdict.outcome.cause;
   seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
-  explain_limit(verdict, errands);
+  explain_cost(verdict, errands);
   JobResult result = job_result(std::move(verdict), seconds);
   if (cause == Cause::kRejected) throw Unsound("its trace did not replay", result);
   if (outcome.cause == Cause::kUnsound) throw Unsound(outcome.reason, result);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <random>
 #include <set>
 #include <stdexcept>
 
@@ -20,6 +21,28 @@ namespace ringcheck {
 namespace {
 
 using Words = std::vector<uint64_t>;
+
+// A thread's eager step can meet a violation before others have had the time to meet theirs.
+const Reductions kAllKinds = Reductions().without(Reduction::kEagerSteps);
+
+const compiler::NativeModel& native(const Model& model) {
+  return dynamic_cast<const compiler::NativeModel&>(model);
+}
+
+Reductions with_random_switches(const Program& program, Reductions reductions) {
+  std::string key = program.variant.files[0].text;
+  for (const auto& [name, value] : program.variant.defines) key += value;
+  std::seed_seq seed(key.begin(), key.end());
+  std::mt19937 random(seed);
+  for (const Reduction reduction : kReductions) {
+    // Those that others rest on are spared more often.
+    if (random() % (reduction == Reduction::kEagerSteps || reduction == Reduction::kPulledSteps ? 8 : 3) ==
+        0) {
+      reductions = reductions.without(reduction);
+    }
+  }
+  return reductions;
+}
 
 template <typename... Arguments>
 void expect(bool holds, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -171,16 +194,16 @@ void expect_bounds_named(const Program& program, const std::vector<uint64_t>& le
 
 void compare_native(const Program& program, const Semantics& semantics, const ReferenceResult& merged,
                     const Model& model, std::string_view name, bool names_bounds = false) {
-  const NativeSearch native(model, model.small_expander());
-  expect(native.levels == merged.levels, "{} native code has the levels {}, not {}", name, native.levels,
+  const NativeSearch small(model, model.small_expander());
+  expect(small.levels == merged.levels, "{} native code has the levels {}, not {}", name, small.levels,
          merged.levels);
-  expect(native.kind.has_value() == !merged.traces.empty(), "{} native code gives another verdict", name);
-  if (native.kind) {
-    make_trace(semantics, native.path, *native.kind);
+  expect(small.kind.has_value() == !merged.traces.empty(), "{} native code gives another verdict", name);
+  if (small.kind) {
+    make_trace(semantics, small.path, *small.kind);
   } else {
-    expect_same_points(program, merged.coverage, native.coverage(), name);
+    expect_same_points(program, merged.coverage, small.coverage(), name);
     if (names_bounds) {
-      expect_bounds_named(program, merged.levels, native.coverage(), name);
+      expect_bounds_named(program, merged.levels, small.coverage(), name);
     }
   }
 }
@@ -189,14 +212,13 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
 std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, const Semantics& semantics,
                                                      const Model& model, bool has_violation,
                                                      size_t small_depth, const std::vector<bool>& coverage) {
-  const NativeSearch pulled(model, model.expander(), may_be_undecided(program));
+  const NativeSearch pulled(model, model.expander(), native(model).plan.may_hide_hangs);
   if (pulled.is_undecided) return std::nullopt;
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
     // An old value can keep a hang from showing until a load has ended it, and a step that follows at once
     // can leave a quiet state behind.
-    const bool may_be_deeper = program.cpu == Cpu::kArm ||
-                               !dynamic_cast<const compiler::NativeModel&>(model).pulls.followers.empty();
+    const bool may_be_deeper = program.cpu == Cpu::kArm || !native(model).pulls.followers.empty();
     expect(may_be_deeper || pulled.path.size() <= small_depth,
            "pulled steps meet a violation at depth {}, and small ones at {}", pulled.path.size(),
            small_depth);
@@ -228,13 +250,12 @@ void compare_pulled(const Program& program, const Semantics& semantics, const Re
 
 // Beside an avoidable `abort` the searches above took every step. A hasty one takes the usual steps, and may
 // be undecided.
-void compare_hasty(const Program& careful, const ReferenceResult& merged, uint64_t max_states,
+void compare_hasty(const Program& program, const ReferenceResult& merged, uint64_t max_states,
                    Comparison& comparison) {
-  const Program program = with_haste(careful);
-  if (keeps_fair_runs(program) == keeps_fair_runs(careful)) return;
-  const std::shared_ptr<const Model> model = compile(program);
+  if (!may_hide_hangs(program, kHasty)) return;
+  const std::shared_ptr<const Model> model = compile(program, {kHasty});
   const NativeSearch small(*model, model->small_expander(), true);
-  const std::unique_ptr<Semantics> semantics = merged_semantics(program);
+  const std::unique_ptr<Semantics> semantics = merged_semantics(program, kHasty);
   expect(small.is_undecided || small.kind.has_value() == !merged.traces.empty(),
          "hasty steps give another verdict");
   if (small.kind) make_trace(*semantics, small.path, *small.kind);
@@ -246,9 +267,38 @@ void compare_hasty(const Program& careful, const ReferenceResult& merged, uint64
   comparison.reached = pulled_rules_reached(*model);
 }
 
-void compare_situations(const Program& program, MergeOptions options, const ReferenceOptions& all_kinds) {
-  const SituationRecorder literal(literal_semantics(program), program, options);
-  const SituationRecorder merged(merged_semantics(program, options), program, options);
+// Runs one more comparison, and names the switches if it fails.
+void compare_switched(const Program& program, Reductions usual, const auto& compare) {
+  const Reductions reductions = with_random_switches(program, usual);
+  if (reductions == usual) return;
+  try {
+    compare(reductions);
+  } catch (const std::exception& error) {
+    std::vector<std::string_view> names;
+    for (const Reduction reduction : kReductions) {
+      if (reductions.is_off(reduction)) names.push_back(kReductions[reduction].name);
+    }
+    expect(false, "without {}: {}", fmt::join(names, " and "), error.what());
+  }
+}
+
+// `usual` is the search of merged steps with every reduction.
+void compare_without(const Program& program, Reductions reductions, const ReferenceResult& usual,
+                     uint64_t max_states) {
+  const std::unique_ptr<Semantics> semantics = merged_semantics(program, reductions);
+  const ReferenceResult merged = check_reference(*semantics, {.max_states = max_states});
+  if (merged.verdict == ReferenceResult::kIncomplete || merged.undecided_depth) return;
+  expect(merged.verdict == usual.verdict, "merged steps give another verdict");
+  const std::shared_ptr<const Model> model = compile(program, {reductions});
+  compare_native(program, *semantics, merged, *model, "plain");
+  compare_futures(*model, max_states);
+  compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
+                   merged.traces.empty() ? 0 : merged.traces[0].depth(), usual.coverage);
+}
+
+void compare_situations(const Program& program, Reductions reductions, const ReferenceOptions& all_kinds) {
+  const SituationRecorder literal(literal_semantics(program), program, reductions);
+  const SituationRecorder merged(merged_semantics(program, reductions), program, reductions);
   check_reference(literal, all_kinds);
   check_reference(merged, all_kinds);
   expect(literal.situations() == merged.situations(), "merged steps reach {} situations, not {}",
@@ -265,12 +315,11 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   expect(!comparison.safe || literal.traces.empty(), "merged steps miss {}", kinds_of(literal));
   if (comparison.judged) {
     expect(merged.verdict == literal.verdict, "merged steps give another verdict");
-    const ReferenceResult kept =
-        check_reference(*merged_semantics(program, {.keep_all_kinds = true}), all_kinds);
+    const ReferenceResult kept = check_reference(*merged_semantics(program, kAllKinds), all_kinds);
     expect(kinds_of(kept) == kinds_of(literal), "merged steps reach {}, not {}", kinds_of(kept),
            kinds_of(literal));
     expect_same_points(program, literal.coverage, kept.coverage, "partly merged");
-    compare_situations(program, {.keep_all_kinds = !comparison.safe}, all_kinds);
+    compare_situations(program, comparison.safe ? Reductions() : kAllKinds, all_kinds);
     if (comparison.safe) {
       expect_same_points(program, literal.coverage, merged.coverage, "merged");
       expect_bounds_named(program, merged.levels, merged.coverage, "merged");
@@ -289,33 +338,40 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
   compare_hasty(program, merged, max_states, comparison);
+  compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
+}
+
+Comparison compare_with_small_steps(const Program& program, Reductions reductions, uint64_t max_states) {
+  const bool is_hasty = may_hide_hangs(program, reductions);
+  const std::shared_ptr<const Model> model = compile(program, {reductions});
+  const Compared futures = compare_futures(*model, max_states);
+  if (futures == Compared::kUndecided && is_hasty) return {.haste = Haste::kUndecided};
+  if (futures != Compared::kAll) return {};
+  const NativeSearch small(*model, model->small_expander(), is_hasty);
+  if (small.is_undecided) return {.haste = Haste::kUndecided};
+  const auto reached =
+      compare_verdicts(program, *merged_semantics(program, reductions), *model, small.kind.has_value(),
+                       small.path.size(), {small.coverage().begin(), small.coverage().end()});
+  return {.judged = true,
+          .safe = !small.kind,
+          .merged_states = std::reduce(small.levels.begin(), small.levels.end()),
+          .reached = pulled_rules_reached(*model),
+          .haste = !is_hasty ? Haste::kNone
+                   : reached ? Haste::kDecided
+                             : Haste::kUndecided};
 }
 
 }  // namespace
 
-bool may_be_undecided(const Program& program) {
-  return has_avoidable_end(program) && !keeps_fair_runs(program);
-}
-
-Comparison compare_pulled_steps(const Program& written, uint64_t max_states) {
-  const Program program = with_haste(written);
+Comparison compare_pulled_steps(const Program& program, uint64_t max_states) {
   Comparison comparison;
   try {
-    const std::shared_ptr<const Model> model = compile(program);
-    const Compared futures = compare_futures(*model, max_states);
-    if (futures == Compared::kUndecided && may_be_undecided(program)) return {.haste = Haste::kUndecided};
-    comparison.judged = futures == Compared::kAll;
-    if (comparison.judged) {
-      const NativeSearch small(*model, model->small_expander(), may_be_undecided(program));
-      if (small.is_undecided) return {.haste = Haste::kUndecided};
-      comparison.safe = !small.kind;
-      comparison.reached = pulled_rules_reached(*model);
-      comparison.merged_states = std::reduce(small.levels.begin(), small.levels.end());
-      const auto reached =
-          compare_verdicts(program, *merged_semantics(program), *model, small.kind.has_value(),
-                           small.path.size(), {small.coverage().begin(), small.coverage().end()});
-      if (may_be_undecided(program)) comparison.haste = reached ? Haste::kDecided : Haste::kUndecided;
-    }
+    comparison = compare_with_small_steps(program, kHasty, max_states);
+    compare_switched(program, kHasty, [&](Reductions some) {
+      if (!comparison.judged || !Plan(program, some).reductions.applies(Reduction::kPulledSteps)) return;
+      const Comparison other = compare_with_small_steps(program, some, max_states);
+      expect(!other.judged || other.safe == comparison.safe, "small steps give another verdict");
+    });
   } catch (const std::exception& error) {
     comparison.disagreement = error.what();
   }

@@ -2,7 +2,8 @@
 //
 // The literal steps are the judge. Merged steps must give the same verdict, reach the same statements and
 // situations, and with no eager thread steps reach the same kinds of violation. Native code must then give
-// the merged steps' count in every level, before and after it is optimised.
+// the merged steps' count in every level, before and after it is optimised. All that is done with every
+// reduction, and then with a set of them switched off, which is drawn from the variant's text.
 #pragma once
 
 #include <cstdint>
@@ -25,9 +26,6 @@ struct Comparison {
   PulledRules reached;
   Haste haste = Haste::kNone;
 };
-
-// Whether its searches are hasty ones, which give up where only fair runs could tell a hang.
-bool may_be_undecided(const Program& program);
 
 Comparison compare_engines(const Program& program, uint64_t max_states, bool optimise);
 

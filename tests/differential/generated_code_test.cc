@@ -37,7 +37,7 @@ std::set<uint32_t> relocations_of(const std::string& object) {
 TEST(GeneratedCode, ReachesItsTablesAtAnyDistance) {
   const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring"));
   for (const CodeEffort effort : {CodeEffort::kQuickToCompile, CodeEffort::kQuickToRun}) {
-    EXPECT_THAT(relocations_of(generate_code(program, effort)), testing::ElementsAre(R_X86_64_64));
+    EXPECT_THAT(relocations_of(generate_code(program, {}, effort)), testing::ElementsAre(R_X86_64_64));
   }
 }
 
@@ -109,7 +109,7 @@ std::shared_ptr<const Model> with_too_narrow_a_type(const std::string& length) {
       service s on h { w = 0; })"}},
                                    {{"N", length}}});
   std::ranges::find(program.threads[0].variables, "x", &Variable::name)->type.high = 1;
-  return compile(program, {.pulls = false});
+  return compile(program, {kSmallSteps});
 }
 
 // Breadth-first, to the first finding.

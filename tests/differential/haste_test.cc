@@ -3,6 +3,7 @@
 
 #include "differential/comparison.h"
 #include "language/frontend.h"
+#include "merge/reductions.h"
 #include "random/event_loops.h"
 #include "support/expectations.h"
 
@@ -13,7 +14,7 @@ std::map<Haste, int> count_hasty(const std::vector<Variant>& variants) {
   std::map<Haste, int> counts;
   for (const Variant& variant : variants) {
     const Program program = build_program(variant);
-    if (!may_be_undecided(with_haste(program))) continue;
+    if (!may_hide_hangs(program, kHasty)) continue;
     const Comparison result = compare_pulled_steps(program, 5'000);
     EXPECT_EQ(result.disagreement, "") << variant.files[0].text;
     ++counts[result.haste];

@@ -16,8 +16,8 @@ namespace ringcheck {
 // Passes every call on, and notes the situation of each state that is expanded.
 class SituationRecorder final : public Semantics {
  public:
-  SituationRecorder(std::unique_ptr<Semantics> inner, const Program& program, MergeOptions options)
-      : inner_(std::move(inner)), plan_(program, options) {}
+  SituationRecorder(std::unique_ptr<Semantics> inner, const Program& program, Reductions reductions)
+      : inner_(std::move(inner)), plan_(program, reductions) {}
 
   const Fabric& fabric() const override { return inner_->fabric(); }
   void start(Observer* observer, const TransitionVisitor& visit) const override {

@@ -117,7 +117,7 @@ FormAudit::FormAudit(const Variant& variant, uint32_t refinement, uint64_t max_s
   if (outcome != "safe") {
     return;
   }
-  const auto small = compile(program, {.pulls = false, .refinement = refinement});
+  const auto small = compile(program, {kSmallSteps, refinement});
   const WholeSearch small_proof(*small, {.max_states = max_states});
   FormFinder finder(dynamic_cast<const compiler::WrappedModel&>(*small).native, small_proof.records);
   for (const int64_t more : kLengthsPastLeast) {

@@ -19,7 +19,7 @@ std::shared_ptr<const Program> frozen(const std::string& name, const ChainDefine
   Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/" + name + ".ring", defines);
   variant.files[0].text += more;
   variant.defines.insert({{"fabric.unplaced", "5"}, {"fabric.stores", "2"}});  // So that it has one round.
-  return std::make_shared<const Program>(with_haste(build_program(variant)));
+  return std::make_shared<const Program>(build_program(variant));
 }
 
 struct Chain {
@@ -40,8 +40,9 @@ Chain run_chain(const std::shared_ptr<const Program>& program, uint32_t threads,
     chain.searches.push_back(!due.name.empty()                       ? due.name
                              : due.limits.max_states == kShortStates ? "short"
                                                                      : "whole");
-    const SearchOutcome outcome = search_on_threads(
-        compile(*due.program), {.threads = threads, .limits = due.limits, .spread_after_states = 0});
+    const SearchOutcome outcome =
+        search_on_threads(compile(*due.program, due.compile),
+                          {.threads = threads, .limits = due.limits, .spread_after_states = 0});
     chain.states.push_back(outcome.states);
     const JobPlan::Step step = plan.next(outcome, Errands());
     if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
@@ -139,7 +140,7 @@ TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {
 
 TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
   const JobPlan plan(two_counters(9000, 5, "assert(false);"), {});
-  SearchOutcome hunted = search_on_threads(compile(*plan.due().program), {});
+  SearchOutcome hunted = search_on_threads(compile(*plan.due().program, plan.due().compile), {});
   hunted.cause = Cause::kStateLimit;
   hunted.violation.value().minimal = false;
   const auto next = std::get<NextSearch>(plan.next(hunted, Errands()));

@@ -162,7 +162,8 @@ TEST_F(Room, AJobThatHasFoundItsViolationTriesManyTimesAsItFitted) {
   submit();
   find_violation_and_lose_it({.members = 1, .partitions = 14});
   int tries = 0;
-  for (; run_out_of_room() > 0; ++tries) EXPECT_EQ(assignment.fitted_partitions, tries % 2 == 0 ? 14 : tries / 2 + 1);
+  for (; run_out_of_room() > 0; ++tries)
+    EXPECT_EQ(assignment.fitted_partitions, tries % 2 == 0 ? 14 : tries / 2 + 1);
   EXPECT_EQ(tries, 16);
   EXPECT_THAT(saved[job], HasSubstr("a violation was found"));
 }

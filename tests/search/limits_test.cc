@@ -22,7 +22,7 @@ Trace replayed_violation(const Program& program) {
   EXPECT_TRUE(found.minimal) << outcome.reason;
   const auto semantics = merged_semantics(program);
   TraceMaker maker(*semantics);
-  spell_out(program, found.path, found.kind, std::ref(maker));
+  spell_out(program, {}, found.path, found.kind, std::ref(maker));
   return maker.finish(found.kind);
 }
 

@@ -15,7 +15,7 @@ namespace {
 TEST(CompiledShard, SharingAndRetiringLoseNoStateOfARing) {
   const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/examples/standby-replay.ring",
                                                      {{"MESSAGES", "6"}, {"SLOTS", "3"}, {"FAULTS", "2"}}));
-  const auto model = compile(program, {.pulls = false});
+  const auto model = compile(program, {kSmallSteps});
   EXPECT_EQ(Group(model, {32}, 4).finish(true), Group(model, {}, 1).finish());
 }
 

@@ -108,9 +108,8 @@ Result add_chain(Specimen& specimen, const Recipe& recipe) {
 }
 
 Result add_only_search(Specimen& specimen, const Recipe& recipe) {
-  const JobPlan plan(
-      std::make_shared<const Program>(specimen.program),
-      {.limits = recipe.limits, .chosen = {{.compile = {.pulls = false}, .every_step = true}}});
+  const JobPlan plan(std::make_shared<const Program>(specimen.program),
+                     {.limits = recipe.limits, .chosen = {{.compile = {kSmallSteps}, .every_step = true}}});
   const SearchOutcome& outcome =
       add_search(specimen, compile(specimen.program, plan.due().compile), recipe.limits);
   return result_of(plan.only(outcome, Errands()), 0);

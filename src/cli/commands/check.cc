@@ -10,6 +10,7 @@
 #include "job/errands.h"
 #include "language/length/length.h"
 #include "report/profile.h"
+#include "report/reductions.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
 
@@ -59,6 +60,7 @@ ExitStatus show_profile(const ManifestEntry& entry, const ShowOptions& options) 
     const std::optional<Profile> profile =
         Errands(ChildControl{.alone = true}).profile_or_fail(program.variant);
     job["profile"] = profile ? profile_json(*profile) : nlohmann::json();
+    add_reductions_off(job, Errands().reductions_off({&program, 1}, kHasty));
   } catch (const ChildFailed& error) {
     print_note(fmt::format("{}: error: {}", variant_label(job), error.what()));
     return ExitStatus::kIncomplete;
@@ -66,7 +68,7 @@ ExitStatus show_profile(const ManifestEntry& entry, const ShowOptions& options) 
   const TextStyle style = output_style();
   print_output(options.json ? json_line(job) + '\n'
                             : style.paint(TextStyle::kBold, "profile: " + variant_label(job)) + '\n' +
-                                  profile_text(job, style));
+                                  profile_text(job, style) + reductions_text(job, style));
   return ExitStatus::kOk;
 }
 
@@ -124,10 +126,18 @@ Action define_check(CLI::App& app) {
       app.add_flag("--small-steps", options->small_steps,
                    "Pull no steps, and so search the states that the reference checker does");
   for (CLI::Option* flag : reference_flags) flag->excludes(small_steps);
+  std::vector<std::string> reductions;
+  for (const Reduction reduction : kReductions) reductions.emplace_back(kReductions[reduction].name);
+  CLI::Option* without =
+      app.add_option("--without", options->without, "Switch a reduction off, to measure or test it")
+          ->type_name("NAME")
+          ->allow_extra_args(false)
+          ->check(CLI::IsMember(reductions));
   CLI::Option* profile = app.add_flag("--profile", command->profile,
                                       "Say where the states come from, by a sample, and give no verdict");
   for (CLI::Option* flag : reference_flags) profile->excludes(flag);
-  profile->excludes(small_steps, "--assumptions", "--require-covers", "--junit", "--trace-out", "--html");
+  profile->excludes(small_steps, without, "--assumptions", "--require-covers", "--junit", "--trace-out",
+                    "--html");
   return [command] { return run_check(*command); };
 }
 

@@ -24,20 +24,20 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       layout_(layout),
       stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
-      chain_(stepper_, actions_, plan.program),
+      chain_(stepper_, actions_, plan),
       has_cuts_(has_avoidable_end(plan.program)),
       heeds_old_values_(!has_cuts_ && std::ranges::any_of(table.actions,
                                                           [&](const Action& action) {
                                                             return loads_old(plan.program, action);
                                                           })),
-      short_search_(stepper_, actions_, plan.program),
+      short_search_(stepper_, actions_, plan),
       steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
   tiers_.fill(std::vector<uint64_t>(stepper_.candidates.size()));
   std::map<uint32_t, Deliverer> deliverers;
-  const bool skips_old_values = heeds_old_values_ || doubts_old_values(plan.program);
+  const bool skips_old_values = heeds_old_values_ || plan.may_hide_hangs;
   for (uint32_t index = 0; index < actions_.size(); ++index) {
     const Action& action = actions_[index];
     if (skips_old_values && loads_old(plan.program, action)) {

@@ -8,8 +8,8 @@ constexpr size_t kLongLinkStates = 16;
 
 }  // namespace
 
-WayChain::WayChain(Stepper& stepper, std::span<const Action> actions, const Program& program)
-    : search_(stepper, actions, program), answers_(stepper.words, kAnswerBytes) {}
+WayChain::WayChain(Stepper& stepper, std::span<const Action> actions, const Plan& plan)
+    : search_(stepper, actions, plan), answers_(stepper.words, kAnswerBytes) {}
 
 void WayChain::begin(std::span<const uint64_t> root, const Team& team, uint32_t number) {
   team_ = &team;

@@ -17,7 +17,7 @@ namespace ringcheck::compiler {
 
 class WayChain {
  public:
-  WayChain(Stepper& stepper, std::span<const Action> actions, const Program& program);
+  WayChain(Stepper& stepper, std::span<const Action> actions, const Plan& plan);
 
   // `number` tells the team from the others, and from itself with another goal.
   void begin(std::span<const uint64_t> root, const Team& team, uint32_t number);

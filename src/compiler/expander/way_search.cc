@@ -30,16 +30,17 @@ bool loads_old(const Program& program, const Action& action) {
          !polls_shared_queue(program.threads[action.actor].code[action.pc]);
 }
 
-WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Program& program)
+WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan)
     : stepper_(stepper),
       actions_(actions),
-      program_(program),
-      has_cuts_(has_avoidable_end(program)),
+      program_(plan.program),
+      has_cuts_(has_avoidable_end(plan.program)),
+      is_hasty_(plan.may_hide_hangs),
       next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
                       uint64_t most_states) {
-  doubts_old_values_ = doubts_old_values(program_);
+  doubts_old_values_ = is_hasty_;
   aim(root, team, ceiling, most_states);
 }
 
@@ -160,7 +161,7 @@ Way WaySearch::way_by_cuts() const {
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(program_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (keeps_fair_runs(program_) || !graph_.may_hide_fair_run(program_, states_));
+                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, states_));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 

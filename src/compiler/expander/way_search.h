@@ -65,12 +65,6 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, Wa
 // Whether the action loads an old value.
 bool loads_old(const Program& program, const Action& action);
 
-// A hasty search leaves threads more old values than some of its runs have, so a way that loads one may not
-// be theirs.
-inline bool doubts_old_values(const Program& program) {
-  return has_avoidable_end(program) && !keeps_fair_runs(program);
-}
-
 class WaySearch {
  public:
   // A search that would take more than this is too large.
@@ -78,7 +72,7 @@ class WaySearch {
 
   // If the program has an avoidable end, there can be no ceiling, and kProgress also
   // stands for a state from which every fair run comes to such an end.
-  WaySearch(Stepper& stepper, std::span<const Action> actions, const Program& program);
+  WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan);
 
   // Of the threads, only the team moves. It must last until the search ends.
   void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
@@ -118,6 +112,9 @@ class WaySearch {
   std::span<const Action> actions_;
   const Program& program_;
   bool has_cuts_;  // It has an avoidable end.
+  // A hasty search leaves threads more old values than some of its runs have, so a way that loads one may not
+  // be theirs.
+  bool is_hasty_;
   bool doubts_old_values_ = false;
   HangGraph graph_;  // Filled only then.
   const Team* team_ = nullptr;

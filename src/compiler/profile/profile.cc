@@ -213,7 +213,7 @@ std::vector<StateSource> greatest_sources(const std::vector<Holder>& holders, Re
 }  // namespace
 
 Profile profile_states(const Program& program) {
-  const compiler::NativeModel model(program, {}, {});
+  const compiler::NativeModel model(program, {kHasty}, {});
   if (model.initial_violation()) return {.whole = true};
   const std::vector<Holder> holders = holders_of(model.plan, model.layout);
   const size_t words = model.state_words();

@@ -111,7 +111,8 @@ int64_t has_room_for_notices(const PullTable& table, const uint64_t* state, uint
 Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc) {
   const Program& program = plan.program;
   const Instruction& at = program.threads[thread].code[pc];
-  if (plan.eager[thread][pc] || plan.usage.may_pause[thread] || is_heard_of(program.threads[thread], at)) {
+  if (plan.eager[thread][pc] || !plan.reductions.applies(Reduction::kFollowingSteps, thread) ||
+      is_heard_of(program.threads[thread], at)) {
     return Follows::kNever;
   }
   const auto only_if = [](bool holds, Follows follows) { return holds ? follows : Follows::kNever; };
@@ -145,7 +146,8 @@ bool can_be_put_off(const Plan& plan, uint32_t thread, Pc pc) {
   const Program& program = plan.program;
   const Thread& code = program.threads[thread];
   const Instruction& test = code.code[pc];
-  if (!is_test(test.code) || !plan.usage.waits[thread][pc] || plan.usage.may_pause[thread] ||
+  if (!is_test(test.code) || !plan.usage.waits[thread][pc] ||
+      !plan.reductions.applies(Reduction::kFollowingSteps, thread) ||
       !is_alone(plan, thread, test.pick.ids, kInstructions[test.code].tests)) {
     return false;
   }

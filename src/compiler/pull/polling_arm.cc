@@ -42,9 +42,7 @@ PollingArm::PollingArm(const Plan& plan, uint32_t id, Pc at, uint32_t index)
 std::vector<PollingArm> PollingArm::all_of(const Plan& plan, uint32_t thread) {
   const Thread& own = plan.program.threads[thread];
   std::vector<PollingArm> arms;
-  // Under `arm`, a poll ends old values. A length of `any` has no exact arithmetic. And beside an avoidable
-  // end, a poll can lead to a hang that the step which stops its deferral leaves again.
-  if (!plan.stale.of(thread).empty() || !plan.program.sequences.empty() || has_avoidable_end(plan.program)) {
+  if (!plan.reductions.applies(Reduction::kDeferredPolls, thread)) {
     return arms;
   }
   for (Pc pc = 0; pc < own.code.size(); ++pc) {

@@ -1,5 +1,7 @@
 #include "compiler/pull/pull_table.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "compiler/code/native_rule.h"
@@ -7,7 +9,6 @@
 #include "compiler/pull/loop_heads.h"
 #include "compiler/pull/shape_keys.h"
 #include "compiler/pull/shapes.h"
-#include "language/doorbells.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -33,17 +34,6 @@ std::vector<Kind> kinds_by_code(const KindCodes<Kind>& codes) {
     }
   }
   return kinds;
-}
-
-// A send that revokes can make any key wrong while no thread moves, and a late `post_recv` can fill a pool.
-// What an adapter sends or reads can show it a doorbell.
-bool is_never_lazy(const Plan& plan, EndId end) {
-  const EndUsage& usage = plan.usage.ends[end];
-  const uint32_t pool = plan.directions[end].pool;
-  return plan.program.queue_pair_of(end).has_pieces() || is_behind_a_doorbell(plan.program, end) ||
-         (pool != kNone && std::ranges::count(plan.program.arrays, pool, &Array::doorbell_of) != 0) ||
-         can_overrun(plan.program, plan.program.completion_queue_of(end)) || usage.posts_revocations() ||
-         (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations));
 }
 
 PullTable::OfThread describe_thread(const Plan& plan, const ThreadLayout& state, uint32_t id) {
@@ -73,6 +63,18 @@ PullTable::OfThread describe_thread(const Plan& plan, const ThreadLayout& state,
 bool has_plain_packets(const Plan& plan, const DirectionLayout& state, EndId end) {
   return !state.has_long_requests && plan.directions[end].word_places == 0 &&
          !state.item_kinds.has(Item::kUpdate);
+}
+
+ChosenReductions with_native_gaps(const Plan& plan, const ActionTable& table) {
+  ChosenReductions reductions = plan.reductions;
+  for (const Action& action : table.actions) {
+    if (is_of_end(action.kind) && !native_rule_of(action.kind).is_pulled) {
+      reductions.add(Reduction::kPulledSteps,
+                     {fmt::format("it can take the step `{}`", name_of(action.kind)),
+                      plan.program.queue_pair_of(action.actor).name, action.actor / 2});
+    }
+  }
+  return reductions;
 }
 
 bool PullTable::has_events() const {
@@ -109,6 +111,10 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
       deaths(of_threads),
       of_fabric(of_threads) {
   queue_pairs.assign(program.queue_pairs.size(), {.actions = of_threads});
+  const ChosenReductions reductions = with_native_gaps(plan, table);
+  for (uint32_t pair = 0; pair < queue_pairs.size(); ++pair) {
+    queue_pairs[pair].never_lazy = !reductions.applies(Reduction::kPulledSteps, pair);
+  }
   for (EndId end = 0; end < program.ends(); ++end) {
     const DirectionLayout& state = layout.directions[end];
     directions.push_back({.item_kinds = kinds_by_code(state.item_kinds),
@@ -136,7 +142,6 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
       }
     }
     OfQueuePair& queue_pair = queue_pairs[end / 2];
-    queue_pair.never_lazy |= is_never_lazy(plan, end);
     queue_pair.has_atomics |= plan.usage.ends[end].posts_any(is_atomic);
     for (const AddressSpace* space : {&state.targets, &state.sources, &state.sampled, &state.results}) {
       queue_pair.arrays.insert(queue_pair.arrays.end(), space->arrays().begin(), space->arrays().end());
@@ -205,7 +210,6 @@ void PullTable::sort_actions() {
         directions[action.actor].actions[static_cast<size_t>(action.kind)].later = index;
       }
       add_to(queue_pairs[action.actor / 2].actions);
-      queue_pairs[action.actor / 2].never_lazy |= !native_rule_of(action.kind).is_pulled;
     } else if (is_of_death) {
       add_to(deaths);
       killed[index] = action.kind == ActionKind::kKillAdapter

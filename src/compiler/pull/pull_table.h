@@ -46,6 +46,9 @@ enum class Follows : uint8_t {
 // Whether each request is one packet that arrives in order, and none is an atomic.
 bool has_plain_packets(const Plan& plan, const DirectionLayout& state, EndId end);
 
+// The plan's reductions, less the queue pairs that have a step with no event.
+ChosenReductions with_native_gaps(const Plan& plan, const ActionTable& table);
+
 struct PullTable {
   // `coverage` has the points that are known to be reached.
   PullTable(const Plan& checked, const Layout& packed, const ActionTable& listed,

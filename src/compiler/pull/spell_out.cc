@@ -131,12 +131,12 @@ void spell_out(const Model& model, std::span<const StepId> path, ViolationKind k
   compiler::Speller(dynamic_cast<const compiler::NativeModel&>(model)).spell(path, kind, take);
 }
 
-void spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind,
-               const SpeltSteps& take) {
+void spell_out(const Program& program, Reductions reductions, std::span<const StepId> path,
+               ViolationKind kind, const SpeltSteps& take) {
   const bool can_be_at_rest =
       kind == ViolationKind::kStuck || kind == ViolationKind::kFinal || kind == ViolationKind::kRange;
   if (can_be_at_rest || std::ranges::any_of(path, compiler::is_pulled)) {
-    return spell_out(*compile(program), path, kind, take);
+    return spell_out(*compile(program, {reductions}), path, kind, take);
   }
   for (const StepId& step : path) take({&step, 1}, false);
 }

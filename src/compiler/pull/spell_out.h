@@ -5,7 +5,7 @@
 #include <span>
 
 #include "compiler/model.h"
-#include "language/program.h"
+#include "merge/reductions.h"
 
 namespace ringcheck {
 
@@ -18,7 +18,7 @@ using SpeltSteps = std::function<void(std::span<const StepId> steps, bool close)
 void spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take);
 
 // Likewise, but compiles the program if it must.
-void spell_out(const Program& program, std::span<const StepId> path, ViolationKind kind,
-               const SpeltSteps& take);
+void spell_out(const Program& program, Reductions reductions, std::span<const StepId> path,
+               ViolationKind kind, const SpeltSteps& take);
 
 }  // namespace ringcheck

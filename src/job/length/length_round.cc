@@ -27,9 +27,7 @@ class LengthRound final : public Round {
     due_ = std::move(whole);
     if (progress_.length) {
       due_.written = std::make_shared<const Program>(build_program(at_length(*written_, *progress_.length)));
-      due_.program = std::make_shared<const Program>(
-          with_every_step(with_haste(with_bounds(*due_.written, due_.raised), program_->is_hasty),
-                          program_->takes_every_step));
+      due_.program = std::make_shared<const Program>(with_bounds(*due_.written, due_.raised));
       due_.name = fmt::format("{}={}", length_name(*program_), *progress_.length);
       return;
     }

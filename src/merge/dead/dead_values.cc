@@ -12,8 +12,6 @@
 namespace ringcheck {
 namespace {
 
-constexpr uint32_t kMostWords = 256;  // Of one array.
-
 constexpr uint64_t kMostValues = 1024;
 
 bool has_few_values(const Type& type) { return static_cast<uint64_t>(type.high) - type.low < kMostValues; }
@@ -24,7 +22,7 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
   std::vector<bool> arrays(program.arrays.size());
   for (uint32_t id = 0; id < program.arrays.size(); ++id) {
     arrays[id] = plan.usage.arrays[id].read && !program.arrays[id].device &&
-                 program.arrays[id].size <= kMostWords && !plan.stale.is_dated(id);
+                 program.arrays[id].size <= DeadValues::kMostWords && !plan.stale.is_dated(id);
   }
   for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
     for (const Property& property : *properties) {
@@ -181,6 +179,15 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
 
 DeadValues::DeadValues(const Plan& plan) {
   const Program& program = plan.program;
+  if (!plan.reductions.applies(Reduction::kDeadValues)) {
+    arrays.resize(program.arrays.size());
+    for (const Thread& thread : program.threads) {
+      threads.push_back(no_prospects(program, thread));
+    }
+    ends.resize(program.ends());
+    keys_rise.resize(program.regions.size());
+    return;
+  }
   const std::vector<bool> plain = find_plain_arrays(plan);
   arrays = private_among(plan, plain);
   std::vector<bool> only_loaded = only_loaded_among(program, plain);

@@ -25,6 +25,8 @@ struct DeadRules {
 };
 
 struct DeadValues {
+  static constexpr uint32_t kMostWords = 256;  // Of one array.
+
   DeadValues() = default;
   explicit DeadValues(const Plan& plan);  // Of which all else must be made.
 

@@ -77,7 +77,8 @@ class Analysis {
   }
 
   Prospects result() const {
-    Prospects found{.lookups = std::vector<Lookup>(thread_.code.size())};
+    Prospects found{.lookups = std::vector<Lookup>(thread_.code.size()),
+                    .passed_budget = flow_.passed_budget()};
     std::vector<std::vector<uint32_t>> points_at(thread_.code.size());
     for (uint32_t point = 0; point < facts_.size(); ++point) {
       points_at[flow_.points()[point].pc].push_back(point);
@@ -94,7 +95,8 @@ class Analysis {
       return !facts_[point][first_of_variable_[variable]];
     };
     for (const ValueSource& source : sources_) {
-      if (auto classes = find_value_classes(program_, liveness_, id_, flow_, is_dead, source)) {
+      if (auto classes =
+              find_value_classes(program_, liveness_, id_, flow_, is_dead, source, found.passed_budget)) {
         found.classes.push_back(std::move(*classes));
       }
     }
@@ -399,14 +401,9 @@ class Analysis {
   }
 
   Prospects knowing_nothing() const {
-    Prospects found{{prospect_of(Facts(count_).set().reset(0, variable_facts_))},
-                    {thread_.code.size(), {{}, {0}}},
-                    {},
-                    {},
-                    std::vector<uint32_t>(program_.regions.size(), Region::kKeys)};
-    for (EndId end = 0; end < program_.ends(); ++end) {
-      found.used_ids.insert({{end, Ending::kOk}, {end, Ending::kRefused}, {end, Ending::kError}});
-    }
+    Prospects found = no_prospects(program_, thread_);
+    found.all = {prospect_of(Facts(count_).set().reset(0, variable_facts_))};
+    found.passed_budget = true;
     return found;
   }
 
@@ -454,6 +451,18 @@ class Analysis {
 };
 
 }  // namespace
+
+Prospects no_prospects(const Program& program, const Thread& thread) {
+  Prospects found{.all = {Prospect{}},
+                  .lookups = {thread.code.size(), {{}, {0}}},
+                  .revocations = std::vector<uint32_t>(program.regions.size(), Region::kKeys)};
+  for (EndId end = 0; end < program.ends(); ++end) {
+    found.all[0].uses.insert(
+        {{end, Use::kSendQueue}, {end, Use::kNotices}, {end, Use::kPost}, {end, Use::kAnything}});
+    found.used_ids.insert({{end, Ending::kOk}, {end, Ending::kRefused}, {end, Ending::kError}});
+  }
+  return found;
+}
 
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
                          const std::vector<bool>& can_fail, const std::vector<bool>& arrays,

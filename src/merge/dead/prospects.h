@@ -38,11 +38,15 @@ struct Prospects {
 
   std::set<std::pair<EndId, Ending>> used_ids;  // The completions whose id can matter to the thread.
   std::vector<uint32_t> revocations;            // For each region: the most in a run, or Region::kKeys.
+  bool passed_budget = false;                   // So it follows fewer variables or values than it would.
 };
 
 // `arrays` says which of them to follow word by word, and `sources` what only this thread reads.
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
                          const std::vector<bool>& can_fail, const std::vector<bool>& arrays,
                          std::span<const ValueSource> sources, uint32_t thread);
+
+// Those of a thread that may yet do anything, where no array is followed.
+Prospects no_prospects(const Program& program, const Thread& thread);
 
 }  // namespace ringcheck

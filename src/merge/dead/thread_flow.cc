@@ -77,6 +77,7 @@ ThreadFlow::ThreadFlow(const Program& program, const Liveness& liveness, uint32_
   tries.erase(std::unique(tries.begin(), tries.end()), tries.end());
   while (!follow(tries.back(), tries.size() == 1 ? SIZE_MAX / kValuationsAnEdge : budget)) {
     tries.pop_back();
+    passed_budget_ = true;
   }
   indices_ = {};
   reverse_edges();

@@ -36,6 +36,7 @@ class ThreadFlow {
   ThreadFlow(const Program& program, const Liveness& liveness, uint32_t thread,
              std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome);
 
+  bool passed_budget() const { return passed_budget_; }         // So it has given up some variables.
   const std::vector<Point>& points() const { return points_; }  // The thread starts at the first.
   std::span<const uint32_t> next(uint32_t point) const { return next_.of(point); }
   std::span<const uint32_t> before(uint32_t point) const { return before_.of(point); }
@@ -73,6 +74,7 @@ class ThreadFlow {
 
   std::vector<std::vector<Digit>> digits_;
   std::vector<Point> points_;
+  bool passed_budget_ = false;
   Edges next_;
   Edges before_;
 

@@ -255,7 +255,8 @@ std::vector<Ticket> find_tickets(const Plan& plan) {
   std::vector<Ticket> tickets;
   const bool adds =
       std::ranges::any_of(plan.usage.ends, [](const EndUsage& end) { return end.posts_any(is_atomic); });
-  for (uint32_t thread = 0; adds && plan.program.sequences.empty() && thread < plan.program.threads.size();
+  for (uint32_t thread = 0;
+       adds && plan.reductions.applies(Reduction::kOutrunValues) && thread < plan.program.threads.size();
        ++thread) {
     for (const FixedWord word : own_results(plan, thread)) {
       if (std::optional<Ticket> ticket = ticket_in(plan.program, thread, word)) {

@@ -61,8 +61,9 @@ class Classifier {
         span_(source.values.high - source.values.low + 1),
         at_point_(flow.points().size(), number(Partition(span_))) {}
 
-  std::optional<ValueClasses> classify() {
+  std::optional<ValueClasses> classify(bool& passed_budget) {
     if (!divide_where_taken() || !spread_back()) {
+      passed_budget = true;
       return std::nullopt;
     }
     std::vector<std::vector<uint32_t>> points_at(thread_.code.size());
@@ -222,8 +223,8 @@ std::vector<ExprId> compared_with(const Program& program, const Thread& thread,
 
 std::optional<ValueClasses> find_value_classes(const Program& program, const Liveness& liveness,
                                                uint32_t thread, const ThreadFlow& flow, const IsDead& is_dead,
-                                               const ValueSource& source) {
-  return Classifier(program, liveness, thread, flow, is_dead, source).classify();
+                                               const ValueSource& source, bool& passed_budget) {
+  return Classifier(program, liveness, thread, flow, is_dead, source).classify(passed_budget);
 }
 
 }  // namespace ringcheck

@@ -34,9 +34,10 @@ std::vector<ExprId> compared_with(const Program& program, const Thread& thread,
 
 using IsDead = std::function<bool(uint32_t point, uint32_t variable)>;
 
-// Nothing if no two values are ever in one class, or if finding out would take long.
+// Nothing if no two values are ever in one class, or if finding out would take long, which sets
+// `passed_budget`.
 std::optional<ValueClasses> find_value_classes(const Program& program, const Liveness& liveness,
                                                uint32_t thread, const ThreadFlow& flow, const IsDead& is_dead,
-                                               const ValueSource& source);
+                                               const ValueSource& source, bool& passed_budget);
 
 }  // namespace ringcheck

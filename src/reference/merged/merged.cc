@@ -309,8 +309,8 @@ class MergedSteps {
 
 class MergedSemantics final : public Semantics {
  public:
-  MergedSemantics(const Program& program, MergeOptions options, std::vector<bool> still)
-      : fabric_(program), plan_(program, options), still_(std::move(still)) {
+  MergedSemantics(const Program& program, Reductions reductions, std::vector<bool> still)
+      : fabric_(program), plan_(program, reductions), still_(std::move(still)) {
     still_.resize(program.threads.size());
   }
 
@@ -348,9 +348,9 @@ class MergedSemantics final : public Semantics {
 
 }  // namespace
 
-std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options,
+std::unique_ptr<Semantics> merged_semantics(const Program& program, Reductions reductions,
                                             std::vector<bool> still) {
-  return std::make_unique<MergedSemantics>(program, options, std::move(still));
+  return std::make_unique<MergedSemantics>(program, reductions, std::move(still));
 }
 
 }  // namespace ringcheck

@@ -12,7 +12,7 @@ namespace ringcheck {
 
 // The program must outlive the result. A StepId is as in merge/action.h.
 // The threads that are `still` start no step.
-std::unique_ptr<Semantics> merged_semantics(const Program& program, MergeOptions options = {},
+std::unique_ptr<Semantics> merged_semantics(const Program& program, Reductions reductions = {},
                                             std::vector<bool> still = {});
 
 }  // namespace ringcheck

@@ -109,8 +109,7 @@ class MergedClosure {
 
 }  // namespace
 
-std::optional<Hopelessness> confirm_stuck(const Program& searched, const State& start, uint32_t goal) {
-  const Program program = with_haste(searched, false);
+std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal) {
   Hopelessness all;
   for (const Team& team : find_teams(Plan(program, {}), goal)) {
     if (!team.has_work) continue;

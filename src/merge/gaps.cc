@@ -1,0 +1,109 @@
+// Why each reduction of reductions.h does not apply to a variant.
+#include <algorithm>
+
+#include "language/doorbells.h"
+#include "merge/plan.h"
+
+namespace ringcheck::gaps {
+namespace {
+
+constexpr const char* kAvoidableEnd = "a run can put off an `abort` or a false `assume`";
+constexpr const char* kAnyLength = "the length is `any`";
+
+// `why_not` gives null where there is no gap.
+template <typename Part>
+Gaps among(const std::vector<Part>& parts, const auto& why_not) {
+  Gaps gaps;
+  for (uint32_t part = 0; part < parts.size(); ++part) {
+    if (const char* why = why_not(part)) {
+      gaps.push_back({why, parts[part].name, part});
+    }
+  }
+  return gaps;
+}
+
+// The events do not describe these. A send that revokes can make any key wrong while no thread moves, and a
+// late `post_recv` can fill a pool. What an adapter sends or reads can show it a doorbell.
+const char* why_not_pulled(const Plan& plan, EndId end) {
+  const Program& program = plan.program;
+  const EndUsage& usage = plan.usage.ends[end];
+  const uint32_t pool = plan.directions[end].pool;
+  if (program.queue_pair_of(end).has_pieces()) {
+    return "it is `srd` or `ud`";
+  }
+  if (is_behind_a_doorbell(program, end) ||
+      (pool != kNone && std::ranges::count(program.arrays, pool, &Array::doorbell_of) != 0)) {
+    return "a `post_recv` for it can take effect late";
+  }
+  if (can_overrun(program, program.completion_queue_of(end))) {
+    return "its shared completion queue can overrun";
+  }
+  if (usage.posts_revocations() ||
+      (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations))) {
+    return "a send can revoke a key";
+  }
+  return nullptr;
+}
+
+bool has_polling_arm(const Thread& thread) {
+  return std::ranges::any_of(
+      thread.code, [](const Instruction& at) { return at.code == Code::kHasCompletion && at.in_guard; });
+}
+
+}  // namespace
+
+Gaps of_pauses(const Plan& plan) {
+  const char* why = has_avoidable_end(plan.program)
+                        ? kAvoidableEnd
+                        : "a `quiet()` or a `final` can tell when it sets the fabric going";
+  return among(plan.program.threads,
+               [&](uint32_t thread) { return plan.usage.may_pause[thread] ? why : nullptr; });
+}
+
+Gaps of_dead_values(const Plan& plan) {
+  const Program& program = plan.program;
+  Gaps gaps = among(program.arrays, [&](uint32_t array) {
+    const bool is_long = plan.usage.arrays[array].read && program.arrays[array].size > DeadValues::kMostWords;
+    return is_long ? "the array is too long to follow word by word" : nullptr;
+  });
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    if (plan.dead().threads[thread].passed_budget) {
+      gaps.push_back({"the analysis passed its budget, and finds fewer", program.threads[thread].name});
+    }
+  }
+  return gaps;
+}
+
+Gaps of_pulled_steps(const Plan& plan) {
+  for (EndId end = 0; end < plan.program.ends(); ++end) {
+    if (plan.directions[end].atomics_pass) {
+      return {{"an atomic on " + plan.program.queue_pair_of(end).name + " can pass a write or a notice"}};
+    }
+  }
+  return among(plan.program.queue_pairs, [&](uint32_t pair) {
+    const char* why = why_not_pulled(plan, 2 * pair);
+    return why != nullptr ? why : why_not_pulled(plan, 2 * pair + 1);
+  });
+}
+
+// Under `arm`, a poll ends old values. A length of `any` has no exact arithmetic. And beside an avoidable
+// end, a poll can lead to a hang that the step which stops its deferral leaves again.
+Gaps of_deferred_polls(const Plan& plan) {
+  const Program& program = plan.program;
+  return among(program.threads, [&](uint32_t thread) {
+    return !has_polling_arm(program.threads[thread]) ? nullptr
+           : !plan.stale.of(thread).empty()          ? "it can load old values"
+           : !program.sequences.empty()              ? kAnyLength
+           : has_avoidable_end(program)              ? kAvoidableEnd
+                                                     : nullptr;
+  });
+}
+
+Gaps of_outrun_values(const Plan& plan) {
+  const auto has_atomics = [](const EndUsage& end) { return end.posts_any(is_atomic); };
+  return !plan.program.sequences.empty() && std::ranges::any_of(plan.usage.ends, has_atomics)
+             ? Gaps{{kAnyLength}}
+             : Gaps();
+}
+
+}  // namespace ringcheck::gaps

@@ -1,0 +1,139 @@
+// The table of reductions: each way in which a search leaves out states, what that preserves, and where it
+// does not apply. Nothing else turns a reduction off, so none is off in silence. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "language/program.h"
+#include "language/tables/table.h"
+
+namespace ringcheck {
+
+struct Plan;
+
+// Each comes after those that it rests on.
+enum class Reduction : uint8_t {
+  kEagerSteps,
+  kDeadValues,
+  kPulledSteps,
+  kFollowingSteps,
+  kDeferredPolls,
+  kOutrunValues,
+};
+
+constexpr uint32_t bit_of(Reduction reduction) { return 1U << static_cast<uint32_t>(reduction); }
+
+// What a search may need of a reduction, as a set of these.
+struct Preserved {
+  enum : uint8_t {
+    kSafety = 1,    // If a run has a violation, one that is kept has one too.
+    kHangs = 2,     // Likewise for `stuck` and `final`.
+    kFairRuns = 4,  // It keeps each quiet state that a thread passes, by which a run is fair or not.
+    // It adds no run, and drops no state for the order of the search. So a violation is real, and the first
+    // level that has one gives a shortest trace. A search that can only prove `safe` does without.
+    kLeastDepth = 8,
+  };
+};
+
+// What a search asks for. A path can be followed only under the same.
+struct Reductions {
+  uint32_t switched_off = 0;  // The bit_of() each.
+  // What it does without, of Preserved. One that waives fair runs is *hasty*: beside an avoidable `abort` it
+  // is undecided where a reduction could hide a hang. Only the fast engine can be. See docs/design/stuck.md.
+  uint8_t waived = 0;
+
+  Reductions without(Reduction reduction) const { return {switched_off | bit_of(reduction), waived}; }
+  bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
+  bool operator==(const Reductions&) const = default;
+};
+
+inline constexpr Reductions kHasty = {.waived = Preserved::kFairRuns};
+inline constexpr Reductions kSmallSteps = {.switched_off = bit_of(Reduction::kPulledSteps)};
+
+// Of Preserved.
+uint8_t needs_of(const Program& program, Reductions reductions);
+
+// Whether the program has an avoidable end, and the search does not keep the fair runs that could come to it.
+bool may_hide_hangs(const Program& program, Reductions reductions);
+
+// A place where a reduction does not apply.
+struct Gap {
+  std::string why;        // A clause for the user.
+  std::string name;       // Of the place, or empty for the whole variant.
+  uint32_t part = kNone;  // The thread or queue pair, as its row says.
+};
+using Gaps = std::vector<Gap>;
+
+struct ReductionRow {
+  std::string_view name;
+  uint8_t preserves = 0;
+  uint32_t rests_on = 0;  // It is argued only together with these.
+  // It may read the plan's usage, old values and directions.
+  Gaps (*why_not)(const Plan&) = nullptr;
+  // Where it applies, but does less than it could. It may read all of the plan.
+  Gaps (*shortfalls)(const Plan&) = nullptr;
+};
+
+namespace gaps {
+
+Gaps of_pauses(const Plan& plan);  // By thread.
+Gaps of_dead_values(const Plan& plan);
+Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
+Gaps of_deferred_polls(const Plan& plan);  // By thread.
+Gaps of_outrun_values(const Plan& plan);
+
+}  // namespace gaps
+
+// clang-format off
+constexpr ReductionRow reduction_row(Reduction reduction) {
+  using enum Reduction;
+  constexpr uint8_t kVerdicts = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth;
+  switch (reduction) {
+    case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts};
+    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns, .shortfalls = gaps::of_dead_values};
+    case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
+    case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
+    case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
+    case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
+  }
+  return {};
+}
+// clang-format on
+
+inline constexpr Table<Reduction, reduction_row> kReductions;
+
+// What the user is told.
+struct ReductionOff {
+  std::string name;
+  std::string why;
+  std::vector<std::string> where;  // Empty for the whole variant.
+  bool operator==(const ReductionOff&) const = default;
+};
+
+// Joins it to an entry of the same name and reason, if there is one.
+void add_to(std::vector<ReductionOff>& all, ReductionOff off);
+
+// The table, applied to one variant and one search.
+class ChosenReductions {
+ public:
+  ChosenReductions() = default;
+  ChosenReductions(const Plan& plan, Reductions asked);
+
+  // With no `part`, whether it applies anywhere.
+  bool applies(Reduction reduction, uint32_t part = kNone) const;
+
+  // Adds a gap that only an engine knows of, unless that part has one.
+  void add(Reduction reduction, Gap gap);
+
+  // In the table's order, with one entry for each reason. It leaves out those that only rest on one that is
+  // off.
+  std::vector<ReductionOff> off(const Plan& plan) const;
+
+ private:
+  uint32_t on_ = 0;
+  std::array<Gaps, kReductions.kSize> gaps_;
+};
+
+}  // namespace ringcheck
