@@ -35,4 +35,13 @@ At first a job left a draining worker between searches only if the drain had com
 
 ## Figures
 
-FIGURES
+The point was fewer special cases, and the times show no sure gain at this size. I ran four workers on four cores of a very busy machine, once each, on a build at -O1. "Dissolved" is the same build with the group let go after each search.
+
+| jobs, from `bench/coupled-night` | kept | dissolved |
+|---|---|---|
+| `srd-reorder` alone, two searches of about 3 million states | 21 s | 18 s |
+| that and three others at once | 31 s, 13 changes of group | 40 s, 17 changes |
+
+A kept group saves a trial of a second or so for each large search, and on a large fleet the wait in the line and the recruiting. I did not measure that on many machines.
+
+Of the scheduler's 142 tests, 140 passed unchanged at the first build. One was the drain above. The other demanded that a group be let go as soon as its search ends, and is replaced by `tests/scheduler/searches_test.cc`.
