@@ -336,3 +336,17 @@ def test_a_coordinator_without_a_majority_neither_is_ready_nor_schedules(start_c
     cluster.kill(*{0, 1, 2} - {leader})
     view = eventually(lambda: (seen := cluster.call(leader, "/cluster"))["ready"] is False and seen)
     assert view["leader"] is None and view["coordinators"][leader]["state"] != "ready"
+
+
+def test_an_open_page_stops_showing_a_safe_whose_worker_is_revoked(browser, start_cluster):
+    cluster = start_cluster(1, port_offset=40)
+    page = Dashboard(browser, cluster).sign_in()
+    page.go(f"job/{finished(cluster, {'variant': variant_of()})}")
+    page.expect("#job", "Searched byworker-0")
+    page.expect("h1", "safe")
+    assert cluster.run("revoke", "worker-0").returncode == 0
+    page.expect("#job", "It had ended safe on worker-0, which was revoked.")
+    assert "safe" not in page.text("h1")
+    page.go("workers")
+    page.expect("#advice", "1 revoked")
+    assert page.errors() == []
