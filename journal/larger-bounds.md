@@ -56,3 +56,5 @@ None hid a violation. The last four are worth reading, since the bound cuts off 
 worded, and harmless. But the only sound test that we have is the second search, which costs as much as the job.
 A job's time is not doubled to drop a sentence. An author who
 sets the larger bound in these four variants loses the caveat and pays no states for it.
+
+Since 0.5.0 [the search counts states](default-bounds.md), and not work.

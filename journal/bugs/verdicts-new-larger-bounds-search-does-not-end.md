@@ -9,6 +9,8 @@ Found by a tester who read the reductions (a model). 0.3.0 does not have it.
 
 **Fix.** The full search follows only a violation or a sure hang, which it meets at the same level. After an undecided state it could never have given `safe`.
 
+Since 0.5.0 there is only the ordinary search, which ends at the first level with an undecided state.
+
 **Cost.** A violation that lies at larger bounds and behind an undecided state is not named. The caveat stays.
 
 **Test.** `test_the_search_with_larger_bounds_stops_at_a_doubtful_state`, which does not end in a minute on the build before.

@@ -1,0 +1,16 @@
+# Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal`
+
+State: fixed
+
+Found by testers who did not write the code (models). [The decision](../default-bounds.md) has the options and the costs.
+
+| how it showed | cause | fix | test, in `tests/cli/test_first_wait.py` |
+|---|---|---|---|
+| A ring with no flow control was `safe`. | The default `depth` gave its end four receives, and was never raised. | An end's receives are raised, and so is a send queue at which a post waits. | `test_the_default_receives_hold_no_ring_back`, `test_a_post_that_waits_at_the_default_depth_protects_no_source` |
+| `depth = 4;` made a safe ring with a pool `stuck`, and could hide a bug. | It also froze the pool's notices, and stale requests. | Each has a setting of its own. | `test_a_stated_depth_does_not_freeze_the_stale_requests`, and `test_the_default_bound_on_notices_invents_no_violation` in `test_default_bounds.py` |
+| `minimal` was claimed where more room gives a shorter trace. | Only a `safe` raised a bound. | Each is raised at its first wait. | `test_the_shortest_violation_is_the_shortest_with_any_room` |
+| A correct ring of 130 slots was `incomplete`. So was a small one whose raised round passed its budget. | `unplaced` ended at 256, and every raised round had a budget. | It grows as far as a state has room, and only an endless bound has a budget. | `test_a_ring_gets_as_many_places_as_its_slots_need`, `test_no_budget_ends_a_variant_whose_waiting_ends` |
+
+[False hangs](verdicts-new-false-hangs-without-late-receives.md) had the same cause.
+
+**What is left.** A hang in which an endless bound waits is confirmed only with 32 places or so, and the result says that. `stores` and a waiting send queue end at 255.
