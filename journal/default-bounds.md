@@ -26,10 +26,11 @@ A finite ring must be raised for as long as it takes, and a heartbeat must not b
 | A budget, and a probe once it is passed | Each large job would repeat up to a million states. |
 | **A probe before the second raise** | It is random, and can miss. Then the job only takes longer. |
 
-The probe is a few seeded runs that starve the queue. It went wrong three times.
+The probe is a few seeded runs that starve the queue. It went wrong four times.
 
 - It began at the initial state even for a hang, and seldom met the fault that led there. Two litmus hangs became `incomplete`. A hang is now probed from its own state.
 - It ran for a number of steps that followed from the limit of 4,096 places. Beside `srd`, where listing the steps is quadratic, that took over a minute. A run now ends once its state stops growing, and its work is counted.
+- It chose arms at random, so a loop that may end in each round always did. A random variant took 30 s where 0.4.0 took 1. In half of the runs, a thread now chooses the same way each time.
 - "A run fills 1,024 places" let a sender of 5,000 messages pass for a heartbeat, and its false hang shipped. Where only threads drain the queue, they must now go round in a cycle.
 
 Under `any`, one answer for the whole job made fixed lengths count as skipped, since forms can wait for ever where each length does not. They have answers of their own.
@@ -47,6 +48,11 @@ retry loop with `reset` and `depth = 4` went from `safe` to `incomplete`. So tho
 ## Late receives
 
 They are not raised at the first missed receive. That would report each such bug in a program with 30 times the states, and with a longer trace. The violation is kept, and a search with late receives goes only to its depth.
+
+## How it was checked
+
+About 980 random variants that state neither bound were each held against the same variant with `stores = 12` and `unplaced = 14`. None differed in its verdict, and no `minimal` trace was the longer.
+Only 34 of them had a bound raised. Two were over ten times slower than before: the loop above, and a hang that took 14 s to confirm with more room.
 
 ## Cost
 

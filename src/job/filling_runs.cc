@@ -4,6 +4,8 @@
 #include <array>
 #include <boost/container_hash/hash.hpp>
 #include <random>
+#include <span>
+#include <tuple>
 #include <unordered_map>
 #include <utility>
 
@@ -15,11 +17,12 @@ namespace ringcheck {
 namespace {
 
 // The queue may fill only after a handshake or a failover, so each run begins with so many steps at random.
-constexpr std::array<uint32_t, 6> kFreeSteps = {0, 10, 30, 100, 500, 2500};
+constexpr std::array<uint32_t, 5> kFreeSteps = {0, 10, 30, 100, 2000};
 constexpr uint32_t kFaultsWhileFree = 4;  // About so many of those may be faults.
 // Runs that end early are followed by more.
+constexpr uint32_t kLeastRuns = 10;
 constexpr uint32_t kMostRuns = 120;
-constexpr uint64_t kStepsOfAllRuns = 8'000;
+constexpr uint64_t kStepsOfAllRuns = 16'000;
 // A run ends once its state has not grown for so many steps of each thread.
 constexpr uint32_t kPatience = 100;
 constexpr uint32_t kStepsBetweenLooks = 7;
@@ -54,6 +57,19 @@ size_t hash_of_threads(const State& state) {
   return hash;
 }
 
+// A loop that may end in each round soon does, unless its thread chooses the same way each time.
+Step habit_of(const State& state, Step drawn, std::span<const Step> steps, uint32_t seed) {
+  if (drawn.kind != StepKind::kThread) return drawn;
+  const auto rank = [&](Step step) {
+    return std::minstd_rand(
+        boost::hash_value(std::tuple(seed, step.actor, state.threads[step.actor].pc, step.which)))();
+  };
+  for (const Step step : steps) {
+    if (step.kind == drawn.kind && step.actor == drawn.actor && rank(step) < rank(drawn)) drawn = step;
+  }
+  return drawn;
+}
+
 // Adds the steps that it takes to `spent`.
 Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uint32_t seed,
                   uint64_t& spent) {
@@ -85,7 +101,10 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
     }
     work += (largest - least) * (1 + draining.size());
     if (steps.empty()) break;
-    if (!fabric.apply(state, steps[random() % (others > 0 ? others : steps.size())], &reached).ok()) break;
+    steps.resize(others > 0 ? others : steps.size());
+    const Step drawn = steps[random() % steps.size()];
+    const Step step = is_free || seed % 2 == 0 ? drawn : habit_of(state, drawn, steps, seed);
+    if (!fabric.apply(state, step, &reached).ok()) break;
   }
   if (!reached.flags[bound.point] && work < kMostWork) return Filling::kNever;
   const auto seen = first_seen.find(hash_of_threads(state));
@@ -96,7 +115,7 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
 
 Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound) {
   uint64_t spent = 0;
-  for (uint32_t run = 0; run < kMostRuns && (run < kFreeSteps.size() || spent < kStepsOfAllRuns); ++run) {
+  for (uint32_t run = 0; run < kMostRuns && (run < kLeastRuns || spent < kStepsOfAllRuns); ++run) {
     if (const Filling filling = run_fills(fabric, start, bound, run, spent); filling != Filling::kNever)
       return filling;
   }

@@ -264,3 +264,15 @@ def test_a_ring_gets_as_many_places_as_its_slots_need(tmp_path):
           }
         }"""
     assert check(tmp_path, text, status=0)["raised"]["unplaced.link"] > 256
+
+
+def test_a_heartbeat_that_may_stop_at_any_beat_is_known_to_be_endless(tmp_path):
+    text = """fabric { } host tx { } host rx { mem beat: mod 2; } qp link: tx <-> rx;
+        service heart on tx {
+          var n: mod 2;
+          loop {
+            choose { when (true) { break; } when (true) { n += 1; write(link, rx.beat, n); poll(link); } }
+          }
+        }
+        process ear on rx { if (beat == 1) { cover("heard"); } }"""
+    assert "still waits with `unplaced = 320`" in check(tmp_path, text, status=3)["reason"]
