@@ -32,6 +32,7 @@ void add_sure_partners(const State& state, const JobEntry& job, std::vector<cons
 
 std::vector<const WorkerEntry*> drained_workers_of(const State& state, const JobEntry& job) {
   std::vector<const WorkerEntry*> found;
+  found.reserve(job.members.size() + job.holders.size());
   for (const MemberEntry& member : job.members) found.push_back(member.worker);
   for (const auto& [name, holder] : job.holders) found.push_back(holder.worker);
   std::erase_if(found,

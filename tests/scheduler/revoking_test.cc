@@ -12,6 +12,7 @@ class Revoking : public Scripted {
  protected:
   std::vector<std::string> named() const {
     std::vector<std::string> names;
+    names.reserve(last_result.searched_by.size());
     for (const WorkerIdentity& worker : last_result.searched_by) names.push_back(worker.name);
     return names;
   }
