@@ -31,7 +31,14 @@ The first sum counted a claim and its grant by the same digest. A changed claim 
 
 ## Cost
 
-COST
+The machine was too busy for times to show it, so these are shares of one profile each, of a build with little optimisation.
+
+| part | `lanes`, whose states are the cheapest | `credit-ring`, 3,000 messages |
+|---|---|---|
+| hashing each expanded state again | about 3% | 0.2% |
+| reading tables before they are retired | 0.6% | 0.1% |
+| the second sum of the successors; the first is about as dear | 0.5% | 0.35% |
+| all | about 5% | about 1% |
 
 ## Not covered
 
