@@ -30,6 +30,6 @@ struct Comparison {
 Comparison compare_engines(const Program& program, uint64_t max_states, bool optimise);
 
 // Only that part of it, in which small steps judge.
-Comparison compare_pulled_steps(const Program& written, uint64_t max_states);
+Comparison compare_pulled_steps(const Program& program, uint64_t max_states);
 
 }  // namespace ringcheck
