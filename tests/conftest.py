@@ -3,8 +3,8 @@ import pytest
 from harness.browser import chromium
 
 # One of these that started late would end alone.
-LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_trace_page.py", "test_dashboard.py", "test_gate.py",
-                 "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py",
+LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_trace_page.py", "test_dashboard.py",
+                 "test_gate.py", "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py",
                  "test_night.py"]
 
 

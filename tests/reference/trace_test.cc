@@ -119,8 +119,10 @@ TEST(MakeTrace, RefusesAPathThatDoesNotEndInTheViolation) {
   EXPECT_EQ(making({0, 0}, ViolationKind::kDuplicate), "accepted");
   EXPECT_THAT(making({0}, ViolationKind::kDuplicate), testing::HasSubstr("does not"));
   EXPECT_THAT(making({0, 0}, ViolationKind::kSkipped), testing::HasSubstr("ends in duplicate"));
-  EXPECT_THAT(making({0, 7}, ViolationKind::kDuplicate), testing::HasSubstr("step 2, with the id 7, is not enabled"));
-  EXPECT_THAT(making({0, 0, 0}, ViolationKind::kDuplicate), testing::HasSubstr("step 3, with the id 0, is not enabled"));
+  EXPECT_THAT(making({0, 7}, ViolationKind::kDuplicate),
+              testing::HasSubstr("step 2, with the id 7, is not enabled"));
+  EXPECT_THAT(making({0, 0, 0}, ViolationKind::kDuplicate),
+              testing::HasSubstr("step 3, with the id 0, is not enabled"));
 }
 
 TEST(MakeTrace, ShowsALateArrivalOnlyWhenItMatters) {
