@@ -28,7 +28,7 @@ It would add a false alarm and miss the usual case, since a post never passes a 
 So the sources allow the run, and none shows that it happens. EFA also serves `ud`. A `recv` without a pool rings the same doorbell, so it had the same bug.
 
 **Fix.** The state counts the receives that an adapter may have yet to see. If those are all that an end has, a notice can be dropped, in a step of its own. What is behind the doorbell on the bus sets the count to 0.
-[The fabric](../../docs/fabric.md#doorbells) has the list.
+[The fabric](../../docs/fabric/srd-and-ud.md#doorbells) has the list.
 
 | when the adapter's own traffic shows the doorbell | outcome |
 |---|---|

@@ -1,6 +1,6 @@
 // On EFA, posting a receive ends in a write to the adapter, which nothing waits for. Until the adapter has
 // seen it, a notice can miss that receive. The bus keeps only that adapter's own work behind the write, so
-// this can show only on a host with another adapter. docs/fabric.md, "Doorbells", has the rules.
+// this can show only on a host with another adapter. docs/fabric/srd-and-ud.md has the rules.
 #pragma once
 
 #include <algorithm>

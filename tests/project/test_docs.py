@@ -1,4 +1,4 @@
-"""Every link in the manual leads to a file, and to a heading if it names one."""
+"""Holds the manual to the repository: its links, its list of pages, and the litmus tests that it quotes."""
 import re
 from pathlib import Path
 
@@ -30,3 +30,22 @@ def test_every_link_leads_somewhere():
 
 def test_the_readme_lists_every_page():
     assert set(ROOT.glob("docs/**/*.md")) <= {target for target, _ in links_of(ROOT / "README.md")}
+
+
+def is_excerpt(lines, text):
+    """Whether each line stands in the text, in order. Line breaks and indentation may differ."""
+    rest = " ".join(text.split())
+    for line in lines:
+        _, found, rest = rest.partition(" ".join(line.split()))
+        if not found:
+            return False
+    return True
+
+
+def test_each_litmus_excerpt_is_true_to_the_file_that_is_linked_above_it():
+    manual = {page: page.read_text() for page in ROOT.glob("docs/**/*.md")}
+    quoted = [(page.parent / path, excerpt.splitlines()) for page, text in manual.items()
+              for path, excerpt in re.findall(r"\]\((\S+\.ring)\)\)?:\n\n```litmus\n(.*?)```", text, re.DOTALL)]
+    assert 0 < len(quoted) == sum(text.count("```litmus") for text in manual.values())
+    assert [file.name for file, lines in quoted if not is_excerpt(lines, file.read_text())] == []
+    assert [file.name for file, lines in quoted if not lines[0].startswith("// expect")] == []

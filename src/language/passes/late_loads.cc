@@ -18,7 +18,7 @@
 // Taking a lock can end those, so there the thread can choose to run any load first.
 // The result is a program like any other, so no engine and no reduction knows of this. It has every run that
 // it had, since each choice can be declined. It has no false hang: a guard that fails in a copy runs all that
-// is left, each round of a loop can, and a post waits with no store left. docs/fabric.md, "Late loads", has
+// is left, each round of a loop can, and a post waits with no store left. docs/fabric/arm.md has
 // the rules.
 #include <fmt/format.h>
 

@@ -1,6 +1,6 @@
 // Under `reuse = same`, what is left of one connection can be taken for part of the next. The fabric has
 // stale requests, but no copy of one that was accepted, and no response. This pass finds the ends on which it
-// must watch for a run in which those could matter. docs/fabric.md, "Strays", has the rules.
+// must watch for a run in which those could matter. docs/fabric/resets.md has the rules.
 #include <algorithm>
 
 #include "language/passes/passes.h"
