@@ -78,3 +78,5 @@ A violation now costs its earlier searches, and has more room:
 | `srd-reorder`, `BUG=2`, with no `unplaced` stated, on 4 threads after | 54 | 53 | 7.5 | 42 |
 
 Five of those six were called `minimal` before, and were not.
+
+At the wide night's size, `NO_CLOSE` is now at depth 71, and was at 78. That took 107,806,425 states and 1,058 processor seconds on 4 threads.
