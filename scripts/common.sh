@@ -61,5 +61,5 @@ configure() {
 
 # compile FOLDER [TARGET...]
 compile() {
-  ninja -C "$1" -j "$jobs" "${@:2}"
+  ninja -C "$1" -k 0 -j "$jobs" "${@:2}"
 }

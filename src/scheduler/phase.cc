@@ -1,6 +1,7 @@
 #include "scheduler/phase.h"
 
 #include <array>
+#include <cstddef>
 #include <initializer_list>
 
 namespace ringcheck::fleet {
