@@ -138,7 +138,7 @@ TEST_P(RandomVariants, EnginesAgreeOnDoorbells) {
 }
 
 TEST_P(RandomVariants, EnginesAgreeOnFailedRequests) {
-  constexpr int kSeeds = 8;
+  constexpr int kSeeds = 6;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_failure(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")

@@ -9,12 +9,16 @@ using generator::Dice;
 using generator::fill;
 using Texts = std::vector<std::string>;
 
+// Each thread keeps all that it has seen, by `note`.
 struct Theme {
   Texts settings;
   Texts posts;
-  Texts looks;  // What the sender does besides, behind the error.
+  Texts looks;  // What the sender does behind the error, besides polling.
   Texts on_b;
   std::string declarations;
+  Texts faults = {"", "loss = 1;", "loss = 1;", "link_failures = 1;", "nic_failures = 1;"};
+  Texts errors = {"close(q);", "close(q);", "await (failed(q));", "note(poll(q));",
+                  "while (poll(q) == OK) { note(4); }"};
 };
 
 Theme theme_of(uint64_t seed) {
@@ -38,14 +42,12 @@ Theme theme_of(uint64_t seed) {
                          "compare_swap(q, b.x, 1, 2, buf[0], signaled = false);",
                          "read(q, b.y, buf[1], id = 2);",
                          "write(q, b.x, 3, signaled = false);"};
-  const Texts reuses = {"buf[0] = 2;",
-                        "buf[1] = 2;",
-                        "r = buf[0];",
-                        "r = buf[1]; s = buf[0];",
-                        "read(side, b.y, buf[0]); poll(side);",
-                        "s = buf[1]; r = buf[1];"};
-  const Texts targets = {"r = x;", "r = y; r = x;", "x = 2;", "close(q);", "close(q); settle(q); r = x;"};
-  switch (seed % 8) {
+  const Texts reuses = {"buf[0] = 2; note(buf[0]);", "buf[1] = 2;", "note(buf[1]); note(buf[0]);",
+                        "read(side, b.y, buf[0]); poll(side);", "note(buf[1]); note(buf[1]);"};
+  const Texts targets = {"note(x);", "note(y); note(x);", "x = 2;", "close(q);",
+                         "close(q); settle(q); note(x);"};
+  const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
+  switch (seed % 11) {
     case 0:
       return {orders, sources, reuses, targets};
     case 1:
@@ -58,20 +60,21 @@ Theme theme_of(uint64_t seed) {
               reuses,
               targets};
     case 3:
-      return {{"", "signaled = false;", "completions = wide;", "completions = narrow;", "transport = ud;",
-               "depth = 2; when_full = wait; frees = ack;"},
-              {"send(q, 1, id = 1);", "send(q, 2, id = 2);"},
-              {"if (has_completion(q)) { r = poll(q); }", "send(q, 0, id = 3);",
-               "if (has_room(q)) { s = 3; }", "poll(q, s);"},
-              {"close(q);", "r = recv(q);", "send(q, 1);"}};
+      return {
+          {"", "signaled = false;", "completions = wide;", "completions = narrow;", "completions = narrow;",
+           "transport = ud;", "depth = 2; when_full = wait; frees = ack;"},
+          sends,
+          {"note(has_completion(q));", "send(q, 0, id = 3);", "note(has_room(q));", "poll(q, id); note(id);"},
+          {"close(q);", "note(recv(q));"}};
     case 4:
       return {
           {"receives = pool; rnr = fail;", "receives = pool; rnr = fail; placement = any;",
            "receives = pool; rnr = fail; reliable = true;"},
           {"send(q, 1);", "write(q, b.x, 2, imm = 2);", "write_from(q, b.y, buf[0]);", "write(q, b.y, 3);"},
-          {"buf[0] = 2;", "write(side, b.m[0], 3);", "write(standby, b.m[1], 3); poll(standby);"},
-          {"post_recv(pool); r = recv(q);", "await (m[0] == 3); post_recv(pool); r = recv(q);", "r = y;"},
-          "receives pool on b: 3 = 0;\nqp standby: a <-> b { }"};
+          {"buf[0] = 2;", "write(side, b.m[0], 3);", "write(twin, b.m[1], 3); note(poll(twin));"},
+          {"post_recv(pool); note(recv(q));", "await (m[0] == 3); post_recv(pool); note(recv(q));",
+           "note(y);"},
+          "receives pool on b: 3 = 0;\nqp twin: a <-> b { }"};
     case 5:
       return {{"transport = srd;"},
               {"write_from(q, b.x, buf[0], id = 1);", "read(q, b.y, buf[1]);", "write(q, b.y, 3);",
@@ -79,23 +82,65 @@ Theme theme_of(uint64_t seed) {
               reuses,
               targets};
     case 6:
-      return {orders, results, reuses, {"write(q, a.guarded, true, key = 1);"}, "region w on a { guarded }"};
+      return {orders,
+              results,
+              reuses,
+              {"write(q, a.guarded, true, key = 1);"},
+              "region w on a { guarded }",
+              {""},
+              {"await (failed(q));", "note(poll(q));"}};
+    case 7:
+      return {{"", "signaled = false;"},
+              sends,
+              {"note(has_room(q));", "send(q, 0);", "await (quiet());"},
+              {"note(recv(q));"},
+              "",
+              {"loss = 1; nic_failures = 1;", "nic_failures = 2;"},
+              {"await (failed(q));",
+               "await (failed(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
+               "note(4); } }",
+               "note(poll(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
+               "note(4); } }"}};
+    case 8:  // Only a poll pulls the time-out.
+      return {orders,
+              {"write_from(q, b.x, buf[0]);",
+               "write(q, b.y, 3, signaled = false); write_from(q, b.x, buf[1], id = 1);"},
+              {"note(guarded);", "buf[0] = 2;"},
+              {"note(x);", "write(q, a.guarded, true);", "write(q, a.guarded, true); note(poll(q));"},
+              "",
+              {"loss = 1;"},
+              {"note(poll(q, id)); note(id); note(guarded);"}};
+    case 9:  // Nobody polls, so the completions are dead.
+      return {{"", "placement = any;"},
+              results,
+              {},
+              targets,
+              "",
+              {"", "loss = 1;"},
+              {"close(q); note(buf[0]); note(buf[1]);"}};
     default:
       return {{"", "placement = any;", "reuse = fresh;"},
               {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",
                "read(q, b.m[1], buf[1], key = 0);", "write_from(q, b.x, buf[1]);"},
               reuses,
-              {"revoke(w);", "revoke(w); r = m[0];", "r = x;"},
+              {"revoke(w);", "revoke(w); note(m[0]);", "note(x);"},
               "region w on b { m }"};
   }
 }
 
 std::string some(Dice& dice, const Texts& among, int least, int most) {
   std::string text;
-  for (int count = dice.between(least, most); count > 0; --count) {
+  for (int count = among.empty() ? 0 : dice.between(least, most); count > 0; --count) {
     text += dice.among(among) + " ";
   }
   return text;
+}
+
+std::string service(const std::string& name, const std::string& body) {
+  return fill(
+      "service $1 { var log: mod 625; var id: 0..3; fn note(v: 0..4) { log = 5 * log + v; } $2await (never "
+      "== log + 1); }",
+      {name, body});
 }
 
 }  // namespace
@@ -104,19 +149,19 @@ Variant random_failure(uint64_t seed) {
   Dice dice(seed);
   const Theme theme = theme_of(seed);
   const std::string settings = dice.among(theme.settings);
-  const bool is_rc = settings.find("transport") == std::string::npos;
   const std::string queue = settings.starts_with("completions = wide")     ? "wide"
                             : settings.starts_with("completions = narrow") ? "narrow"
                                                                            : "";
   Texts looks = theme.looks;
-  looks.insert(looks.end(), {"r = poll(q);", "r = poll(q);", "await (drained(q));"});
-  if (is_rc && settings.starts_with("reuse")) {
+  if (!looks.empty()) {
+    looks.insert(looks.end(), {"note(poll(q));", "note(poll(q));", "await (drained(q));"});
+  }
+  if (settings.starts_with("reuse")) {
     looks.emplace_back("reset(q);");
   }
-  std::string sender = some(dice, theme.posts, 1, 3) +
-                       dice.one_of({"close(q); ", "close(q); ", "await (failed(q)); ", "r = poll(q); ",
-                                    "while (poll(q) == OK) { } ", "await (has_completion(q)); "}) +
-                       some(dice, looks, 1, 3);
+  std::string sender = some(dice, theme.posts, 1, dice.chance(30) ? 3 : 2);
+  sender += dice.among(theme.errors) + " ";
+  sender += some(dice, looks, 1, 3);
   for (const std::string call : {"poll(", "has_completion("}) {
     for (size_t at = 0; !queue.empty() && (at = sender.find(call + "q", at)) != std::string::npos; ++at) {
       sender.replace(at + call.size(), 1, queue);
@@ -124,20 +169,16 @@ Variant random_failure(uint64_t seed) {
   }
   const std::string text = fill(
       "fabric { $1 $2 }\n"
-      "host a { mem sink: mod 1; mem buf[2]: mod 4; mem guarded: bool; mem seen: 0..24; }\n"
-      "host b { mem x: mod 4 = 1; mem y: mod 4 = 1; mem m[2]: mod 4 = 1; mem seen: 0..4; }\n"
-      "$3\n$4\nqp q: a <-> b { $5 }\nqp side: a <-> b { path = 1; reliable = true; }\n"
-      "service sender on a { var r: 0..4; var s: 0..4; $6seen = 5 * r + s; }\n"
-      "service receiver on b { var r: 0..4; $7seen = r; }\n"
+      "host a { mem sink: mod 1; mem buf[2]: mod 4; mem guarded: bool; mem never: 0..625; }\n"
+      "host b { mem x: mod 4 = 1; mem y: mod 4 = 1; mem m[2]: mod 4 = 1; mem never: 0..625; }\n"
+      "$3\n$4\nqp q: a <-> b { $5 }\nqp side: a <-> b { path = 1; reliable = true; }\n$6\n$7\n"
       "process idle on a { }\n$8",
-      {dice.one_of({"", "loss = 1;", "loss = 1;", "link_failures = 1;", "nic_failures = 1;",
-                    "loss = 1; nic_failures = 1;"}),
-       dice.one_of({"cpu = sc;", "cpu = sc;", ""}), theme.declarations,
-       queue.empty() ? "" : fill("completions $1 on a: $2;", {queue, queue == "wide" ? "8" : "2"}), settings,
-       sender, some(dice, theme.on_b, 0, 2),
-       dice.one_of({"", "final a.seen + b.seen < 99;", "final a.seen + b.seen + b.x + b.y + b.m[0] < 99;",
-                    "final a.buf[0] + a.buf[1] != 1;", "invariant a.buf[0] != 3;",
-                    "process waiter on a { await (buf[0] != 0 || seen != 0); }"})});
+      {dice.among(theme.faults), dice.one_of({"cpu = sc;", "cpu = sc;", ""}), theme.declarations,
+       queue.empty() ? "" : fill("completions $1 on a: $2;", {queue, queue == "wide" ? "8" : "1"}), settings,
+       service("sender on a", sender), service("receiver on b", some(dice, theme.on_b, 1, 2)),
+       dice.one_of({"", "", "final b.x + b.y + b.m[0] < 99;", "final a.buf[0] + a.buf[1] != 1;",
+                    "final a.buf[0] == 0 || a.buf[1] == 0;", "invariant a.buf[0] != 3;",
+                    "process waiter on a { await (buf[0] != 0); }"})});
   return {{{"random.ring", text}}, {}};
 }
 
