@@ -40,8 +40,29 @@ the manual's contract there, and `ownership = true` does not say so, since it wa
 | Under late errors, one event for each request: "time out with this one as the oldest, and complete it". | Kept. The other completions stay pending until a poll pulls them. |
 | Complete a failed request eagerly, once nobody will poll and it has nothing left to do. | Kept. Otherwise the number of those would stay in the state for good. |
 
+## What it costs
+
+These are the states of safe jobs, with late errors switched off in the plan, which gives the old search, and with them on.
+
+| protocol | off | on | cause |
+|---|---|---|---|
+| `failback-arm`, 6 slots, window 2, 12 messages | 30,108 | 31,442 | sources |
+| `failback-arm`, 4 slots, window 4, 8 messages, 2 faults | 30,358 | 33,834 | sources; 1.27 times the transitions |
+| the example `cursor-rewind`, 3 slots, 5 messages, a death | 1,006,601 | 1,033,403 | silence |
+| the example `nccl-port-failover` | 40,985 | 40,985 | |
+| `rendezvous` of the wide night, 4 slots, window 3, 8 messages | 1,747 | 1,747 | |
+| `mirrored-log`, `gpu-inbox` and `replica-chain` | 131, 448 and 3,940 | the same | |
+
+Against 0.4.0, the `expect` lines of the examples, the field bugs and the benchmarks keep their verdicts. Only those of `failback-arm` (1.01 to 1.04 times) and of
+`cursor-rewind` with a death (1.05) have more states when they are safe. Times and the nights' full sizes were not measured.
+A `reset` in error pulls each choice of the unread sources, where all of them would do. That may be most of what `failback-arm` pays; it was not tried.
+
 ## What the comparisons found
 
 - An `srd` end forgot nothing of its pieces while failed requests owned them. So a value that was dead before the error was alive after it, and the two engines counted differently.
 - A pull forgets nothing on its way, so a path could hold a completion that small steps had taken eagerly, and did not replay. `spell_out.cc` now leaves those out.
 - The key kept a read's result that nothing could read.
+
+The first random variants let 9 of 15 planted bugs live, for want of aim: a thread's later look overwrote its earlier one, so no state tied a status to a word. Now each
+thread keeps all that it has seen, and `scripts/compare --failures` catches all 15, the last at seed 955. The engines agree on 440 of those variants and 416 of the first kind, and
+on 2,080 of the other kinds.

@@ -138,6 +138,7 @@ void DirectionCode::complete_in_error() const {
 namespace {
 
 void fire_complete_in_error(const Writing& at, Value /*choice*/) {
+  at.code.leave_if(!at.direction().has_failed_requests(), kNotEnabled);
   at.direction().complete_in_error();
   at.code.leave(at.direction().wake_senders());
 }
