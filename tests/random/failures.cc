@@ -21,6 +21,40 @@ struct Theme {
                   "while (poll(q) == OK) { note(4); }"};
 };
 
+Theme theme_of_completions() {
+  const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
+  return {{"", "signaled = false;", "completions = wide;", "completions = narrow;", "completions = narrow;",
+           "transport = ud;", "depth = 2; when_full = wait; frees = ack;"},
+          sends,
+          {"note(has_completion(q));", "send(q, 0, id = 3);", "note(has_room(q));", "poll(q, id); note(id);"},
+          {"close(q);", "note(recv(q));"}};
+}
+
+Theme theme_of_refusals() {
+  return {
+      {"receives = pool; rnr = fail;", "receives = pool; rnr = fail; placement = any;",
+       "receives = pool; rnr = fail; reliable = true;"},
+      {"send(q, 1);", "write(q, b.x, 2, imm = 2);", "write_from(q, b.y, buf[0]);", "write(q, b.y, 3);"},
+      {"buf[0] = 2;", "write(side, b.m[0], 3);", "write(twin, b.m[1], 3); note(poll(twin));"},
+      {"post_recv(pool); note(recv(q));", "await (m[0] == 3); post_recv(pool); note(recv(q));", "note(y);"},
+      "receives pool on b: 3 = 0;\nqp twin: a <-> b { }"};
+}
+
+Theme theme_of_silence() {
+  const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
+  return {{"", "signaled = false;"},
+          sends,
+          {"note(has_room(q));", "send(q, 0);", "await (quiet());"},
+          {"note(recv(q));"},
+          "",
+          {"loss = 1; nic_failures = 1;", "nic_failures = 2;"},
+          {"await (failed(q));",
+           "await (failed(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
+           "note(4); } }",
+           "note(poll(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
+           "note(4); } }"}};
+}
+
 Theme theme_of(uint64_t seed) {
   const Texts orders = {"",
                         "",
@@ -46,7 +80,6 @@ Theme theme_of(uint64_t seed) {
                         "read(side, b.y, buf[0]); poll(side);", "note(buf[1]); note(buf[1]);"};
   const Texts targets = {"note(x);", "note(y); note(x);", "x = 2;", "close(q);",
                          "close(q); settle(q); note(x);"};
-  const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
   switch (seed % 11) {
     case 0:
       return {orders, sources, reuses, targets};
@@ -60,21 +93,9 @@ Theme theme_of(uint64_t seed) {
               reuses,
               targets};
     case 3:
-      return {
-          {"", "signaled = false;", "completions = wide;", "completions = narrow;", "completions = narrow;",
-           "transport = ud;", "depth = 2; when_full = wait; frees = ack;"},
-          sends,
-          {"note(has_completion(q));", "send(q, 0, id = 3);", "note(has_room(q));", "poll(q, id); note(id);"},
-          {"close(q);", "note(recv(q));"}};
+      return theme_of_completions();
     case 4:
-      return {
-          {"receives = pool; rnr = fail;", "receives = pool; rnr = fail; placement = any;",
-           "receives = pool; rnr = fail; reliable = true;"},
-          {"send(q, 1);", "write(q, b.x, 2, imm = 2);", "write_from(q, b.y, buf[0]);", "write(q, b.y, 3);"},
-          {"buf[0] = 2;", "write(side, b.m[0], 3);", "write(twin, b.m[1], 3); note(poll(twin));"},
-          {"post_recv(pool); note(recv(q));", "await (m[0] == 3); post_recv(pool); note(recv(q));",
-           "note(y);"},
-          "receives pool on b: 3 = 0;\nqp twin: a <-> b { }"};
+      return theme_of_refusals();
     case 5:
       return {{"transport = srd;"},
               {"write_from(q, b.x, buf[0], id = 1);", "read(q, b.y, buf[1]);", "write(q, b.y, 3);",
@@ -90,17 +111,7 @@ Theme theme_of(uint64_t seed) {
               {""},
               {"await (failed(q));", "note(poll(q));"}};
     case 7:
-      return {{"", "signaled = false;"},
-              sends,
-              {"note(has_room(q));", "send(q, 0);", "await (quiet());"},
-              {"note(recv(q));"},
-              "",
-              {"loss = 1; nic_failures = 1;", "nic_failures = 2;"},
-              {"await (failed(q));",
-               "await (failed(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
-               "note(4); } }",
-               "note(poll(q)); choose { when (has_completion(q)) { note(poll(q)); } when (quiet()) { "
-               "note(4); } }"}};
+      return theme_of_silence();
     case 8:  // Only a poll pulls the time-out.
       return {orders,
               {"write_from(q, b.x, buf[0]);",
