@@ -1,5 +1,6 @@
 #include "language/locks.h"
 
+#include <algorithm>
 #include <set>
 
 #include "language/flow_graph.h"
@@ -41,6 +42,20 @@ std::vector<bool> guarded_by(const Program& program, const Thread& self, uint32_
 }
 
 }  // namespace
+
+bool share_a_lock(const Program& program,
+                  const std::function<bool(const Thread&, const Instruction&)>& counts) {
+  for (uint32_t lock = 0; lock < program.arrays.size(); ++lock) {
+    const auto holds_it = [&](const Thread& thread) {
+      const std::vector<bool> is_locked = locked_places(program, thread, lock);
+      return std::ranges::all_of(thread.code, [&](const Instruction& at) {
+        return is_locked[&at - thread.code.data()] || !counts(thread, at);
+      });
+    };
+    if (program.arrays[lock].is_lock && std::ranges::all_of(program.threads, holds_it)) return true;
+  }
+  return false;
+}
 
 std::vector<bool> guarded_arrays(const Program& program, const Thread& self) {
   std::set<uint32_t> locks;

@@ -6,6 +6,7 @@
 // of its own in the word, which lasts until the next release. See passes/early_tests.cc.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "language/program.h"
@@ -18,6 +19,10 @@ inline constexpr int64_t kHeld = 1;  // The bit of a lock's word.
 inline bool takes_lock(const Program& program, const Instruction& at) {
   return is_on_lock(program, at) && program.exprs[at.value].value == kHeld;
 }
+
+// Whether there is one lock that each thread holds at each of its instructions that `counts`.
+bool share_a_lock(const Program& program,
+                  const std::function<bool(const Thread&, const Instruction&)>& counts);
 
 // By array: no adapter writes it, and there is one lock that the thread holds at each of its loads there, and
 // every other thread at each of its writes. So those loads give the newest value whenever they run.

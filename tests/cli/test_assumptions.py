@@ -186,6 +186,16 @@ def test_more_old_answers_than_a_thread_keeps_leave_a_variant_undecided(tmp_path
     assert status == 0 or "on Arm the load at a.ring:5" in result["reason"]
 
 
+@pytest.mark.parametrize("notices, status", [(3, 0), (4, 3)])
+def test_a_dropped_answer_brings_no_older_one_past_a_lock(tmp_path, notices, status):
+    (tmp_path / "a.ring").write_text(f"""fabric {{ cpu = arm; }} host a {{ }} host b {{ mem over: bool; }}
+        qp q: a <-> b; process sender on a {{ for (n in 1..{notices}) {{ send(q, 0); poll(q); }} }}
+        process taker on b {{ atomic {{ for (n in 1..{notices}) {{ recv(q); }} over = true; }} }}
+        process watcher on b {{ if (over) {{ var busy: bool = has_notice(q);
+          atomic {{ assert(!has_notice(q)); }} assert(busy <= 1); }} }}""")
+    run_json("check", tmp_path / "a.ring", status=status)
+
+
 @pytest.mark.parametrize("reads, status", [
     ("for (i in 1..8) { assert(slot[i] == 0); }", 0),
     ("var copy[2]: bool; for (i in 0..1) { copy[i] = slot[i]; } if (copy[1]) { return; } "

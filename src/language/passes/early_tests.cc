@@ -11,7 +11,8 @@
 //
 // A test behind a lock can be as early as that lock's last release. So where a lock can come between, the
 // thread reserves it (language/locks.h) before it takes the test, and counts the answers that it has had
-// under that reservation. Taking the lock leaves it only those, and none if the reservation is gone.
+// under that reservation. Taking the lock leaves it only those, and none if the reservation is gone. Where
+// each use is behind that lock, the others end at once, or a thread that waits for it would pile them up.
 //
 // A guard can neither keep nor choose anything. So where it would have to, its first try goes on as ordinary
 // code, and leads to the guard itself if it fails. That is enough, since a run can leave out failed tries.
@@ -60,17 +61,23 @@ std::vector<Question> questions_of(const Instruction& at) {
   return questions;
 }
 
-// Whether that answer can cease to hold with no step of `self`. The fabric only makes answers true.
+// Whether that answer can cease to hold with no step of `self`. The fabric only makes answers true, and
+// what others do under the lock that `self` holds to ask has come before that lock's last release.
 bool can_go_stale(const Program& program, const Thread& self, const Question& question, bool answer) {
   const auto changes_it = [&](const Instruction& at) {
     return (answer ? disables : enables)(at.code, question.condition()) &&
            question.place_in_pick(at) != kNone;
   };
+  const auto others_change_it = [&](const Thread& other) {
+    return &other != &self && std::ranges::any_of(other.code, changes_it);
+  };
+  const auto asks_or_changes = [&](const Thread& thread, const Instruction& at) {
+    return &thread == &self ? question.is_asked_by(at) : changes_it(at);
+  };
   return (!answer && (question.code != Code::kHasRoom ||
                       !program.queue_pair_of(question.ends.front()).holds_places())) ||
-         std::ranges::any_of(program.threads, [&](const Thread& other) {
-           return &other != &self && std::ranges::any_of(other.code, changes_it);
-         });
+         (std::ranges::any_of(program.threads, others_change_it) &&
+          (program.old.lock_is_fence || !share_a_lock(program, asks_or_changes)));
 }
 
 // The answers to a question that a thread can keep. The vectors of bool are by pc.
@@ -86,12 +93,14 @@ struct OldAnswers {
 
   struct AcrossLock {
     std::vector<bool> follows;  // The lock and then a use can, with no unlock before them.
+    std::vector<bool> bars;     // No use can come before the lock.
     uint32_t fresh = kNone;     // A variable: how many of the newest answers came under the reservation.
   };
   std::map<uint32_t, AcrossLock> locks;  // By array.
 
   bool alternates() const { return kinds.size() == 2; }
   bool passes(uint32_t lock, Pc read) const { return locks.contains(lock) && locks.at(lock).follows[read]; }
+  bool is_barred(uint32_t lock, Pc pc) const { return locks.contains(lock) && locks.at(lock).bars[pc]; }
 };
 
 class EarlyTests {
@@ -182,8 +191,8 @@ class EarlyTests {
   void add_locks(OldAnswers& old) {
     const std::vector<Instruction>& code = thread_.code;
     const auto keeps = [&](const Instruction& at) { return !orders_tests(at); };
-    const std::vector<bool> use_follows =
-        goal_follows(thread_, [&](const Instruction& at) { return old.is_given[&at - code.data()]; }, keeps);
+    const auto uses = [&](const Instruction& at) { return old.is_given[&at - code.data()]; };
+    const std::vector<bool> use_follows = goal_follows(thread_, uses, keeps);
     std::set<uint32_t> locks;
     for (const Instruction& at : code) {
       if (at.code == Code::kAcquire) locks.insert(at.word.array);
@@ -194,9 +203,16 @@ class EarlyTests {
       };
       std::vector<bool> follows = goal_follows(
           thread_, takes_it, [&](const Instruction& at) { return keeps(at) && !around_.is_unlock(at); });
-      for (Pc pc = 0; pc < code.size(); ++pc) follows[pc] = follows[pc] && old.is_taken[pc];
+      std::vector<bool> bars =
+          goal_follows(thread_, uses, [&](const Instruction& at) { return keeps(at) && !takes_it(at); });
+      for (Pc pc = 0; pc < code.size(); ++pc) {
+        bars[pc] = !bars[pc] && !old.is_given[pc];
+        follows[pc] = follows[pc] && old.is_taken[pc];
+        old.is_taken[pc] = old.is_taken[pc] && (follows[pc] || !bars[pc]);
+      }
       if (std::ranges::count(follows, true) == 0) continue;
-      old.locks[lock] = {std::move(follows), add_variable(old.alternates() ? kMostOldAnswers : 1)};
+      old.locks[lock] = {std::move(follows), std::move(bars),
+                         add_variable(old.alternates() ? kMostOldAnswers : 1)};
       add_reservation(lock);
     }
   }
@@ -274,7 +290,7 @@ class EarlyTests {
           if (ends_answer[index][pc]) {
             forget(old_[index], code[pc].where);
           } else if (is_on_lock(program_, code[pc])) {
-            follow_lock(old_[index], code[pc]);
+            follow_lock(old_[index], code[pc], origin_[pc]);
           } else if (!code[pc].in_guard) {
             follow(old_[index], code[pc], old_[index].is_given[origin_[pc]]);
           }
@@ -300,15 +316,19 @@ class EarlyTests {
   }
 
   // A true answer can come at any moment and go again, so the thread then goes on until it finds nothing new.
+  // It does so too if one test may have to come before a release, and another behind it.
   void take_all_early(Pc read, Location where) {
-    const bool repeats = std::ranges::any_of(
-        old_, [&](const OldAnswers& old) { return old.is_taken[read] && old.kinds.back() == 1; });
+    const bool has_several =
+        std::ranges::count_if(old_, [&](const OldAnswers& old) { return old.is_taken[read]; }) > 1;
+    const bool repeats = std::ranges::any_of(old_, [&](const OldAnswers& old) {
+      return old.is_taken[read] && (old.kinds.back() == 1 || (has_several && !old.locks.empty()));
+    });
     const Pc again = out_.label();
     out_.jump(again);
     out_.resume(again);
     for (const auto& [lock, reservation] : reservations_) {
       if (std::ranges::any_of(old_, [&, id = lock](const OldAnswers& old) { return old.passes(id, read); })) {
-        reserve(lock, where);
+        reserve(lock, read, where);
       }
     }
     for (const OldAnswers& old : old_) {
@@ -320,7 +340,7 @@ class EarlyTests {
     }
   }
 
-  void reserve(uint32_t lock, Location where) {
+  void reserve(uint32_t lock, Pc read, Location where) {
     const auto [bit, found] = reservations_.at(lock);
     if (bit == 0) {
       out_.note_held(where);
@@ -333,9 +353,12 @@ class EarlyTests {
                  .word = {lock}});
     }
     for (const OldAnswers& old : old_) {
-      if (old.locks.contains(lock))
-        set(old.locks.at(lock).fresh, fresh_answers(old, lock, found, where), where);
+      if (!old.locks.contains(lock)) continue;
+      const uint32_t fresh = old.locks.at(lock).fresh;
+      set(fresh, fresh_answers(old, lock, found, where), where);
+      if (old.is_barred(lock, read)) keep_only(old, value_of(fresh, where), where);
     }
+    set(found, with(Op::kBitAnd, value_of(found, where), kHeld, where), where);
   }
 
   // How many there still are, now that the lock's word has been `found`.
@@ -347,8 +370,18 @@ class EarlyTests {
   }
 
   ExprId is_reserved(uint32_t lock, Location where) {
-    return with(Op::kEq, with(Op::kBitAnd, value_of(reservations_.at(lock).found, where), kHeld, where), 0,
-                where);
+    return with(Op::kEq, value_of(reservations_.at(lock).found, where), 0, where);
+  }
+
+  // Whether the thread has reserved a lock since its newest answer.
+  ExprId has_new_reservation(const OldAnswers& old, Pc read, Location where) {
+    ExprId any = out_.constant(0, where);
+    for (const auto& [lock, across] : old.locks) {
+      if (!across.follows[read]) continue;
+      const ExprId is_unused = with(Op::kEq, value_of(across.fresh, where), 0, where);
+      any = both(Op::kMax, any, both(Op::kMin, is_reserved(lock, where), is_unused, where), where);
+    }
+    return any;
   }
 
   // The newest answer that is kept has just been had, and `more` of them are new.
@@ -363,9 +396,12 @@ class EarlyTests {
   }
 
   // No lock is taken ahead of the thread's own release of another.
-  void follow_lock(const OldAnswers& old, const Instruction& at) {
+  void follow_lock(const OldAnswers& old, const Instruction& at, Pc origin) {
     const Location where = at.where;
-    if (around_.is_unlock(at)) return forget_fresh(old, where);
+    if (around_.is_unlock(at)) {
+      const auto bars = [&](const auto& entry) { return entry.second.bars[origin]; };
+      return std::ranges::any_of(old.locks, bars) ? forget(old, where) : forget_fresh(old, where);
+    }
     const Pc done = out_.label();
     go_on_if(with(Op::kBitAnd, value_of(at.variable, where), kHeld, where), 0, done, where);
     if (old.locks.contains(at.word.array)) {
@@ -394,12 +430,15 @@ class EarlyTests {
     set(old.count, kept, where);
   }
 
-  // It goes to `done` unless it keeps one more answer.
+  // It goes to `done` unless it keeps one more answer, or has had its newest again under a new reservation.
   void take_early(const OldAnswers& old, Pc read, Pc done, Location where) {
-    ExprId has_all = value_of(old.alternates() ? old.has_dropped : old.count, where);
     for (const auto& [lock, across] : old.locks) {
-      if (across.follows[read] && !old.alternates())
-        has_all = both(Op::kMin, has_all, value_of(across.fresh, where), where);
+      if (across.bars[read]) go_on_if(is_reserved(lock, where), 1, done, where);
+    }
+    const ExprId count = value_of(old.count, where);
+    ExprId has_all = old.alternates() ? value_of(old.has_dropped, where) : count;
+    if (!old.alternates() && !old.locks.empty()) {
+      has_all = both(Op::kGt, count, has_new_reservation(old, read, where), where);
     }
     go_on_if(has_all, 0, done, where);
     out_.emit({.code = old.question.code,
@@ -409,22 +448,23 @@ class EarlyTests {
     const ExprId answer = value_of(answer_, where);
     if (!old.alternates()) {
       go_on_if(answer, old.kinds.front(), done, where);
-      if (!old.locks.empty()) {
-        count_fresh(old, read, out_.constant(0, where), where);
-        go_on_if(value_of(old.count, where), 0, done, where);
-      }
+      count_fresh(old, read, out_.constant(0, where), where);
       return assign(old.count, 1, where);
     }
-    const ExprId count = value_of(old.count, where);
     const ExprId oldest = value_of(old.oldest, where);
     set(old.oldest, either_of(count, oldest, answer, where), where);
     const ExprId new_answer = with(Op::kBitAnd, both(Op::kAdd, oldest, count, where), 1, where);
     const ExprId is_new = both(Op::kEq, answer, new_answer, where);
-    count_fresh(old, read, both(Op::kMin, is_new, with(Op::kLt, count, kMostOldAnswers, where), where),
-                where);
-    go_on_if(is_new, 1, done, where);
-    set(old.has_dropped, with(Op::kEq, count, kMostOldAnswers, where), where);
-    set(old.count, with(Op::kMin, with(Op::kAdd, count, 1, where), kMostOldAnswers, where), where);
+    go_on_if(
+        old.locks.empty() ? is_new : both(Op::kMax, is_new, has_new_reservation(old, read, where), where), 1,
+        done, where);
+    set(old.has_dropped, both(Op::kMin, is_new, with(Op::kEq, count, kMostOldAnswers, where), where), where);
+    const Pc has_counted = out_.label();
+    go_on_if(value_of(old.has_dropped, where), 0, has_counted, where);
+    count_fresh(old, read, is_new, where);
+    set(old.count, with(Op::kMin, both(Op::kAdd, count, is_new, where), kMostOldAnswers, where), where);
+    out_.jump(has_counted);
+    out_.resume(has_counted);
   }
 
   // Behind a step that may show the answers to be old: the test itself, or a post that has found room.
@@ -527,8 +567,9 @@ class EarlyTests {
   }
 
   struct Reservation {
-    int64_t bit = 0;         // 0 if none was left.
-    uint32_t found = kNone;  // A variable: the lock's word, when the thread last reserved it.
+    int64_t bit = 0;  // 0 if none was left.
+    uint32_t found =
+        kNone;  // A variable: whether the lock was held, when the thread last tried to reserve it.
   };
 
   Program& program_;
