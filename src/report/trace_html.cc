@@ -86,6 +86,7 @@ json page_data(const Program& program, const Narration& narration) {
                {"where", page_place(narration.violation.where)},
                {"depth", narration.depth},
                {"summary", narration.summary},
+               {"tooLong", narration.is_too_long},
                {"note", older_fabric_note(program.variant.fabric)},
                {"hosts", program.hosts}};
   for (const char* key : {"files", "arrays", "lanes", "cells", "requests", "events"})

@@ -145,11 +145,14 @@ process producer on tx {
 """
 
 
-def test_a_run_of_millions_of_literal_steps_has_a_small_trace_that_replays(tmp_path):
+def test_a_run_of_millions_of_literal_steps_has_a_small_trace_that_replays(tmp_path, browser):
     trace = tmp_path / "long.trace"
     result = check(tmp_path, LONG_RUN, "--exhaustive", "--workers=1", "--trace-out", trace, status=1)
     assert result["depth"] > 4000
     assert trace.stat().st_size < 8 << 20 and json.loads(trace.read_text())["packed"]
     shown = " ".join(run("replay", trace, "--html", tmp_path / "long.html", status=1).stdout.split())
     assert f"depth {result['depth']}" in shown and "times out on probe" in shown and "the end" in shown
+    browser.get((tmp_path / "long.html").as_uri())
+    page = browser.execute_script("return document.body.innerText")
+    assert "assertion: the end" in page and "initial state" not in page and browser.get_log("browser") == []
     assert "cannot be tried on another variant" in run("replay", trace, "-DROUNDS=2", status=2).stderr

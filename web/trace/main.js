@@ -1,5 +1,5 @@
 // Reads the trace, and ties the controls to the diagram and the panel.
-/* global html, prose, byId, Diagram, isTrouble, showPanel */
+/* global html, prose, byId, Diagram, isTrouble, showEndOnly, showPanel */
 
 const kMostEventsWithPolling = 120;
 const kNamingDelayMs = 100;  // A browser refuses to change its address too often.
@@ -23,6 +23,7 @@ function isShown(event) {
 }
 
 function goTo(index) {
+  if (trace.tooLong) return showEndOnly(trace);
   current = Math.max(-1, Math.min(last, index));
   byId("slider").value = current + 1;
   byId("position").textContent = `event ${current + 1} of ${last + 1}`;
@@ -53,7 +54,7 @@ function nextFault() {
 }
 
 function layOut() {
-  diagram.layOut(isShown);
+  if (!trace.tooLong) diagram.layOut(isShown);
   goTo(current);
 }
 
@@ -72,6 +73,7 @@ byId("polling").addEventListener("change", layOut);
 window.addEventListener("resize", layOut);
 window.addEventListener("hashchange", () => goTo(eventInAddress()));
 
+document.body.classList.toggle("too-long", trace.tooLong);
 document.title = `${trace.kind}: ${trace.title}`;
 byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
 byId("title").textContent = trace.title;

@@ -14,6 +14,10 @@ function requestNote(trace, number) {
   return html("p", {class: "note"}, `#${number} is `, html("code", {}, request.text), `${fate}.`);
 }
 
+function violationOf(trace) {
+  return html("p", {class: "alarm"}, html("b", {}, trace.kind), prose(`: ${trace.message}`));
+}
+
 function describeEvent(trace, index) {
   const event = trace.events[index];
   const parts = [];
@@ -26,7 +30,7 @@ function describeEvent(trace, index) {
                html("p", {class: "note"}, "Step with the arrow keys, or click an event."));
   }
   if (index === trace.events.length - 1) {
-    parts.push(html("p", {class: "alarm"}, html("b", {}, trace.kind), prose(`: ${trace.message}`)));
+    parts.push(violationOf(trace));
   }
   return parts;
 }
@@ -66,6 +70,12 @@ function ownerSections(trace, values, changed) {
     owners.get(cell.owner).push(namedRow(cell.name, html("span", {class: style}, values[index] || "–")));
   });
   return [...owners].map(([owner, rows]) => html("section", {}, html("h2", {}, owner), rows));
+}
+
+// For a trace that is too long to have events.
+export function showEndOnly(trace) {
+  byId("event").replaceChildren(violationOf(trace));
+  byId("source").replaceChildren(...listing(trace, trace.where));
 }
 
 // `index` is -1 before the first event.
