@@ -48,7 +48,9 @@ std::string night_before(Client& client, const NightScope& scope, const std::str
   };
   if (scope.manifest.empty()) {
     const nlohmann::json summary = client.get("/summary?" + scope.filters().substr(1));
-    for (const nlohmann::json& night : summary.at("nights")) consider(night.at("night"));
+    for (const nlohmann::json& night : summary.at("nights")) {
+      if (date.empty() || night.at("jobs") > 0) consider(night.at("night"));
+    }
   } else {
     for (const RunState& run : runs_of_manifest(client, scope)) consider(run.night());
   }

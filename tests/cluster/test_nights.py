@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 
 import pytest
 from local_cluster import COORDINATORS, ROOT, eventually, litmus_job
-from night_support import VARIANT, manifest_of, request_of_killed
+from night_support import BROKEN, VARIANT, manifest_of, request_of_killed
 
 PORT = 28600
 
@@ -85,6 +85,33 @@ def test_a_run_resumed_after_noon_does_not_pass_in_its_own_night(two_nights, tmp
     assert cluster.run(*nightly, "--wait").returncode == cluster.run("report").returncode == 1
     assert cluster.run("report", "--night", first["night"]).returncode == 2
     assert cluster.call(0, f"/report?night={first['night']}")["counts"]["not_submitted"] == 1
+
+
+def test_a_run_that_was_killed_before_its_first_job_begins_a_night(two_nights, tmp_path):
+    nightly = ["nightly", manifest_of(tmp_path, "unborn", "a.ring"), "--user=ada"]
+    cluster, begin_next_night = two_nights
+    first, = cluster.jobs(*nightly, "--night=2001-02-02")
+    cluster.jobs("wait", first["job"])
+    begin_next_night()
+    assert cluster.run(*nightly, "--night=2001-02-02").returncode == 0  # It changes nothing.
+    assert cluster.call(0, "/report")["night"] == first["night"]
+    request_of_killed(cluster, *nightly, "--night=2001-02-03")
+    assert cluster.run("report").returncode == cluster.run("report", "--user=ada").returncode == 2
+    for query in "", "night=latest", "user=ada", "tag=manifest:unborn":
+        report = cluster.call(0, f"/report?{query}")
+        assert (report["counts"]["not_submitted"], report["night_before"]) == (1, first["night"])
+
+
+def test_a_fix_that_is_undone_after_noon_brings_its_violation_into_that_night(two_nights, tmp_path):
+    nightly = ["nightly", manifest_of(tmp_path, "undo", "a.ring"), "--night=label", "--user=ada", "--wait"]
+    cluster, begin_next_night = two_nights
+    for text, status in (BROKEN, 1), (VARIANT, 0):
+        (tmp_path / "a.ring").write_text(text)
+        assert cluster.run(*nightly).returncode == status
+    begin_next_night()
+    (tmp_path / "a.ring").write_text(BROKEN)
+    assert cluster.run(*nightly).returncode == cluster.run("report").returncode == 1
+    assert cluster.call(0, "/report")["counts"]["unexpected"] == 1
 
 
 def test_weakened_jobs_take_no_room_in_a_report(cluster, tmp_path):

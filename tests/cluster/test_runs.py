@@ -179,6 +179,26 @@ def test_a_manifest_that_never_ran_does_not_pass_on_a_namesakes_night(cluster, t
     assert done.returncode == 2 and "1 as expected, 1 not submitted" in done.stdout
 
 
+@pytest.mark.parametrize("differs", ["text", "limit"])
+def test_a_manifest_does_not_pass_on_a_namesakes_job_of_its_variant(cluster, tmp_path, differs):
+    one, two = (manifest_of(tmp_path / folder, differs, "a.ring") for folder in ("one", "two"))
+    if differs == "text":
+        (two.parent / "a.ring").write_text(BROKEN)
+    else:
+        two.write_text(json.dumps({"max_depth": 50, "jobs": [{"file": "a.ring"}]}))
+    assert cluster.run("nightly", one, "--wait").returncode == 0
+    assert [cluster.run("report", manifest).returncode for manifest in (one, two)] == [0, 2]
+
+
+def test_a_link_to_the_folder_of_one_project_and_then_another_joins_no_origins(cluster, tmp_path):
+    for folder, text in ("one", BROKEN), ("two", VARIANT):
+        manifest_of(tmp_path / folder, "linked", "a.ring").with_name("a.ring").write_text(text)
+        (tmp_path / "current").symlink_to(tmp_path / folder)
+        cluster.run(*nightly_of("linked"), tmp_path / "current/linked.json")
+        (tmp_path / "current").unlink()
+    assert standings(cluster, "linked") == ["as_expected", "unexpected"]
+
+
 def test_a_namesake_ends_a_night_that_was_cut_short_only_with_its_very_jobs(cluster, tmp_path):
     nightly = nightly_of("rest")
     first, _ = request_of_killed(cluster, *nightly, manifest_of(tmp_path / "one", "rest", "a.ring", "b.ring"))
@@ -216,6 +236,18 @@ def test_a_stored_run_is_judged_by_its_tags(cluster):
     assert standings(cluster, "old") == ["as_expected", "as_expected", "unexpected"]
     save(cluster, "old", job(f"fix/after-{broken['job']}", "a", VARIANT, seen=broken["job"], ends_with="z"))
     assert standings(cluster, "old") == ["as_expected"] * 3
+
+
+def test_a_stored_run_is_mended_by_its_own_origin_alone(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "upgraded", "a.ring", "b.ring")
+    (tmp_path / "a.ring").write_text(BROKEN)
+    job, _ = request_of_killed(cluster, *nightly_of("scratch"), manifest)  # For its form.
+    tags = {**job["tags"], "origin": "machine", "path": "/m.json", "to_follow": "1", "ends_with": "x"}
+    save(cluster, "upgraded", {**job, "key": "nightly/stored", "tags": tags})
+    (tmp_path / "a.ring").write_text(VARIANT)
+    for origin, stored in ("another", ["not_submitted", "unexpected"]), ("machine:/m.json", []):
+        assert cluster.run(*nightly_of("upgraded"), manifest, "--origin", origin).returncode == 0
+        assert standings(cluster, "upgraded") == ["as_expected"] * 2 + stored
 
 
 RECORD = {"manifest": "big", "night": "2001-02-03", "origin": "here", "keys": {}, "user": "big"}

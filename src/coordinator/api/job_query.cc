@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 #include <nlohmann/json.hpp>
 #include <ranges>
@@ -133,6 +134,9 @@ std::function<bool(const Job&)> JobQuery::test_of_time(const JobIndex& index) co
   for (const Job& job : index.jobs()) {
     if (job.submission.night == night) runs.insert(run_of(job.submission));
   }
+  for (const auto& [name, run] : index.runs()) {
+    if (run.nights().contains(night)) runs.emplace(name.user, name.run);
+  }
   std::erase_if(runs, [](const UsersRun& run) { return run.second.empty(); });
   return [this, night, runs = std::move(runs)](const Job& job) {
     const Submission& submission = job.submission;
@@ -155,13 +159,20 @@ JobQuery::JobsByNight JobQuery::jobs_by_night(const JobIndex& index, const Runni
   for (const Job& job : index.jobs()) {
     if (job.submission.night <= last && matches_apart_from_time(job, running)) ++nights[job.submission.night];
   }
+  // A run that stopped before its first job must not hide behind the night before.
+  for (const auto& [name, run] : index.runs()) {
+    for (const std::string& night : run.nights()) {
+      if (night <= last && matches_record(name, run, night)) nights.try_emplace(night, 0);
+    }
+  }
   return nights;
 }
 
 // The latest night is that of all jobs, so that a filter never shows an older night as if it were the last.
 std::string JobQuery::wanted_night(const JobIndex& index) const {
-  if (night_ != "latest" || index.jobs().empty()) return night_;
-  return JobQuery().jobs_by_night(index, {}).begin()->first;
+  if (night_ != "latest") return night_;
+  const JobsByNight all = JobQuery().jobs_by_night(index, {});
+  return all.empty() ? night_ : all.begin()->first;
 }
 
 JobQuery::Page JobQuery::page(const JobIndex& index, const RunningJobs& running) const {
@@ -184,8 +195,9 @@ JobQuery::Nights JobQuery::nights(const JobIndex& index, size_t most) const {
   const JobsByNight all = one.jobs_by_night(index, {});
   if (night_.empty()) one.night_ = all.empty() ? "latest" : all.begin()->first;
   Nights nights{.date = one.wanted_night(index), .jobs = one.page(index, {}), .runs = one.runs(index)};
-  if (const auto before = all.upper_bound(nights.date); before != all.end())
-    nights.date_before = before->first;
+  const auto before = std::find_if(all.upper_bound(nights.date), all.end(),
+                                   [](const auto& night) { return night.second > 0; });
+  if (before != all.end()) nights.date_before = before->first;
   one.night_ = nights.date_before;
   if (one.night_.empty()) return nights;
   nights.before = one.page(index, {});
@@ -197,7 +209,8 @@ JobQuery::Nights JobQuery::nights(const JobIndex& index, size_t most) const {
 bool JobQuery::matches_record(const RunName& name, const RecordedRun& run, const std::string& night) const {
   const Job like{{.user = name.user,
                   .tags = {{kManifestTag, name.run.substr(0, name.run.find('/'))}, {kRunTag, name.run}}}};
-  return state_.empty() && matches_apart_from_time(like, {}) && (night.empty() || run.was_recorded_in(night));
+  return state_.empty() && matches_apart_from_time(like, {}) &&
+         (night.empty() || run.nights().contains(night));
 }
 
 std::vector<RunState> JobQuery::runs(const JobIndex& index) const {
@@ -221,15 +234,16 @@ std::vector<RunState> JobQuery::runs(const JobIndex& index) const {
   std::vector<RunState> states;
   for (auto& [name, jobs] : jobs_of_run) {
     RunState& state = states.emplace_back(RunState{std::string(name.first), std::string(name.second)});
+    StandingJobs standing;
     if (const auto recorded = index.runs().find({state.user, state.run}); recorded != index.runs().end()) {
-      recorded->second.describe(state, night, [&](const std::string& key) {
+      standing = recorded->second.describe(state, night, [&](const std::string& key) {
         const Job* job = index.find_by_key(state.user, key);
         return job != nullptr && by_then(*job) ? job->submission.job : 0;
       });
       std::erase_if(jobs,
                     [keys = recorded->second.keys()](const auto* job) { return keys.contains(job->key); });
     }
-    describe_by_tags(state, jobs);
+    describe_by_tags(state, jobs, standing);
   }
   return states;
 }

@@ -9,7 +9,6 @@ uint64_t RecordedRun::add(const RunRecord& record, const JobOfKey& job_of) {
   constexpr uint64_t kNamingBytes = 224;
   record_ids_.push_back(record.id);
   last_ms_ = record.at_ms;
-  nights_.insert(record.night);
   uint64_t bytes = by_origin_.contains(record.origin) ? 0 : kOriginBytes + record.origin.size();
   Variants& variants = by_origin_[record.origin];
   for (auto& [entry, namings] : variants) {
@@ -18,7 +17,9 @@ uint64_t RecordedRun::add(const RunRecord& record, const JobOfKey& job_of) {
   }
   for (const auto& [entry, key] : record.keys) {
     std::vector<Naming>& namings = variants[entry];
-    if (!namings.empty() && namings.back().key == key) continue;
+    const bool is_new = namings.empty() || namings.back().key != key;
+    if (is_new || job_of(key) == 0) nights_.insert(record.night);
+    if (!is_new) continue;
     namings.push_back({key, record.night});
     bytes += kNamingBytes + entry.size() + key.size();
   }
@@ -35,9 +36,10 @@ std::set<std::string_view> RecordedRun::keys() const {
   return keys;
 }
 
-void RecordedRun::describe(RunState& state, const std::string& night, const JobOfKey& job_of) const {
+StandingJobs RecordedRun::describe(RunState& state, const std::string& night, const JobOfKey& job_of) const {
   state.records = record_ids_.size();
   state.started_at = api_time(last_ms_);
+  StandingJobs standing_jobs;
   std::set<JobId> counting;
   std::set<std::string_view> missing;
   for (const auto& [origin, variants] : by_origin_) {
@@ -50,12 +52,13 @@ void RecordedRun::describe(RunState& state, const std::string& night, const JobO
         newest = &naming;
         if (const JobId job = job_of(naming.key); job != 0) state.replaced.insert(standing = job);
       }
-      counting.insert(standing);
+      counting.insert(standing_jobs[origin][entry] = standing);
       if (newest != nullptr && job_of(newest->key) == 0) missing.insert(newest->key);
     }
   }
   for (const JobId job : counting) state.replaced.erase(job);
   state.missing += missing.size();
+  return standing_jobs;
 }
 
 }  // namespace ringcheck::coordinator

@@ -16,6 +16,9 @@
 
 namespace ringcheck::coordinator {
 
+// The job that counts, by origin and then by kEntryTag.
+using StandingJobs = std::map<std::string, std::map<std::string, JobId>>;
+
 class RecordedRun {
  public:
   using JobOfKey = std::function<JobId(const std::string& key)>;  // 0 if it has none.
@@ -24,13 +27,14 @@ class RecordedRun {
   uint64_t add(const RunRecord& record, const JobOfKey& job_of);
 
   const std::vector<uint64_t>& record_ids() const { return record_ids_; }
-  bool was_recorded_in(const std::string& night) const { return nights_.contains(night); }
+  // Those in which a record changed what counts, or had a job yet to submit.
+  const std::set<std::string>& nights() const { return nights_; }
 
   // Every key that a record has named, and none has withdrawn.
   std::set<std::string_view> keys() const;
 
   // Adds to `state` what the records up to that night say; all of them if it is empty.
-  void describe(RunState& state, const std::string& night, const JobOfKey& job_of) const;
+  StandingJobs describe(RunState& state, const std::string& night, const JobOfKey& job_of) const;
 
  private:
   struct Naming {
