@@ -11,7 +11,7 @@ Found by a tester (a model) in 0.4.0.
 `poll_cq` of mlx5 and `efa_poll_cq` take a spin lock, which on x86 empties the store buffer. mlx5 can leave it out for a queue that one thread uses (`ibv_create_cq_ex(3)`, `MLX5_SINGLE_THREADED`).
 
 **Fix.** Behind a late receive, a call that others can see waits for the store buffer. That is a `poll` or `recv` on a queue that another thread uses, under `tso`, and any `recv` without a pool.
-The second was not in the report. It posts a receive itself, so the peer can see it with no second thread.
+The second was not in the report. It posts a receive itself, so the peer can see it with no second thread. Its wait [hid runs](verdicts-recv-behind-a-receive-is-a-fence.md), and is now made only where it hides none.
 
 **Options.** The exact rule would let the thread go on, and keep the call's effect in the store buffer. That needs new state in both engines, and makes one thread's commit enable another's step, against
 which every reduction would need a new argument. It was not built. The wait is stronger: it also keeps later loads behind the receive. That is true under the lock, and `Assumes` says so wherever a call waits.

@@ -59,11 +59,11 @@ class ModelLimits {
     return false;
   }
 
-  // See language/passes/verb_order.cc.
+  // By a lock, which only such a wait names. See language/passes/verb_order.cc.
   bool waits_to_take() const {
     return std::ranges::any_of(program_.threads, [](const Thread& thread) {
       return std::ranges::any_of(thread.code, [&](const Instruction& at) {
-        return at.code == Code::kAwaitStores &&
+        return at.code == Code::kAwaitStores && !at.text.empty() &&
                needs(thread.code[at.next].code, of(Condition::kCompletion, Condition::kNotice));
       });
     });
@@ -149,8 +149,8 @@ class ModelLimits {
     if (has_step(program_, Code::kPostRecv) || std::ranges::any_of(program_.arrays, is_doorbell)) {
       phrases_.emplace_back("a `post_recv` takes effect no later than a store");
       add_if(waits_to_take(),
-             "a `poll` or `recv` that others can see waits for an earlier `post_recv`, as it does under the "
-             "lock of its completion queue");
+             "a `poll` or `recv` on an end that threads share waits for an earlier `post_recv`, as it does "
+             "under the lock of its completion queue");
     }
     add_if(posts([](const Post& post, const QueuePair& pair) {
              return pair.any_arrival && !pair.has_pieces() && is_atomic(post.verb);

@@ -49,9 +49,21 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
 
 
 @known_bug("verdicts-poll-passes-plain-store")
-def test_the_room_of_a_poll_shows_behind_an_earlier_store(tmp_path):
+def test_the_room_of_a_poll_shows_behind_an_earlier_store_though_a_load_follows(tmp_path):
     text = """fabric { } host a { mem started: bool; mem data: bool; } host b { } qp q: a <-> b { depth = 1; }
-        process poller on a { flush(q); started = true; mfence; data = true; %s poll(q); }
-        process other on a { await (started); await (has_room(q)); assert(data); }"""
+        process poller on a { flush(q); started = true; mfence; data = true; %s poll(q); await (!started); }
+        process other on a { await (started); await (has_room(q)); assert(data); started = false; }"""
     assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
     expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
+
+
+@known_bug("verdicts-old-packet-shows-a-doorbell")
+def test_a_packet_from_before_a_receive_does_not_show_its_doorbell(tmp_path):
+    text = """fabric { } host tx { mem credit: bool; } host rx { }
+        receives pool on rx: 1 = 0; receives inbox on tx: 1 = 0; qp other: tx <-> rx { path = 1; }
+        qp link: tx <-> rx { transport = srd; receives = pool; } qp same: tx <-> rx { receives = inbox; }
+        process receiver on rx { send(same, 0); post_recv(pool); write(other, tx.credit, true); }
+        process sender on tx {
+          await (credit); post_recv(inbox); %s send(link, 0); assert(poll(link) == OK); }"""
+    assert check(tmp_path, text % "")["verdict"] == "violation"
+    expect(check(tmp_path, text % "recv(same);")["verdict"], right="violation", known="safe")

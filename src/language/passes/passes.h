@@ -72,8 +72,8 @@ void keep_receives_behind_stores(Program& program, Thread& thread);
 // For `cpu = arm`. It must follow let_stores_pass_loads(), which needs the code in the order of its text.
 void let_tests_pass_loads(Program& program);
 
-// Makes a `close` wait for the stores before it, and a `poll` or `recv` that others can see for a late
-// receive. It must follow the passes that move stores.
+// Makes a `close` wait for the stores before it, and where it may, a `poll` or `recv` that others can see.
+// It must follow the passes that move stores.
 void keep_verbs_behind_stores(Program& program);
 // All that OldRules::verbs_pass_stores has of that. It follows buffer_receives().
 void keep_closes_behind_receives(Program& program);

@@ -1,0 +1,12 @@
+# Changed tests: the order of calls, and EFA's doorbell
+
+Read by a tester (a model) who did not change them.
+
+- `test_all_kinds_is_safe_only_if_the_first_round_is`: the old one needed a load to pass a store across a `close`, which no longer happens, so it had to change. Its `recv` told the two rounds apart only through [a false `safe`](../bugs/verdicts-recv-behind-a-receive-is-a-fence.md) of the second. The verdict that it demands is right and stays, but both rounds now give it, and I found no variant in which only the first does.
+- `Grounds.EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt`: the old sentence became untrue. The same five settings are tried for the new one. As strict.
+- `test_a_credit_on_another_path_outruns_a_receive_on_efa`, an expected failure: `efa-credit-outruns-doorbell.ring` has both its paths and more. Stricter.
+
+Changed by this reader:
+
+- `Grounds.APollThatWaitsForALateReceiveIsNamed` has a load behind its `poll`. Without one the wait assumes nothing.
+- The expected failure for a `poll` behind a plain store has one too. Its old text is now `safe`, as `takes-follow-stores.ring` tests.
