@@ -128,7 +128,9 @@ class Process final : public WorkerHost {
   Uplink::Events uplink_events() {
     return {.message =
                 [this](LinkId link, ToWorker message) {
-                  loop_.post([this, link, message = std::move(message)] { worker_->receive(link, message); });
+                  loop_.post([this, link, held = std::make_shared<const ToWorker>(std::move(message))] {
+                    worker_->receive(link, *held);
+                  });
                 },
             .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); }};
   }
