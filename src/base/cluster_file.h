@@ -1,5 +1,5 @@
 // cluster.json, which tells every client and node where the coordinators and the credentials are. The format
-// is in docs/operations.md. All functions here are thread-safe, and throw InputError with the file's name.
+// is in docs/cluster.md. All functions here are thread-safe, and throw InputError with the file's name.
 #pragma once
 
 #include <cstdint>

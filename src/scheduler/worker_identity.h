@@ -1,4 +1,4 @@
-// Who a worker is, and which workers are revoked. docs/operations.md says what revoking does.
+// Who a worker is, and which workers are revoked. docs/recovery.md says what revoking does.
 #pragma once
 
 #include <compare>
