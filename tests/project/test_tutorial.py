@@ -1,4 +1,4 @@
-"""Runs docs/tutorial.md from top to bottom, in an empty folder.
+"""Runs docs/tutorial.md and docs/modelling.md from top to bottom, each in a new folder.
 
 Each `sh` block must succeed, or end in the status that its comment `# exits with N` gives. If a `text` block
 follows, its lines must appear in the output, in order; "..." stands for anything.
@@ -6,13 +6,14 @@ follows, its lines must appear in the output, in order; "..." stands for anythin
 
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 
 from harness import local
 
 PORT = os.environ.get("TUTORIAL_PORT", "28100")  # scripts/test runs this file twice at once.
-TUTORIAL = local.BENCH.parent / "docs" / "tutorial.md"
+ROOT = local.BENCH.parent
 BLOCK = re.compile(r"^```(\w+)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 
 
@@ -33,16 +34,25 @@ def assert_shown(shown, output):
         rest = rest[rest.index(piece) + len(piece):]
 
 
-def test_tutorial(tmp_path):
+def follow(page, folder):
     environment = {**os.environ, "PATH": f"{Path(local.RINGCHECK).resolve().parent}:{os.environ['PATH']}"}
-    blocks = BLOCK.findall(TUTORIAL.read_text())
+    blocks = BLOCK.findall((ROOT / "docs" / page).read_text())
     assert {kind for kind, _ in blocks} == {"sh", "text"}
+    for kind, text in blocks:
+        if kind == "sh":
+            output = run_block(text, folder, environment)
+            environment.update(re.findall(r"^export (\w+)=(\S+)$", text, re.MULTILINE))
+        else:
+            assert_shown(text, output)
+
+
+def test_tutorial(tmp_path):
     try:
-        for kind, text in blocks:
-            if kind == "sh":
-                output = run_block(text, tmp_path, environment)
-                environment.update(re.findall(r"^export (\w+)=(\S+)$", text, re.MULTILINE))
-            else:
-                assert_shown(text, output)
+        follow("tutorial.md", tmp_path)
     finally:
         subprocess.run([local.RINGCHECK, "down", "--dir", tmp_path / "cluster"], capture_output=True)
+
+
+def test_guide_to_modelling(tmp_path):
+    shutil.copytree(ROOT / "examples", tmp_path / "examples")
+    follow("modelling.md", tmp_path)
