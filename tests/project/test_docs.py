@@ -1,4 +1,4 @@
-"""Holds the manual to the repository: its links, its list of pages, and the litmus tests that it quotes."""
+"""Holds the manual to the repository: its links, its pages, its litmus excerpts and the releases it names."""
 import re
 from pathlib import Path
 
@@ -44,8 +44,29 @@ def is_excerpt(lines, text):
 
 def test_each_litmus_excerpt_is_true_to_the_file_that_is_linked_above_it():
     manual = {page: page.read_text() for page in ROOT.glob("docs/**/*.md")}
+    quotation = re.compile(r"\]\((\S+\.ring)\)\)?:\n\n```litmus\n(.*?)```", re.DOTALL)
     quoted = [(page.parent / path, excerpt.splitlines()) for page, text in manual.items()
-              for path, excerpt in re.findall(r"\]\((\S+\.ring)\)\)?:\n\n```litmus\n(.*?)```", text, re.DOTALL)]
+              for path, excerpt in quotation.findall(text)]
     assert 0 < len(quoted) == sum(text.count("```litmus") for text in manual.values())
     assert [file.name for file, lines in quoted if not is_excerpt(lines, file.read_text())] == []
     assert [file.name for file, lines in quoted if not lines[0].startswith("// expect")] == []
+
+
+def lines_outside_notes_on_upgrades(page):
+    """Such a note is a line that speaks of upgrades, or a section on them or on older formats."""
+    heading = ""
+    for line in re.sub(r"\]\([^)]*\)", "]", page.read_text()).splitlines():
+        heading = line if line.startswith("##") else heading
+        if not re.search(r"upgrad|older formats", f"{heading} {line}", re.IGNORECASE):
+            yield line
+
+
+def test_no_older_release_is_named_outside_the_notes_on_upgrades_and_formats():
+    current = re.search(r"project\(ringcheck VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[1]
+    changelog = (ROOT / "CHANGELOG.md").read_text()
+    older = set(re.findall(r"^## (\d+\.\d+\.\d+)", changelog, re.MULTILINE)) - {current}
+    assert older
+    named = [f"{page.name}: {line}" for page in [ROOT / "README.md", *ROOT.glob("docs/**/*.md")]
+             for line in lines_outside_notes_on_upgrades(page)
+             if older & set(re.findall(r"\d+(?:\.\d+)+", line))]
+    assert named == []
