@@ -28,3 +28,6 @@ I did not take the proposal to note a wrap when a run lowers the value by over h
 **Cost.** No states. My first draft and that of [the witnesses](../blame.md) went over all the code again for each finding, and took 98 s on a variant with 100 `mod` variables in 1,600 statements. It now takes 1.4 s, and 0.4.0 took 0.7 s. A doubted statement that lowers nothing costs the caveat, and never makes it untrue. A constant that is stored on a count which owes nothing to the value, as in `if (i == 3) { n = 0; }`, is still taken for a reset.
 
 **Tests.** `test_a_routine_is_said_not_to_wrap_only_if_it_does_not` and `test_a_wrap_by_hand_is_followed_through_words_and_arithmetic`.
+
+A tester of that (a model) showed five more: an inner loop's counter that starts again (`for (slot in 0..3) { n = slot; }`), a value that comes back as a completion's `id`, one from `any`, a `cpu_compare_swap` to 0, and a 0 that has a variable's name.
+They are followed now, and are cases of the second test. `n -= n` is still not doubted.

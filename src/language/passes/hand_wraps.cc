@@ -14,9 +14,9 @@ namespace ringcheck::language {
 namespace {
 
 struct Holder {
-  enum Kind : uint8_t { kVariable, kArray, kNotices };
+  enum Kind : uint8_t { kVariable, kArray, kNotices, kIds };
   Kind kind = kVariable;
-  int64_t id = 0;  // For notices, the end that gets them.
+  int64_t id = 0;  // For notices and the ids of completions, the end that gets them.
   uint32_t thread = 0;
   auto operator<=>(const Holder&) const = default;
 };
@@ -50,11 +50,13 @@ std::vector<Transfer> transfers_of(const Program& program) {
         all.push_back({thread, pc, to, value, read_by(program, thread, value)});
       };
       const auto copy = [&](Holder to, Holder from) { all.push_back({thread, pc, to, kNone, {from}}); };
-      if (at.code == Code::kAssign) give(result, at.value);
+      if (at.code == Code::kAssign || at.code == Code::kAny) give(result, at.value);
       if (reads_word(at.code)) copy(result, array(at.word));
       if (writes_word(at.code)) give(array(at.word), at.value);
       for (const uint32_t end : at.pick.ids) {
         if (at.code == Code::kRecv) copy(result, {Holder::kNotices, end});
+        if (at.id_variable != kNone) copy({Holder::kVariable, at.id_variable, thread}, {Holder::kIds, end});
+        if (at.post.id != kNone) give({Holder::kIds, end}, at.post.id);
         if (at.post.notice != kNone) give({Holder::kNotices, peer_of(end)}, at.post.notice);
       }
       if (at.code != Code::kPost) continue;
@@ -146,8 +148,9 @@ class Inflow {
   }
 
   bool may_lower(const Transfer& each) const {
-    return sources_.contains(each.to) && each.value != kNone &&
-           lowers(each, each.value, decided_[each.thread][each.pc]);
+    if (!sources_.contains(each.to) || each.value == kNone) return false;
+    const bool swaps = program_.threads[each.thread].code[each.pc].code == Code::kCpuCompareSwap;
+    return restarts_count(each) || lowers(each, each.value, swaps || decided_[each.thread][each.pc]);
   }
 
  private:
@@ -173,6 +176,25 @@ class Inflow {
   // It keeps the outcome of a test of the value.
   bool is_flag(const Transfer& each) const {
     return each.value != kNone && constant(each.value) && decided_[each.thread][each.pc];
+  }
+
+  // It is a name for one constant.
+  bool is_fixed(const Holder& holder) const {
+    const auto given = flows_.into.find(holder);
+    return given != flows_.into.end() && given->second.size() == 1 && given->second[0]->value != kNone &&
+           constant(given->second[0]->value);
+  }
+
+  // It sets a plain counter that flows into the value, and can do so again, as an inner loop's start does.
+  bool restarts_count(const Transfer& each) const {
+    if (each.to.kind != Holder::kVariable || own_.contains(each.to) || !constant(each.value) ||
+        std::ranges::none_of(flows_.into.at(each.to),
+                             [&](const Transfer* other) { return other->from.contains(each.to); }))
+      return false;
+    const Thread& thread = program_.threads[each.thread];
+    bool repeats = false;
+    walk(thread, thread.code[each.pc].next, [&](Pc pc) { return !(repeats |= pc == each.pc); });
+    return repeats;
   }
 
   // To go back from that far is a reset, and no wrap.
@@ -224,7 +246,9 @@ class Inflow {
     switch (expr.op) {
       case Op::kConst:
         return is_decided || (expr.value == modulus_ - 1 && counts_down_);
-      case Op::kVar:  // An element may be one of a table of successors.
+      case Op::kVar:
+        if (is_decided && is_fixed({Holder::kVariable, expr.value, each.thread})) return true;
+        // An element may be one of a table of successors.
         return expr.a != kNone && !own_.contains({Holder::kVariable, expr.value, each.thread}) &&
                meet(read_by(program_, each.thread, expr.a), own_);
       case Op::kLength:
