@@ -1,0 +1,8 @@
+# Changed tests of excuses, goals and wraps
+
+Read by a tester (a model) who did not change them.
+
+- `test_giving_up.py`, `progress(work)` for `progress;` in the watchdog and the pulse: outdated by design, and as strict. With a goal of its own the watchdog would be judged for itself at the other lengths. One shared goal is what the two statements meant before, and the test still demands the violation at exactly `MESSAGES=5`.
+- `known_issues/test_details.py`, the hang on Arm: now in `test_shortest_hangs.py`, and stricter. It demands `minimal` and a depth within that of literal steps, in eight forms.
+- The same file, the watchdog beside a heartbeat: now there too. It states `stores = 2`, which is the default, so that it can also run under `arm`; under the file's own `sc` that changes nothing.
+- The same file, the wrap in a routine's `if`: now in `test_statements.py`, and stricter. It also demands the caveat where the run is too short to wrap.
