@@ -14,7 +14,7 @@ The cause is noted around a step, wherever an end turns to failed, and not insid
 | question | taken | rejected, and why |
 |---|---|---|
 | Which error counts? | The last that the thread saw, but a fault that it had seen before does not replace the protocol's. | Simply the last: a sender that drains its primary after `RNR_EXC` on the standby was excused again. Any that it ever saw: a refusal on the first path, and then a real fault on the second, would be a violation. |
-| One thread sees, and another aborts. | If the aborting thread reads a word or a notice on its way there, the last errors of the threads that can write it, directly or not, count too. | Only its own: the `rtrs` model learns of a dead path from a heartbeat thread, so this is how real code works. A taint on words and packets is exact, but puts a bit on every one of them. One bit for the last error that anybody saw makes all polls depend on each other. |
+| One thread sees, and another aborts. | If the aborting thread reads a word or a notice on its way there, the last errors of the threads that can [report an error](bugs/verdicts-routine-error-spoils-an-excuse.md) there, directly or not, count too. | Only its own: the `rtrs` model learns of a dead path from a heartbeat thread, so this is how real code works. A taint on words and packets is exact, but puts a bit on every one of them. One bit for the last error that anybody saw makes all polls depend on each other. |
 | Which `close` answers a fault? | One after a fault, unless its thread, or one that told it, last saw the protocol's error. A `reset` is alike. | Only one on a queue pair that a fault has hit: that calls the teardown of a control channel a bug. Nothing tells such a teardown from a `close` of the wrong queue pair, so that mistake is still excused. |
 | Which `abort` is a timer's? | One to which every way leads from a `when (quiet())`. | Any after `quiet()`: `await (quiet())` is as often a delay before giving up, and would excuse the broken standby. |
 | A test that makes its guard fail. | It sees nothing. | To let it count makes a failed try a step, which merging and pulling take to change nothing. |

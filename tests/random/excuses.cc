@@ -14,6 +14,7 @@ std::string look(Dice& dice, const std::string& pair, const std::string& then) {
                            "send($1, 0); if (poll($1) != OK) { $2 }", "if (failed($1)) { $2 }",
                            "if (failed($1) && failed(probe)) { $2 }", "send($1, 0); if (failed($1)) { $2 }",
                            "choose { when (failed($1)) { $2 } when (true) { } }",
+                           "send($1, 0); choose { when (has_completion($1)) { $2 } when (true) { } }",
                            "choose { when (!failed($1)) { } when (drained($1)) { $2 } when (quiet()) { } }"}),
               {pair, then});
 }
@@ -35,9 +36,10 @@ std::string failover(Dice& dice) {
   const bool is_srd = dice.chance(12);
   const bool resets = !is_srd && dice.chance(35);
   const auto settings = [&] {
-    return fill("depth = 4; $1 $2 $3 $4",
+    return fill("depth = 4; $1 $2 $3 $4 $5",
                 {is_srd ? "transport = srd;" : "reuse = fresh;", dice.maybe(35, "reliable = true;"),
-                 dice.maybe(50, "path = 1;"), dice.maybe(30, "rnr = fail; receives = pool;")});
+                 dice.maybe(50, "path = 1;"), dice.maybe(30, "rnr = fail; receives = pool;"),
+                 dice.maybe(is_srd ? 0 : 25, "signaled = false;")});
   };
   const std::string give_up = dice.one_of({"abort;", "abort;", "dead = true;", "send(alarm, 0);"});
   const std::string last = dice.chance(70) ? look(dice, dice.one_of({"q", "r"}), give_up) : give_up;

@@ -29,14 +29,19 @@ void BlameCode::around_fabric_step(StepKind kind, EndId actor, const std::functi
   const EndId peer = peer_of(actor);
   const Value is_own = kind != StepKind::kTimeOut
                            ? Value(1)
-                           : own_error(peer).get(code_) || (layout_.directions[actor].severed.get(code_) &&
-                                                            !layout_.directions[peer].rejoining.get(code_));
+                           : own_error(peer).get(code_) || layout_.directions[actor].rejoining.get(code_) ||
+                                 (layout_.directions[actor].severed.get(code_) &&
+                                  !layout_.directions[peer].rejoining.get(code_));
   note_errors({actor, peer}, is_own, step);
 }
 
-void BlameCode::around_close(const Instruction& at, EndId end, const std::function<void()>& step) const {
+void BlameCode::around_close(uint32_t thread, const Instruction& at, EndId end,
+                             const std::function<void()>& step) const {
   if (!codegen_.program.tracks_blame) return step();
   note_errors({end}, !answers_fault(at) || own_error(peer_of(end)).get(code_), step);
+  if (codegen_.program.threads[thread].is_witness) {
+    code_.when(!own_error(end).get(code_), [&] { layout_.threads[thread].known_faults.set(code_, end, 1); });
+  }
 }
 
 void BlameCode::around_reset(const Instruction& at, EndId end, const std::function<void()>& step) const {

@@ -15,7 +15,8 @@ class BlameCode {
 
   // Each writes `step`, which must not leave, and notes the causes of what that does to each end.
   void around_fabric_step(StepKind kind, EndId actor, const std::function<void()>& step) const;
-  void around_close(const Instruction& at, EndId end, const std::function<void()>& step) const;
+  void around_close(uint32_t thread, const Instruction& at, EndId end,
+                    const std::function<void()>& step) const;
   void around_reset(const Instruction& at, EndId end, const std::function<void()>& step) const;
 
   // Gives what unsee_error() needs, which is not 0.

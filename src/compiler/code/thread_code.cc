@@ -268,7 +268,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFailed: write_test(pc, &DirectionCode::has_failed); break;
     case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
     case Code::kQuiet: write_quiet(at); break;
-    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_close(at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_close(id_, at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:

@@ -2,39 +2,21 @@
 // the step's witnesses, and docs/language.md, "Giving up", has the rule.
 //
 // The code is followed back from the step, as far as a `poll` whose status it uses, or a timer. If a load or
-// a notice lies on the way, the thread may act on what another has seen, so each thread that could have told
-// it counts too.
+// a notice lies on the way, the thread may act on what another has seen, so each thread that can report an
+// error there counts too. If none plainly does, and the step is no answer to an error that its own thread
+// saw, any word may be the report, and all that could have told it anything count.
 #include <algorithm>
 #include <array>
 #include <map>
 #include <set>
 #include <utility>
 
-#include "language/evaluate.h"
 #include "language/flow_graph.h"
+#include "language/passes/looks.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
 namespace {
-
-// By pc: the step can show an error, and its result is used.
-std::vector<bool> find_looks(const Program& program, const Thread& thread) {
-  std::set<int64_t> used;
-  for (const Instruction& at : thread.code) {
-    for_each_operand(at, [&](ExprId operand) {
-      for_each_part(program, operand, [&](const Expr& part) {
-        if (part.op == Op::kVar) used.insert(part.value);
-      });
-    });
-  }
-  std::vector<bool> looks;
-  looks.reserve(thread.code.size());
-  for (const Instruction& at : thread.code) {
-    looks.push_back((at.code == Code::kPoll || at.code == Code::kFailed || at.code == Code::kDrained) &&
-                    used.contains(at.variable));
-  }
-  return looks;
-}
 
 bool breaks_connection(const Instruction& at) { return at.code == Code::kClose || at.code == Code::kReset; }
 
@@ -91,7 +73,7 @@ struct Grounds {
         if (at.code == Code::kQuiet && is_in_arm(thread, earlier)) continue;
         // A test can only confirm what the thread was told just before, so the way goes on to the head of its
         // loop.
-        const bool ends_way = (looks[earlier] && at.code == Code::kPoll) ||
+        const bool ends_way = (looks[earlier] && at.code == Code::kPoll && at.variable != kNone) ||
                               (at.code == Code::kQuiet && listens) ||
                               (at.code == Code::kChoose && (tests || !thread.code[pc].in_guard)) ||
                               (at.code == Code::kRound && tests);
@@ -129,28 +111,6 @@ struct Grounds {
   Channels heard;
 };
 
-// Marks the looks that one condition takes once this test has shown an error.
-void mark_joint_looks(const Program& program, Thread& thread, Pc test) {
-  const auto result = [&](uint32_t variable) {
-    return variable == thread.code[test].variable ? std::optional<int64_t>(1) : std::nullopt;
-  };
-  std::set<Pc> seen;
-  for (std::vector<Pc> work = {thread.code[test].next}; !work.empty();) {
-    const Pc pc = work.back();
-    work.pop_back();
-    Instruction& at = thread.code[pc];
-    if (at.code == Code::kReach || at.code == Code::kRetry || at.code == Code::kRound ||
-        !seen.insert(pc).second)
-      continue;
-    at.is_joint_look = at.sees_errors;
-    if (const auto truth = at.code == Code::kBranch ? known_value(program, at.value, result) : std::nullopt) {
-      work.push_back(*truth != 0 ? at.next : at.other);
-    } else {
-      for_each_target(at, [&](Pc next) { work.push_back(next); });
-    }
-  }
-}
-
 class Witnesses {
  public:
   explicit Witnesses(const Program& program) : program_(program) {
@@ -158,6 +118,7 @@ class Witnesses {
     for (const Thread& thread : program.threads) {
       before_.push_back(predecessors(thread));
       std::vector<bool> looks = looks_.emplace_back(find_looks(program, thread));
+      reacts_.push_back(find_reactions(program, thread, looks));
       for (Pc pc = 0; pc < looks.size(); ++pc) {
         looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids,
                                                      [&](EndId end) { return breakable[end / 2]; });
@@ -171,42 +132,50 @@ class Witnesses {
     if (grounds.only_times_out) return {};
     const auto [known, is_new] = tellers_.try_emplace({thread, grounds.heard});
     if (is_new) known->second = tellers(thread, grounds.heard);
-    std::set<uint32_t> found = known->second;
+    const auto& [reporting, speaking, is_reported] = known->second;
+    std::set<uint32_t> found = is_reported || reacts_[thread][pc] ? reporting : speaking;
     if (may_know_[thread][pc]) found.insert(thread);
     return {found.begin(), found.end()};
   }
 
  private:
-  std::set<uint32_t> tellers(uint32_t thread, Channels heard) const {
-    std::set<uint32_t> found;
+  // The threads that can be heard after they have seen an error of the protocol.
+  struct Tellers {
+    std::set<uint32_t> reporting;  // They say so.
+    std::set<uint32_t> speaking;   // They say anything.
+    bool is_reported = false;      // Some thread reports an error, if only a fault.
+  };
+
+  Tellers tellers(uint32_t thread, Channels heard) const {
+    Tellers found;
     for (size_t channels = 0; channels != heard.size();) {
       channels = heard.size();
       for (uint32_t other = 0; other < program_.threads.size(); ++other) {
-        if (other != thread && passes_on(other, heard)) found.insert(other);
+        if (other != thread) listen_to(other, heard, found);
       }
     }
     return found;
   }
 
-  // Whether the thread can tell of an error of the protocol. If it can tell anything, what it hears is heard.
-  bool passes_on(uint32_t thread, Channels& heard) const {
+  // If the thread can tell anything, what it hears is heard.
+  void listen_to(uint32_t thread, Channels& heard, Tellers& found) const {
     const std::vector<Instruction>& code = program_.threads[thread].code;
     bool speaks = false;
-    bool knows = false;
     for (Pc pc = 0; pc < code.size(); ++pc) {
-      if (tells(program_, code[pc], heard)) {
-        speaks = true;
-        knows = knows || may_know_[thread][pc];
-      }
+      if (!tells(program_, code[pc], heard)) continue;
+      speaks = true;
+      found.is_reported |= reacts_[thread][pc];
+      if (may_know_[thread][pc]) found.speaking.insert(thread);
+      if (may_know_[thread][pc] && reacts_[thread][pc]) found.reporting.insert(thread);
     }
     for (Pc pc = 0; speaks && pc < code.size(); ++pc) add_heard(program_, code[pc], heard);
-    return knows;
   }
 
   const Program& program_;
-  std::vector<std::vector<bool>> looks_;  // These two are by thread and pc.
+  std::vector<std::vector<bool>> looks_;  // These three are by thread and pc.
+  std::vector<std::vector<bool>> reacts_;
   std::vector<std::vector<std::vector<Pc>>> before_;
-  std::map<std::pair<uint32_t, Channels>, std::set<uint32_t>> tellers_;
+  std::map<std::pair<uint32_t, Channels>, Tellers> tellers_;
   // By thread and pc: it can have seen an error that the protocol caused.
   std::vector<std::vector<bool>> may_know_;
 };

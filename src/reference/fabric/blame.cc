@@ -28,7 +28,7 @@ void note_reset(State& state, EndId id, bool is_own) {
 
 }  // namespace
 
-ErrorCauses::ErrorCauses(const Move& move, Step step) {
+ErrorCauses::ErrorCauses(const Move& move, Step step) : actor_(step.actor) {
   if (!move.program.tracks_blame) return;
   const State& state = move.state;
   for (const EndState& end : state.ends) had_failed_.push_back(end.has_failed());
@@ -37,8 +37,12 @@ ErrorCauses::ErrorCauses(const Move& move, Step step) {
     is_own_ = !state.fault_fired || blamed_witness(state, at) != kNone;
     follows_peer_ = true;
     reset_ = at.code == Code::kReset ? move.fabric.picked(state, step) : kNone;
+    if (at.code == Code::kClose && move.program.threads[actor_].is_witness)
+      closed_ = move.fabric.picked(state, step);
   } else if (step.kind == StepKind::kTimeOut) {
-    is_own_ = state.ends[step.actor].severed && !state.ends[peer_of(step.actor)].rejoining;
+    // To use a new connection before the peer has joined it is a mistake, whatever broke the old one.
+    const EndState& end = state.ends[step.actor];
+    is_own_ = end.rejoining || (end.severed && !state.ends[peer_of(step.actor)].rejoining);
     follows_peer_ = true;
   } else {
     is_own_ = !fails_by_fault(step.kind);
@@ -52,6 +56,8 @@ void ErrorCauses::note(State& state) const {
     }
   }
   if (reset_ != kNone) note_reset(state, reset_, is_own_);
+  // It is no news to a thread that what it has closed is in error.
+  if (closed_ != kNone && !state.ends[closed_].own_error) state.threads[actor_].known_faults[closed_] = 1;
 }
 
 // A fault that the thread has seen before is not the last thing that went wrong. Under `srd`, each request

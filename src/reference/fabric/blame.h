@@ -19,6 +19,8 @@ class ErrorCauses {
   bool is_own_ = false;        // The step is the protocol's doing, whatever has become of the peer.
   bool follows_peer_ = false;  // It is so if the peer's error or reset was.
   EndId reset_ = kNone;
+  EndId closed_ = kNone;  // By a witness, which is `actor_`.
+  uint32_t actor_ = 0;
 };
 
 // The thread's step shows it that the end has failed. `status` is that of a completion, or kFlushed for a
