@@ -499,12 +499,12 @@ inline bool fails_alone(const Program& program, EndId end) {
   return program.queue_pair_of(end).is_srd() && !program.old.srd_fails_whole;
 }
 
-// The pool that a late `post_recv` adds to, or kNone for any other step.
 inline bool same_adapter(const Program& program, EndId a, EndId b) {
   return program.host_of(a) == program.host_of(b) &&
          program.queue_pair_of(a).path == program.queue_pair_of(b).path;
 }
 
+// The pool that a late `post_recv` adds to, or kNone for any other step.
 inline uint32_t pool_rung_by(const Program& program, const Instruction& at) {
   return at.word.array == kNone ? kNone : program.arrays[at.word.array].doorbell_of;
 }
