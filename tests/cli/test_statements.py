@@ -70,11 +70,13 @@ def test_a_routine_is_said_not_to_wrap_only_if_it_does_not(variant, body, rounds
     "plain = n + 1; if (plain == 4) { plain = 0; } n = plain;",
     "if (i % 4 == 0) { n = 0; } else { n += 1; }", "if (n == 0) { n = 3; } else { n -= 1; }",
     "for (slot in 0..3) { n = slot; }", "var first: 0..3; if (n == 3) { n = first; } else { n += 1; }",
-    "cpu_fetch_add(plain, 1); cpu_compare_swap(plain, 4, 0); n = plain;", "plain = any(i % 4, i % 4); n = plain;",
+    "cpu_fetch_add(plain, 1); cpu_compare_swap(plain, 4, 0); n = plain;",
+    "plain = any(i % 4, i % 4); n = plain;",
     "var id: 0..3; flush(q, id = i % 4); poll(q, id); n = id;",
     "n = (n + 1) * (n < 3);"])
 def test_a_wrap_by_hand_is_followed_through_words_and_arithmetic(tmp_path, step):
-    (tmp_path / "a.ring").write_text(f"""fabric {{ }} host h {{ mem plain: 0..4; }} host far {{ }} qp q: h <-> far;
+    (tmp_path / "a.ring").write_text(f"""fabric {{ }} host h {{ mem plain: 0..4; }}
+        host far {{ }} qp q: h <-> far;
         process p on h {{ var n: mod 4; for (i in 1..6) {{ {step} assert(n < 4); }} }}""")
     result, = run_json("check", tmp_path / "a.ring", status=0)
     assert not any("wrapped" in caveat for caveat in result["caveats"])

@@ -1,0 +1,40 @@
+"""Aborts that the last error excuses or blames wrongly."""
+from known_bugs import check, expect, known_bug
+
+pytestmark = known_bug("verdicts-last-error-is-not-always-the-cause")
+FABRIC = """fabric { link_failures = 1; } host tx { mem dead: bool; mem done: bool; } host rx { }
+receives none on rx: 1 = 0;
+qp primary: tx <-> rx;
+qp standby: tx <-> rx { reliable = true; path = 1; %s }
+"""
+FAILS_OVER = "process sender on tx { send(primary, 0); if (poll(primary) != OK) { %s } }"
+
+
+def test_a_close_of_the_standby_is_no_excuse(tmp_path):
+    text = FABRIC % "" + FAILS_OVER % "close(standby); send(standby, 0); if (poll(standby) != OK) { abort; }"
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
+
+
+def test_a_watchdog_that_looks_at_the_primary_last_has_no_excuse(tmp_path):
+    text = FABRIC % "receives = none; rnr = fail;" + FAILS_OVER % "send(standby, 0);" + """
+        service watchdog on tx { await (failed(standby)); await (failed(primary)); abort; }"""
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
+
+
+def test_an_orderly_close_spoils_no_later_excuse(tmp_path):
+    text = FABRIC % "" + """
+        process sender on tx {
+          close(standby); await (drained(standby));
+          send(primary, 0); await (done || dead); if (dead) { abort; }
+        }
+        service poller on tx { if (poll(primary) == OK) { done = true; } else { dead = true; } }"""
+    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
+
+
+def test_an_abort_that_a_live_ring_can_put_off_hides_no_dead_one(tmp_path):
+    text = FABRIC % "" + """
+        service one on tx { loop { flush(primary); if (poll(primary) != OK) { await (dead); } progress; } }
+        service two on tx {
+          loop { choose { when (true) { mfence; progress; } when (failed(primary)) { abort; } } }
+        }"""
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
