@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "language/passes/dependent_loads.h"
 #include "language/tables/settings.h"
 #include "merge/usage.h"
 #include "report/weakenings.h"
@@ -94,7 +95,11 @@ class ModelLimits {
     add_if(program_.cpu == Cpu::kArm && program_.old.lock_is_fence &&
                std::ranges::any_of(program_.arrays, &Array::is_lock),
            "entering an `atomic` block is an `mfence`, which a lock that only acquires is not");
-    add_if(std::ranges::any_of(program_.threads, [](const Thread& thread) { return !thread.dates.empty(); }),
+    const auto has_dependency = [](const Thread& thread) {
+      return !thread.dates.empty() ||
+             std::ranges::count(thread.code, language::kDependency, &Instruction::text) != 0;
+    };
+    add_if(std::ranges::any_of(program_.threads, has_dependency),
            "the compiler keeps each index dependent on the loads that it is computed from");
     add_if(program_.old.post_is_fence, "a post drains the store buffer");
   }
