@@ -14,7 +14,7 @@ Both ask whether one word lost its value before another was written. Both had be
 `tests/axioms` lists what Arm's axioms allow a small random program, and the literal fabric must have just those outcomes. Its rules are from `aarch64hwreqs.cat` and `aarch64deps.cat` of herdtools7.
 Of 1,000 programs, the rules of 0.4.0 lacked an outcome in 12 and had a forbidden one in 6. Three of the 12 were the judge's own mistake about failed compares, below.
 
-Reading those files settled three things. A conditional select is a *pick* dependency, which orders only stores, so a comparison, `min` or `max` in an index orders no load. A release is ordered before a later acquire, even of another lock.
+Reading those files settled three things. A conditional select is a *pick* dependency, which orders only stores, so a comparison in an index orders no load. The [operand that it gives](bugs/verdicts-new-picked-value-loses-its-dependency.md) does. A release is ordered before a later acquire, even of another lock.
 And nothing depends on the status of an exclusive store, so taking a lock is only its read.
 
 ## Options
@@ -57,8 +57,8 @@ All with `cpu = arm`, in states, against 0.4.0. Other CPUs pay nothing.
 | a dispatch of two warps and two forwarders under locks | 39,102 | 56,625 |
 | a poller that arms its queue under a lock, to its violation | 67 | 94 |
 
-A lock no longer stops [late loads](bugs/verdicts-22-arm-store-passes-load.md), so their copies of the code run on through a block. The poller above compiles in about 5 s on a busy machine, where it took 0.3 s. A `load_fence` before the block undoes that.
+A lock no longer stops [late loads](bugs/verdicts-22-arm-store-passes-load.md), so their copies of the code run on through a block. The poller above compiles in 4 to 5 s, once for each bound that is tried and so 14 s in all, where it took 0.4 s. A `load_fence` before the block undoes that.
 
 ## What is left
 
-A `?:` that picks a record variable passes on no date, which only adds runs. A lock's index must be a constant, like a pool's. The judge has no adapters, so their writes are held only against the other engine.
+A [test has no date](bugs/verdicts-new-dependent-test-is-early.md), which only adds runs. A lock's index must be a constant, like a pool's. The judge has no adapters, so their writes are held only against the other engine.

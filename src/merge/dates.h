@@ -20,6 +20,8 @@
 
 namespace ringcheck {
 
+inline bool gives_earliest_date(const Instruction& at) { return at.code == Code::kDate && at.number == 1; }
+
 // All is empty unless a date can rule out an old value.
 struct Dates {
   Dates() = default;

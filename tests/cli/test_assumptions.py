@@ -158,13 +158,12 @@ def test_an_interrupt_keeps_the_safe(tmp_path):
 @pytest.mark.parametrize("reads", [
     "for (i in 1..9) { assert(slot[i] == 0); }",
     "assert(!slot[1] && !slot[2]); if (slot[2]) { return; }",
-    "var m: P = P(a = slot[1]); m = slot[2] ? P() : m; if (m.b) { return; }",
     "var n: 0..1 = any(0, slot[1]);",
-], ids=["nine loads", "a word of a short circuit", "a choice of records", "the range of any"])
+], ids=["nine loads", "a word of a short circuit", "the range of any"])
 @pytest.mark.parametrize("engine", [[], ["--reference"]], ids=["fast", "reference"])
 def test_a_load_that_the_model_holds_back_leaves_a_variant_undecided(tmp_path, reads, engine):
     (tmp_path / "a.ring").write_text(f"""param FENCE = 0; fabric {{ cpu = arm; }}
-        struct P {{ a: bool; b: bool; }} host h {{ mem slot[10]: bool; mem head: bool; }}
+        host h {{ mem slot[10]: bool; mem head: bool; }}
         process reader on h {{ {reads} if (FENCE) {{ load_fence; }} head = 1; }}
         process writer on h {{ await (head); slot[0] = 1; }}""")
     result, = run_json("check", tmp_path / "a.ring", *engine, status=3)

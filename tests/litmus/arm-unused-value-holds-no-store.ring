@@ -8,6 +8,8 @@
 // expect with FORM=SKIPPED_TEST: violation assertion
 // expect with FORM=SKIPPED_VALUE: violation assertion
 // expect with FORM=OTHER_ARM: violation assertion
+// expect with FORM=PICKED_RECORD: violation assertion
+// expect with FORM=PICKED_ELEMENT: violation assertion
 // expect with USED=1: safe
 // expect with USED=1 FORM=COPIED_RECORD: safe
 // expect with USED=1 FORM=RECORD_ARRAY: safe
@@ -16,7 +18,12 @@
 // expect with USED=1 FORM=SKIPPED_TEST: safe
 // expect with USED=1 FORM=SKIPPED_VALUE: safe
 // expect with USED=1 FORM=OTHER_ARM: safe
-enum Form { FIELD, COPIED_RECORD, RECORD_ARRAY, COMPUTED_INDEX, OVERWRITTEN, SKIPPED_TEST, SKIPPED_VALUE, OTHER_ARM }
+// expect with USED=1 FORM=PICKED_RECORD: safe
+// expect with USED=1 FORM=PICKED_ELEMENT: safe
+enum Form {
+  FIELD, COPIED_RECORD, RECORD_ARRAY, COMPUTED_INDEX, OVERWRITTEN, SKIPPED_TEST, SKIPPED_VALUE, OTHER_ARM,
+  PICKED_RECORD, PICKED_ELEMENT
+}
 param FORM: Form = FIELD;
 param USED: 0..1 = 0;
 
@@ -60,6 +67,13 @@ process consumer on h {
     if (flag == 1 && body == 1) { return; }
   } else if (FORM == SKIPPED_VALUE) {
     tested = flag == 1 && body == 1;
+  } else if (FORM == PICKED_RECORD) {
+    m = Message(body = body, length = flag);
+    m = i <= 1 ? m : Message();
+    tested = USED ? m.body : m.length;
+  } else if (FORM == PICKED_ELEMENT) {
+    m = body == 0 ? ms[i] : m;
+    tested = USED ? m.length : flag;
   } else {
     tested = flag == 1 ? body : 0;
   }

@@ -78,6 +78,8 @@ std::string dated_look(Dice& dice) {
                                  "i = index; s = slot[i]; ",
                                  "s = slot[i]; ",
                                  "r = slot[i]; ",
+                                 "s = slot[min(i, flag)]; ",
+                                 "i = max(index, i); ",
                                  "r = slot[1]; ",
                                  "r = flag; ",
                                  "await (flag); ",

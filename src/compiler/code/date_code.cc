@@ -13,13 +13,15 @@ DateCode::DateCode(const Codegen& codegen, uint32_t thread)
       state_(codegen.layout.threads[thread]) {}
 
 Value DateCode::of_operands(const Instruction& at, Value element) const {
-  Value latest = 0;
-  if (dates_.empty()) return latest;
+  Value result = 0;
+  if (dates_.empty()) return result;
   for (const uint32_t date : at.after) {
     const bool is_array = codegen_.program.threads[thread_].dates[date] > 1;
-    latest = later(latest, state_.dates.get(code_, (is_array ? element : 0) + dates_.of_variables[date]));
+    const Value next = state_.dates.get(code_, (is_array ? element : 0) + dates_.of_variables[date]);
+    result = gives_earliest_date(at) && date != at.after.front() ? select(next < result, next, result)
+                                                                 : later(result, next);
   }
-  return latest;
+  return result;
 }
 
 void DateCode::set_result(const Instruction& at, Value date, Value element) const {

@@ -129,38 +129,68 @@ bool Lowering::needs_branches(const Node& node) { return is_apart() ? !is_consta
 // A short circuit that may skip a step, or any where values are apart.
 ExprId Lowering::select(const Node& node) {
   const bool is_conditional = node.op == Op::kCond;
+  if (const Record* record = record_in(node);
+      record != nullptr && !builder_.program.old.loads_have_no_dates) {
+    Picked picked = pick_record(*record, node, out_.constant(1, node.where));
+    fields_of_[picked.whole] = std::move(picked.fields);
+    return picked.whole;
+  }
+  const auto decide = [&](Pc if_true, Pc if_false, uint32_t result) {
+    branch_on(is_conditional ? node.children[0] : node, if_true, if_false, result);
+  };
+  const auto give = [&](bool truth) {
+    return is_conditional ? value(node.children[truth ? 1 : 2]) : out_.constant(truth ? 1 : 0, node.where);
+  };
+  return selection(decide, give, node.where);
+}
+
+ExprId Lowering::selection(const Decide& decide, const std::function<ExprId(bool)>& give, Location where) {
   const uint32_t result = out_.temporary();
-  const Pc if_true = out_.label(node.where);
-  const Pc if_false = out_.label(node.where);
-  const Pc after = out_.label(node.where);
-  branch_on(is_conditional ? node.children[0] : node, if_true, if_false, result);
-  const auto give = [&](size_t arm, int64_t truth) {
-    const ExprId given = is_conditional ? value(node.children[arm]) : out_.constant(truth, node.where);
+  const Pc if_true = out_.label(where);
+  const Pc if_false = out_.label(where);
+  const Pc after = out_.label(where);
+  decide(if_true, if_false, result);
+  const auto set_result = [&](ExprId given) {
     out_.emit({.code = Code::kAssign,
-               .where = node.where,
+               .where = where,
                .variable = result,
                .value = given,
                .text = std::string(fields_of_.contains(given) ? kPacks : "")});
   };
   out_.place(if_true);
-  give(1, 1);
+  set_result(give(true));
   out_.jump(after);
   out_.place(if_false);
-  give(2, 0);
+  set_result(give(false));
   out_.place(after);
-  return out_.read(result, node.where);
+  return out_.read(result, where);
+}
+
+ExprId Lowering::either(ExprId condition, const std::function<ExprId(bool)>& give, Location where) {
+  const auto decide = [&](Pc if_true, Pc if_false, uint32_t result) {
+    branch(condition, if_true, if_false, result, where);
+  };
+  return selection(decide, give, where);
+}
+
+ExprId Lowering::only_if(ExprId condition, const std::function<ExprId()>& give, Location where) {
+  return either(condition, [&](bool holds) { return holds ? give() : out_.constant(0, where); }, where);
+}
+
+void Lowering::branch(ExprId condition, Pc if_true, Pc if_false, uint32_t selection, Location where) {
+  Instruction test{
+      .code = Code::kBranch, .where = where, .next = if_true, .other = if_false, .value = condition};
+  if (is_apart() && selection != kNone) {
+    test.number = selection;
+    test.text = kSelects;
+  }
+  out_.finish(std::move(test));
 }
 
 void Lowering::branch_on(const Node& node, Pc if_true, Pc if_false, uint32_t selection) {
   const bool is_logical = node.op == Op::kAnd || node.op == Op::kOr || node.op == Op::kNot;
   if (!is_logical || !needs_branches(node)) {
-    Instruction test{
-        .code = Code::kBranch, .where = node.where, .next = if_true, .other = if_false, .value = value(node)};
-    if (is_apart() && selection != kNone) {
-      test.number = selection;
-      test.text = kSelects;
-    }
-    out_.finish(std::move(test));
+    branch(value(node), if_true, if_false, selection, node.where);
   } else if (node.kind == Node::kQuantifier) {
     const bool all = node.op == Op::kAnd;
     const Unrolled values = unrolled(node);

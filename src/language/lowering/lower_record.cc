@@ -85,6 +85,77 @@ ExprId Lowering::make_record(const Record& record, const Node& call) {
   return sum;
 }
 
+const Record* Lowering::record_in(const Node& node) {
+  builder_.spend_term(node.where);
+  if (!is_apart()) {
+    return nullptr;
+  }
+  if (node.kind == Node::kOperator && node.op == Op::kCond) {
+    const Record* first = record_in(node.children[1]);
+    return first != nullptr ? first : record_in(node.children[2]);
+  }
+  if (node.kind == Node::kReference && node.owner.empty()) {
+    const Symbol* symbol = scope_->find(node.name.text);
+    return symbol != nullptr && is_split(*symbol) ? symbol->record : nullptr;
+  }
+  const auto is_fixed = [&](const Node& given) {
+    return given.kind == Node::kOption && is_constant(given.children[0]);
+  };
+  return std::ranges::all_of(node.children, is_fixed) ? nullptr : record_made_by(node, *scope_);
+}
+
+// A selection gives one value, so each field has its own, and so has each part of an arm that is evaluated.
+Lowering::Picked Lowering::pick_record(const Record& record, const Node& node, ExprId runs) {
+  const Location where = node.where;
+  Picked picked;
+  if (record_in(node) != &record) {
+    picked.whole = only_if(runs, [&] { return value(node); }, where);
+    for (const Field& field : record.fields) {
+      picked.fields[&field] = field_value(picked.whole, field, where);
+    }
+  } else if (node.kind != Node::kOperator) {
+    picked = {out_.constant(0, where), fields_of_arm(record, node, runs)};
+    for (const Field& field : record.fields) {
+      picked.whole =
+          out_.operation(Op::kAdd, where, picked.whole, field_share(picked.fields[&field], field, where));
+    }
+  } else {
+    const ExprId holds = only_if(runs, [&] { return out_.truth(value(node.children[0]), where); }, where);
+    const Picked yes = pick_record(record, node.children[1], holds);
+    const Picked no = pick_record(record, node.children[2], out_.operation(Op::kGt, where, runs, holds));
+    picked.whole = either(holds, [&](bool truth) { return (truth ? yes : no).whole; }, where);
+    for (const Field& field : record.fields) {
+      picked.fields[&field] =
+          either(holds, [&](bool truth) { return (truth ? yes : no).fields.at(&field); }, where);
+    }
+  }
+  return picked;
+}
+
+Lowering::Fields Lowering::fields_of_arm(const Record& record, const Node& arm, ExprId runs) {
+  const Location where = arm.where;
+  Fields fields;
+  if (arm.kind == Node::kCall) {
+    for (const auto& given : given_fields(record, arm)) {
+      const auto give = [&] { return fitted_field(value(*given.second), *given.first, given.second->where); };
+      fields[given.first] = only_if(runs, give, where);
+    }
+    for (const Field& field : record.fields) {
+      fields.try_emplace(&field, out_.constant(field.type.low, where));
+    }
+    return fields;
+  }
+  const Symbol& symbol = resolve(arm);
+  const bool is_array = !symbol.shape.empty() || !arm.children.empty();
+  const ExprId index = is_array ? only_if(runs, [&] { return index_into(symbol, arm); }, where) : kNone;
+  for (const Field& field : record.fields) {
+    const uint32_t variable = symbol.id + fields.size();
+    const auto give = [&] { return read_element(variable, index, where); };
+    fields[&field] = is_array ? only_if(runs, give, where) : give();
+  }
+  return fields;
+}
+
 void Lowering::assign_field(const Field& field, const Statement& statement) {
   const Node& target = statement.operands[0].owner[0];
   const Node& source = statement.operands[1];

@@ -58,6 +58,9 @@ void Lowering::set_variable(const Place& place, ExprId value, std::string subjec
   const auto known = fields_of_.find(value);
   const bool has_fields = known != fields_of_.end() && known->second.contains(fields.data());
   const ExprId whole = has_fields ? value : out_.keep(fitted, true);
+  if (has_fields && builder_.program.exprs[value].op == Op::kVar) {
+    out_.keep(fitted, false);  // A `?:` gave it, whose other arm may be any number.
+  }
   std::vector<ExprId> values;
   values.reserve(fields.size());
   for (const Field& field : fields) {

@@ -5,6 +5,7 @@
 // violation then comes before those steps, and they cannot change its value.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -44,6 +45,7 @@ class Lowering {
     const Symbol* symbol = nullptr;
     ExprId index = kNone;
   };
+  using Fields = std::map<const Field*, ExprId>;
   // Makes a scope the current one while it lives.
   class Entered {
    public:
@@ -119,6 +121,14 @@ class Lowering {
   ExprId fitted_field(ExprId value, const Field& field, Location where);
   ExprId field_share(ExprId fitted, const Field& field, Location where);  // Its part of the record's value.
   ExprId make_record(const Record& record, const Node& call);
+  // A `?:` between records, where values are apart. In an arm, nothing is evaluated unless it `runs`.
+  const Record* record_in(const Node& node);  // Null unless a field of its value can be apart.
+  struct Picked {
+    ExprId whole = kNone;
+    Fields fields;
+  };
+  Picked pick_record(const Record& record, const Node& node, ExprId runs);
+  Fields fields_of_arm(const Record& record, const Node& arm, ExprId runs);
   void assign_field(const Field& field, const Statement& statement);
   // These two take a node that has been lowered. The second refuses a record where another one belongs.
   uint32_t notation_of(const Node& node);
@@ -130,6 +140,12 @@ class Lowering {
   ExprId operation(const Node& node);
   ExprId quantified(const Node& node, Unrolled values);
   ExprId select(const Node& node);
+  // `give` lowers an arm, and `decide` the branches that lead to either.
+  using Decide = std::function<void(Pc if_true, Pc if_false, uint32_t selection)>;
+  ExprId selection(const Decide& decide, const std::function<ExprId(bool)>& give, Location where);
+  void branch(ExprId condition, Pc if_true, Pc if_false, uint32_t selection, Location where);
+  ExprId either(ExprId condition, const std::function<ExprId(bool)>& give, Location where);
+  ExprId only_if(ExprId condition, const std::function<ExprId()>& give, Location where);  // Otherwise 0.
   bool needs_branches(const Node& node);
   // `selection` is the temporary that the branches decide, if that is all they do.
   void branch_on(const Node& node, Pc if_true, Pc if_false, uint32_t selection = kNone);
@@ -179,7 +195,7 @@ class Lowering {
   Scope* scope_;
   std::vector<Frame> frames_;
   // Where values are apart: the expressions that are made of a record's fields, and those fields.
-  std::map<ExprId, std::map<const Field*, ExprId>> fields_of_;
+  std::map<ExprId, Fields> fields_of_;
   int64_t depth_ = 0;
   std::vector<uint32_t> held_;  // The locks of the atomic blocks around, from the outermost.
   const Node* latest_guard_ = nullptr;

@@ -7,10 +7,12 @@
 // and tells each instruction which it reads and sets. It does so before ranges are known, so an index still
 // depends on a load where small parameters leave it only one value.
 #include <algorithm>
+#include <array>
 #include <set>
 #include <utility>
 
 #include "language/flow_graph.h"
+#include "language/passes/appender.h"
 #include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
 #include "language/passes/surroundings.h"
@@ -20,34 +22,42 @@ namespace {
 
 class Dating {
  public:
-  Dating(const Program& program, Thread& thread)
+  Dating(Program& program, Thread& thread)
       : program_(program),
         thread_(thread),
         around_(program, thread),
         is_needed_(thread.code.size()),
         holds_dates_(program.arrays.size()),
         date_of_(thread.variables.size(), kNone) {
-    for (const Instruction& at : thread.code) sources_.push_back(ordering_sources(program, at));
+    for (const Instruction& at : thread.code) sources_.push_back(variables_of(ordering_sources(program, at)));
   }
 
   void run() {
     find_needs();
     while (spread_dates()) {
     }
-    std::vector<Instruction> code;
-    std::vector<Pc> moved_to;
+    std::vector<Pc> moved_to = {0};
     for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
-      moved_to.push_back(code.size());
-      add_with_dates(pc, code);
+      add_with_dates(pc);
+      moved_to.push_back(code_.size());
     }
-    for (Pc pc = 0; pc < code.size(); ++pc) {
-      for_each_target(code[pc], [&](Pc& target) { target = moved_to[target]; });
-      if (code[pc].code == Code::kDate) code[pc].next = pc + 1;
+    for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+      for_each_target(code_[moved_to[pc + 1] - 1], [&](Pc& target) { target = moved_to[target]; });
     }
-    thread_.code = std::move(code);
+    thread_.code = std::move(code_);
   }
 
  private:
+  // All that may count, whichever operands are picked.
+  std::set<uint32_t> variables_of(Sources sources) const {
+    for (const ExprId pick : sources.picks) {
+      for (const ExprId operand : {program_.exprs[pick].a, program_.exprs[pick].b}) {
+        sources.variables.merge(variables_of(ordering_sources(program_, operand)));
+      }
+    }
+    return std::move(sources.variables);
+  }
+
   // Works back from each index to the instructions that make it. A fence is later than every date.
   void find_needs() {
     const std::vector<Instruction>& code = thread_.code;
@@ -89,9 +99,9 @@ class Dating {
     }
   }
 
-  std::vector<uint32_t> dates_before(Pc pc) const {
+  std::vector<uint32_t> dates_of(const std::set<uint32_t>& variables) const {
     std::vector<uint32_t> dates;
-    for (const uint32_t variable : sources_[pc]) {
+    for (const uint32_t variable : variables) {
       if (date_of_[variable] != kNone) dates.push_back(date_of_[variable]);
     }
     return dates;
@@ -108,47 +118,91 @@ class Dating {
     for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
       const Instruction& at = thread_.code[pc];
       if (writes_word(at.code) && !holds_dates_[at.word.array] &&
-          (is_cpu_atomic(at.code) || (is_needed_[pc] && !dates_before(pc).empty()))) {
+          (is_cpu_atomic(at.code) || (is_needed_[pc] && !dates_of(sources_[pc]).empty()))) {
         has_spread = holds_dates_[at.word.array] = true;
       }
       if (is_needed_[pc] && at.variable != kNone && date_of_[at.variable] == kNone &&
-          (reads_dated_word(at) || !dates_before(pc).empty())) {
-        date_of_[at.variable] = thread_.dates.size();
-        thread_.dates.push_back(thread_.variables[at.variable].size);
+          (reads_dated_word(at) || !dates_of(sources_[pc]).empty())) {
+        date_of_[at.variable] = add_date(thread_.variables[at.variable].size);
         has_spread = true;
       }
     }
     return has_spread;
   }
 
-  void add_with_dates(Pc pc, std::vector<Instruction>& code) const {
-    Instruction at = thread_.code[pc];
-    const uint32_t date = is_needed_[pc] && at.variable != kNone ? date_of_[at.variable] : kNone;
-    const std::vector<uint32_t> after = dates_before(pc);
-    if (reads_dated_word(at) || at.code == Code::kStore) {
-      at.date = date;
-      if (is_needed_[pc] || at.code != Code::kStore) at.after = after;
-    } else if (date != kNone && (after != std::vector{date} || thread_.dates[date] > 1)) {
-      const Expr* read = at.code == Code::kAssign ? &program_.exprs[at.value] : nullptr;
-      code.push_back({.code = Code::kDate,
-                      .where = at.where,
-                      .in_guard = at.in_guard,
-                      .date = date,
-                      .after = after,
-                      .index = at.index,
-                      .value = read != nullptr && read->op == Op::kVar ? read->a : kNone});
-    }
-    if (at.code == Code::kAssign) at.last = kNone;
-    code.push_back(std::move(at));
+  uint32_t add_date(uint32_t size) {
+    thread_.dates.push_back(size);
+    return thread_.dates.size() - 1;
   }
 
-  const Program& program_;
+  void add_before(const Instruction& at, Instruction added) {
+    added.where = at.where;
+    added.in_guard = at.in_guard;
+    added.next = code_.size() + 1;
+    code_.push_back(std::move(added));
+  }
+
+  // Adds the code that works out the dates of the picks.
+  std::vector<uint32_t> dates_before(const Instruction& at, const Sources& sources) {
+    std::vector<uint32_t> dates = dates_of(sources.variables);
+    for (const ExprId pick : sources.picks) {
+      if (!dates_of(variables_of({.picks = {pick}})).empty())
+        dates.push_back(date_pick(at, program_.exprs[pick]));
+    }
+    return dates;
+  }
+
+  // Of equal operands, the code may give either.
+  uint32_t date_pick(const Instruction& at, Expr pick) {
+    const std::array operands = {pick.a, pick.b};
+    const std::vector<uint32_t> dates = {add_date(1), add_date(1)};
+    for (const int side : {0, 1}) {
+      add_before(at, {.code = Code::kDate,
+                      .date = dates[side],
+                      .after = dates_before(at, ordering_sources(program_, operands[side]))});
+    }
+    for (const int side : {0, 1}) {
+      const ExprId wins = Appender(program_, thread_)
+                              .add({.op = pick.op == Op::kMin ? Op::kLt : Op::kGt,
+                                    .a = operands[side],
+                                    .b = operands[1 - side],
+                                    .where = pick.where});
+      add_before(at, {.code = Code::kBranch, .other = static_cast<Pc>(code_.size() + 2), .value = wins});
+      add_before(at, {.code = Code::kDate, .date = dates[1 - side], .after = {dates[side]}});
+    }
+    add_before(at, {.code = Code::kDate, .number = 1, .date = dates[0], .after = dates});
+    return dates[0];
+  }
+
+  void add_with_dates(Pc pc) {
+    Instruction at = thread_.code[pc];
+    const uint32_t date = is_needed_[pc] && at.variable != kNone ? date_of_[at.variable] : kNone;
+    if (reads_dated_word(at) || (at.code == Code::kStore && is_needed_[pc])) {
+      at.date = date;
+      at.after = dates_before(at, ordering_sources(program_, at));
+    } else if (date != kNone) {
+      const std::vector<uint32_t> after = dates_before(at, ordering_sources(program_, at));
+      const bool copies = at.code == Code::kAssign && program_.exprs[at.value].op == Op::kVar;
+      if (after != std::vector{date} || thread_.dates[date] > 1) {
+        add_before(at, {.code = Code::kDate,
+                        .date = date,
+                        .after = after,
+                        .index = at.index,
+                        .value = copies ? program_.exprs[at.value].a : kNone});
+      }
+    }
+    if (at.code == Code::kAssign) at.last = kNone;
+    code_.push_back(std::move(at));
+  }
+
+  Program& program_;
   Thread& thread_;
   const Surroundings around_;
   std::vector<std::set<uint32_t>> sources_;  // By pc.
   std::vector<bool> is_needed_;              // By pc: an index may come of its result, or of what it stores.
   std::vector<bool> holds_dates_;            // By array: by the thread's own writes.
   std::vector<uint32_t> date_of_;            // By variable.
+  std::vector<Instruction> code_;            // With dates.
 };
 
 }  // namespace

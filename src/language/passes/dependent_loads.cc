@@ -14,11 +14,12 @@ namespace {
 
 constexpr size_t kMostInstructionsFollowed = 2'000;  // Each way from one load.
 
-void add_sources(const Program& program, ExprId id, bool counts, std::set<uint32_t>& sources) {
+void add_sources(const Program& program, ExprId id, bool counts, Sources& sources) {
   if (id == kNone) return;
   const Expr& expr = program.exprs[id];
   const bool selects = expr.op == Op::kNot || (expr.op >= Op::kMin && expr.op <= Op::kCond);
-  if (expr.op == Op::kVar) sources.insert(expr.value);
+  if (expr.op == Op::kVar) sources.variables.insert(expr.value);
+  if (!counts && (expr.op == Op::kMin || expr.op == Op::kMax)) sources.picks.push_back(id);
   if (!selects || counts) add_sources(program, expr.a, counts, sources);
   if (!selects) add_sources(program, expr.b, counts, sources);
 }
@@ -79,7 +80,7 @@ class DependentLoads {
   }
 
   bool depends(const Scalars& dependent, const Instruction& at) const {
-    const Scalars ordering = ordering_sources(program_, at);
+    const Scalars ordering = ordering_sources(program_, at).variables;
     return std::ranges::any_of(scalars_read(program_, thread_, at), [&](uint32_t scalar) {
       return dependent.contains(scalar) && (ordering.contains(scalar) || program_.old.loads_have_no_dates);
     });
@@ -147,9 +148,15 @@ class DependentLoads {
 
 }  // namespace
 
+Sources ordering_sources(const Program& program, ExprId id) {
+  Sources sources;
+  add_sources(program, id, false, sources);
+  return sources;
+}
+
 // The fields of a record that it packs were apart.
-std::set<uint32_t> ordering_sources(const Program& program, const Instruction& at) {
-  std::set<uint32_t> sources;
+Sources ordering_sources(const Program& program, const Instruction& at) {
+  Sources sources;
   add_sources(program, at.word.index, false, sources);
   if (at.code == Code::kStore) add_sources(program, at.value, false, sources);
   if (at.code == Code::kAssign && at.text != kPacks) {

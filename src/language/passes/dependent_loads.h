@@ -10,6 +10,7 @@
 
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "language/program.h"
 
@@ -18,10 +19,14 @@ namespace ringcheck::language {
 // The text of such a fence, which orders no test.
 inline constexpr std::string_view kDependency = "dependency";
 
-// The variables on which the instruction's result or stored value depends, in a way that orders a later load.
-// A comparison, `!`, `min` and `max` give no such order: they compile to a branch or a conditional select,
-// and Arm orders only stores behind those.
-std::set<uint32_t> ordering_sources(const Program& program, const Instruction& at);
+// What a value depends on, in a way that orders a later load. A comparison and `!` give no such order: they
+// compile to a branch or a conditional select, and Arm orders only stores behind those.
+struct Sources {
+  std::set<uint32_t> variables;
+  std::vector<ExprId> picks;  // Each `min` and `max`, which depends only on the operand that it gives.
+};
+Sources ordering_sources(const Program& program, ExprId id);
+Sources ordering_sources(const Program& program, const Instruction& at);  // Of its result or stored value.
 
 // Values must be apart. The flow must be simplified, and stays so.
 void order_dependent_loads(const Program& program, Thread& thread);

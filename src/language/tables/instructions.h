@@ -22,7 +22,7 @@ enum class Code : uint8_t {
   kAwait,  // Marks the start of an await's condition. A thread rests here only if it can never pass.
   kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
   kDate,   // Element `index` of `date` = the latest of `after`, and of element `value` of an array among
-           // those.
+           // those. If `number` is 1, it is the earliest.
   kEnd,    // The thread has ended, and rests here.
 
   // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.

@@ -41,13 +41,13 @@ uint32_t latest_date(const ThreadState& thread) {
 uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thread, int64_t element) {
   const Dates& dates = fabric.stale().dates(thread);
   if (dates.empty()) return 0;
-  uint32_t latest = 0;
-  for (const uint32_t date : fabric.instruction(state, thread).after) {
+  const Instruction& at = fabric.instruction(state, thread);
+  std::set<uint32_t> all;
+  for (const uint32_t date : at.after) {
     const bool is_array = fabric.program().threads[thread].dates[date] > 1;
-    latest =
-        std::max(latest, state.threads[thread].dates[dates.of_variables[date] + (is_array ? element : 0)]);
+    all.insert(state.threads[thread].dates[dates.of_variables[date] + (is_array ? element : 0)]);
   }
-  return latest;
+  return all.empty() ? 0 : gives_earliest_date(at) ? *all.begin() : *all.rbegin();
 }
 
 void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t element) {
