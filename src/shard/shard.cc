@@ -30,6 +30,12 @@ void keep_least(LevelSummary& summary, const StateFinding& finding) {
   if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
 }
 
+void add_points(std::span<const uint8_t> flags, std::vector<uint8_t>& reached) {
+  reached.resize(flags.size());
+  std::ranges::transform(flags, reached, reached.begin(),
+                         [](uint8_t flag, uint8_t known) { return (flag | known) != 0 ? kReached : 0; });
+}
+
 }  // namespace
 
 double collision_probability(uint64_t states) {
@@ -139,6 +145,7 @@ std::optional<Expansion> Shard::Impl::expand_batch() {
       throw;
     }
     level.given_up = {batch_rank(), error.what()};
+    ++level.alarms;
   }
   batch_state_ = BatchState::kRefused;
   return std::nullopt;
@@ -156,6 +163,8 @@ void Shard::Impl::take_expansion(const Expansion& expansion) {
   if (!expansion.unfinished) level.expanded += partitions.fingerprinter().tally(batch_);
   level.transitions += expansion.records.size() / stride;
   level.work += expansion.work;
+  level.alarms += !expansion.findings.empty() || expander->suspect() ? 1 : 0;
+  if (!expansion.unfinished) add_points(expander->coverage(), reached);
   StateFinding candidate;
   for (const Finding& finding : expansion.findings) {
     const auto state = batch_.subspan(finding.record * stride, stride);
@@ -365,5 +374,11 @@ void Shard::set_memory_budget(size_t bytes) { impl_->partitions.arena.set_budget
 void Shard::be_frugal() { impl_->partitions.arena.is_frugal = true; }
 
 Expander& Shard::expander() { return *impl_->expander; }
+
+std::vector<uint8_t> Shard::coverage() const {
+  std::vector<uint8_t> reached = impl_->reached;
+  add_points(impl_->expander->coverage(), reached);
+  return reached;
+}
 
 }  // namespace ringcheck

@@ -68,6 +68,8 @@ struct StateFinding {
 
 inline constexpr uint64_t kNoProgress = std::numeric_limits<uint64_t>::max();
 
+inline constexpr uint8_t kReached = 0xff;  // See Shard::coverage().
+
 // A step that passed a limit of the language.
 struct GivenUp {
   uint64_t rank = 0;  // A hash of its state if the level is expanded singly, and otherwise 0.
@@ -89,6 +91,8 @@ struct LevelSummary {
   std::optional<StateFinding> least_finding;  // Among the states expanded.
   // From then on the shard only checks the states of no lesser rank, so `found` is not whole.
   std::optional<GivenUp> given_up;
+  // The calls of the expander that left a finding or a suspect, or gave up. It shows if those are lost.
+  uint64_t alarms = 0;
 };
 
 struct ShardOptions {
@@ -255,6 +259,8 @@ class Shard {
 
   // For coverage(), and for walking back a trace.
   Expander& expander();
+  // As Expander::coverage(), but a point that is reached has every bit set, so that no one flip clears it.
+  std::vector<uint8_t> coverage() const;
 
  private:
   class Impl;

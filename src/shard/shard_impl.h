@@ -30,6 +30,7 @@ class Shard::Impl {
   shard::Partitions partitions;
   uint64_t frontier_states = 0;
   bool singly = false;
+  std::vector<uint8_t> reached;  // The expander's coverage after its last whole batch, as Shard::coverage().
 
   // The open level.
   bool level_started = false;

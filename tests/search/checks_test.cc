@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "search/answers.h"
+#include "search/common/ledger.h"
 #include "search/links/frame.h"
 #include "search/test_group.h"
 #include "support/meddled_model.h"
@@ -83,6 +84,54 @@ TEST(Checks, AFlippedBitChangesNoAnswerAndNamesItsMember) {
       }
     }
   }
+}
+
+// The last point is set by the first batch that reaches it, and cleared before every later one has ended.
+TEST(Checks, AFlippedBitLosesNoCoveragePoint) {
+  const LanesOptions lanes{.lanes = 3, .length = 20, .is_tree = true};
+  MemberConfig config = small_config();
+  config.tuning.slice_states = 1;
+  config.limits.stop_points = {lanes.lanes};
+  bool was_reached = false;
+  const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+    const Expansion expansion = real.expand(records);
+    auto& flag = const_cast<uint8_t&>(real.coverage()[lanes.lanes]);
+    if (was_reached) flag = 0;
+    was_reached |= flag != 0;
+    return expansion;
+  };
+  for (const uint32_t members : {1, 3}) {
+    was_reached = false;
+    TestGroup group(std::make_shared<MeddledModel>(lanes_model(lanes), expand), config);
+    group.add_members(members);
+    group.assign();
+    expect_same_answer(group.finish(), on_one_thread(lanes, config.limits));
+  }
+}
+
+// It is lost once, in the next batch of its level, as a finding could be.
+TEST(Checks, ASuspectThatIsLostFailsACheck) {
+  const LanesOptions lanes{.lanes = 3, .length = 10, .undecided_at = {{4, 4, 4}}};
+  MemberConfig config = calm_config();
+  config.tuning.slice_states = 1;
+  bool lost = false;
+  const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+    if (real.suspect() && !std::exchange(lost, true)) real.begin_levels(false);
+    return real.expand(records);
+  };
+  TestGroup group(std::make_shared<MeddledModel>(lanes_model(lanes), expand), config);
+  group.add_members(1);
+  group.assign();
+  EXPECT_EQ(group.finish().cause, Cause::kMaybeStuck);
+  EXPECT_EQ(group.leader().status().failed_checks, 1);
+}
+
+TEST(Checks, AnEndingThatHasLostItsTrailIsNotSafe) {
+  search::Knowledge knowledge{search::Ledger(1)};
+  knowledge.ledger.record(0, {.states = {1, 7}});
+  knowledge.ledger.record(1, {});
+  EXPECT_EQ(knowledge.outcome_of({.levels = 1}).verdict, Verdict::kSafe);
+  EXPECT_EQ(knowledge.outcome_of({.levels = 1, .has_trail = true}).cause, Cause::kUnsound);
 }
 
 TEST(Checks, AFlippedStateIsNoErrorInTheVariant) {

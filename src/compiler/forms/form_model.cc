@@ -133,7 +133,7 @@ class FormExpander final : public Expander {
       steps_.clear();
       failure_.reset();
       is_unsure_ = false;
-      std::fill(reached_ + first_doubt(program_), reached_ + program_.points.count, 0);
+      clear_doubts();
       record_ = tasks_.back().of;
       is_start_ ? start_threads() : collect(begin_inner());
     } else {
@@ -141,8 +141,11 @@ class FormExpander final : public Expander {
     }
     if (!is_running_) {
       finish_case();
+      clear_doubts();  // They are no part of the search's coverage.
     }
   }
+
+  void clear_doubts() { std::fill(reached_ + first_doubt(program_), reached_ + program_.points.count, 0); }
 
   Expansion begin_inner() {
     inner_->begin_levels(!may_be_least_suspect());

@@ -132,10 +132,10 @@ bool Coverage::knows(std::span<const uint8_t> reached, uint32_t level) const {
                             [&](uint8_t flag, uint32_t first) { return flag == 0 || first <= level; });
 }
 
-std::vector<uint8_t> Coverage::reached_before(uint32_t level) const {
+std::vector<uint8_t> Coverage::reached_before(uint32_t level, uint8_t flag) const {
   std::vector<uint8_t> reached;
   reached.reserve(first_levels.size());
-  for (const uint32_t first : first_levels) reached.push_back(first < level ? 1 : 0);
+  for (const uint32_t first : first_levels) reached.push_back(first < level ? flag : 0);
   return reached;
 }
 
@@ -216,7 +216,8 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
         *undecided_depth);
     outcome.cause = Cause::kMaybeStuck;
   }
-  if (outcome.reason.empty() && !end.trail && !ran_to_its_end(ledger, outcome.level_widths)) {
+  if (outcome.reason.empty() && !end.trail &&
+      (end.has_trail || !ran_to_its_end(ledger, outcome.level_widths))) {
     outcome.reason =
         "the search failed its own checks: its levels do not lead from one initial state to an end";
     outcome.cause = Cause::kUnsound;

@@ -87,6 +87,7 @@ struct Ending {
   std::string reason;   // Empty unless the search stopped short.
   std::optional<Trail> trail;
   Cause cause = Cause::kNone;  // Of the reason.
+  bool has_trail = false;      // Said twice, so that one flipped bit cannot make it `safe`.
 };
 
 // What has happened to the job, which a new leader inherits. No answer depends on it.
@@ -116,7 +117,7 @@ struct Coverage {
   }
   // Whether add() would change nothing.
   bool knows(std::span<const uint8_t> reached, uint32_t level) const;
-  std::vector<uint8_t> reached_before(uint32_t level) const;
+  std::vector<uint8_t> reached_before(uint32_t level, uint8_t flag = 1) const;
 };
 
 // What one member knows, less the rows that the receiver has.

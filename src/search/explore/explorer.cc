@@ -161,9 +161,12 @@ RoundReport Explorer::make_report() {
     report.finding = std::move(summary.least_finding);
     report.given_up = std::move(summary.given_up);
     report.suspect = shard_.expander().suspect();
-    if (const auto reached = shard_.expander().coverage(); !knowledge_.coverage.knows(reached, level_)) {
-      report.coverage.assign(reached.begin(), reached.end());
+    report.alarms = summary.alarms;
+    if (auto reached = shard_.coverage(); !knowledge_.coverage.knows(reached, level_)) {
+      report.coverage = std::move(reached);
     }
+  } else if (ending_) {
+    report.coverage = knowledge_.coverage.reached_before(ending_->levels, kReached);
   }
   return report;
 }
@@ -173,6 +176,7 @@ void Explorer::close_round(const RoundReport& all) {
   if (!end_.check(all.members == all_members_, "a level closed without one report from each member") ||
       !end_.check(all.unprobed == 0, "a level's successors were not all looked up") ||
       !end_.check(all.in_transit == 0, "a successor changed on its way between members") ||
+      !end_.check(heeds_alarms(), "a finding changed in memory") ||
       !end_.check(knowledge_.ledger.record(level_, row), "a level differs from its row in the ledger")) {
     return;
   }
@@ -261,6 +265,7 @@ void Explorer::close_audit(const RoundReport& all) {
     if (all.frontier.count == 0) {
       ending_->reason.clear();  // The limit was passed in the last level.
     }
+    knowledge_.coverage.add(all.coverage, ending_->levels - 1);  // Each member makes up for another's loss.
     knowledge_.ending = ending_;
     knowledge_.history.fit = {epoch_.plan.members, share_.layout.partitions};
   } else {
@@ -295,6 +300,7 @@ void Explorer::close_level(const RoundReport& all) {
   if (!all.given_up && !knowledge_.ending) {
     knowledge_.coverage.add(all.coverage, level_);
   }
+  alarms_ = all.alarms;
   ending_ = ending_after(all);
   if (all.frontier.count > 0) {
     transitions_ = all.transitions;
@@ -333,6 +339,9 @@ void Explorer::advance() {
   }
 }
 
+// Whatever raised an alarm in the last level has ruled `safe` out, unless a flipped bit has lost it since.
+bool Explorer::heeds_alarms() const { return alarms_ == 0 || undecided_ || (ending_ && ending_->trail); }
+
 bool Explorer::reaches_trail() const {
   const std::optional<Ending>& known = knowledge_.ending;
   return known && level_ >= waypoint_before(*known->trail);
@@ -349,7 +358,9 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
     if (!limits.traces) {
       trail.steps.resize(trail.steps.size() + std::exchange(trail.level, 0));
     }
-    return Ending{static_cast<uint32_t>(trail.level + trail.steps.size() + 1), "", trail};
+    return Ending{.levels = static_cast<uint32_t>(trail.level + trail.steps.size() + 1),
+                  .trail = trail,
+                  .has_trail = true};
   }
   if (all.frontier.count == 0) {
     return Ending{level};

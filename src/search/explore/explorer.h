@@ -50,6 +50,7 @@ class Explorer {
   void choose_grid(uint64_t width);
   void consider_claims(uint64_t last_width, uint64_t successors);
   bool save_some(bool idle);
+  bool heeds_alarms() const;
   bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;
 
@@ -92,6 +93,7 @@ class Explorer {
   uint64_t in_transit_ = 0;
   uint64_t transitions_ = 0;
   bool undecided_ = false;
+  uint64_t alarms_ = 0;
 };
 
 }  // namespace ringcheck::search

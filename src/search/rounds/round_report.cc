@@ -37,6 +37,7 @@ void RoundReport::merge(const RoundReport& other) {
   keep_least(finding, other.finding);
   keep_least(suspect, other.suspect);
   keep_least(given_up, other.given_up);
+  alarms += other.alarms;
   coverage.resize(std::max(coverage.size(), other.coverage.size()));
   std::ranges::transform(other.coverage, coverage, coverage.begin(), std::bit_or{});
   for (const auto& [distance, count] : other.distances) {

@@ -59,7 +59,9 @@ struct RoundReport {
   std::optional<StateFinding> finding;
   std::optional<Suspect> suspect;
   std::optional<GivenUp> given_up;
-  std::vector<uint8_t> coverage;  // Empty unless it has something new.
+  uint64_t alarms = 0;  // As in LevelSummary.
+  // As Shard::coverage(), if it has something new. In the audit before a verdict, all that the member knows.
+  std::vector<uint8_t> coverage;
 
   // In a walk.
   std::map<uint32_t, uint64_t> distances;  // How many of the nearest states are at each.
