@@ -47,6 +47,7 @@ void start_afresh(State& state, JobEntry& job, WorkerEntry& leader, const std::s
   state.note_outcome(job, std::nullopt);
   job.note.finding.clear();
   job.note.fit = {};
+  job.note.walk.clear();
   job.progress = {};
 }
 

@@ -85,6 +85,7 @@ void take_task(State& state, WorkerEntry& worker, const TaskReport& task) {
   if (job == nullptr) return state.order(worker, Forget{task.job});
   if (job->note.identity == task.identity) {
     if (task.leader) state.note_finding(*job, task.status.finding, task.status.fit);
+    state.note_walk(*job, task.status.walk);
     begin_again_if_unnamed(state, *job, task.saved_names);
   }
   if (job->note.identity != task.identity) {

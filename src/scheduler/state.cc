@@ -318,6 +318,7 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   // Other numbers share the states out otherwise, which may suit where luck was needed.
   const Fit& fit = job.note.fit;
   assignment.fitted_partitions = job.retries % 2 == 0 ? fit.partitions : fit.members * (job.retries / 2 + 1);
+  assignment.walk = job.note.walk;
   assignment.losses_per_worker_s = job.told_losses = losses;
   group->trial = !job.is_large();
   group->recoveries = job.note.recoveries;
@@ -361,6 +362,12 @@ void State::note_finding(JobEntry& job, const std::string& finding, Fit fit) {
   job.note.fit = fit;
   unsaved.insert({Record::kNote, job.id()});
   notes_are_urgent = true;
+}
+
+void State::note_walk(JobEntry& job, const std::vector<uint8_t>& walk) {
+  if (walk.size() <= job.note.walk.size()) return;
+  job.note.walk = walk;
+  unsaved.insert({Record::kNote, job.id()});
 }
 
 void State::note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome) {

@@ -170,6 +170,7 @@ struct JobNote {
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   Fit fit;                     // Likewise.
+  std::vector<uint8_t> walk;   // Likewise.
   std::vector<uint8_t> found;  // SearchEntry::found, unless that is too long.
 };
 
@@ -386,6 +387,7 @@ struct State {
 
   // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.
   void note_finding(JobEntry& job, const std::string& finding, Fit fit = {});
+  void note_walk(JobEntry& job, const std::vector<uint8_t>& walk);
   void note_outcome(JobEntry& job, std::optional<SearchOutcome> outcome);
 
   // Ends the search and queues the result to be saved. The logs stay until it is.

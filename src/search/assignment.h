@@ -76,6 +76,7 @@ struct Assignment {
   bool last_try = false;  // If the group runs out of room, it will get no more members.
   // If not 0, the job has fitted before, and a search that starts afresh tries so many partitions first.
   uint32_t fitted_partitions = 0;
+  std::vector<uint8_t> walk;  // The longest MemberStatus::walk of this search, if any.
 };
 
 enum class MemberPhase : uint8_t {
@@ -103,7 +104,10 @@ struct MemberStatus {
   uint32_t traced_steps = 0;
   // Once a violation is found that will get a trace, its kind and depth, as a clause.
   std::string finding;
-  Fit fit;                                    // Of the group that found it.
+  Fit fit;  // Of the group that found it.
+  // From the leader, unless it is too long: the ledger, and the trace as far as it has been walked. It grows
+  // with each hop. A group that has only this need search no further than the next waypoint.
+  std::vector<uint8_t> walk;
   uint32_t level = 0;                         // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;                        // In the closed levels.
   uint64_t width = 0;                         // Of the last closed level.

@@ -36,6 +36,16 @@ std::string finding_in(const search::Knowledge& knowledge) {
   return ending && ending->trail ? finding_text(ending->trail->kind, ending->levels - 1) : "";
 }
 
+// It is in each of the leader's reports, and in the job's note.
+std::vector<uint8_t> walk_in(const search::Knowledge& knowledge) {
+  constexpr uint32_t kMostLevels = 1024;
+  if (knowledge.ledger.size() > kMostLevels) return {};
+  search::News news = knowledge.news_from(0);
+  news.history = {};
+  const std::string bytes = search::encode(news);
+  return {bytes.begin(), bytes.end()};
+}
+
 }  // namespace
 
 std::string finding_text(ViolationKind kind, uint32_t depth) {
@@ -245,6 +255,7 @@ MemberStatus Member::Parts::status() const {
       .traced_steps = traces ? static_cast<uint32_t>(knowledge.ending->trail->steps.size()) : 0,
       .finding = setup.config.limits.traces ? finding_in(knowledge) : "",
       .fit = knowledge.history.fit,
+      .walk = traces && setup.config.limits.traces && leads() ? walk_in(knowledge) : std::vector<uint8_t>(),
       .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,

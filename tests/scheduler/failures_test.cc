@@ -149,7 +149,7 @@ class Room : public Blame {
 
   // The next scheduler and the next members know of it only by the job's note.
   void find_violation_and_lose_it(Fit fit) {
-    reach({.phase = MemberPhase::kTracing, .finding = "a violation was found", .fit = fit});
+    reach({.phase = MemberPhase::kTracing, .finding = "a violation was found", .fit = fit, .walk = {7, 8}});
     run_for(2000);
     task().status = {};
     change_scheduler();
@@ -166,6 +166,20 @@ TEST_F(Room, AJobThatHasFoundItsViolationTriesManyTimesAsItFitted) {
     EXPECT_EQ(assignment.fitted_partitions, tries % 2 == 0 ? 14 : tries / 2 + 1);
   EXPECT_EQ(tries, 16);
   EXPECT_THAT(saved[job], HasSubstr("a violation was found"));
+}
+
+TEST_F(Room, TheLongestWalkOutlastsTheGroupAndTheSchedulerButNotAFailedReplay) {
+  add_workers({4});
+  submit();
+  find_violation_and_lose_it({.members = 1, .partitions = 14});
+  reach({.finding = "a violation was found", .walk = {9}});
+  ASSERT_EQ(run_out_of_room(), 1);
+  EXPECT_THAT(assignment.walk, testing::ElementsAre(7, 8));
+  add_workers({4});
+  reach({});
+  fail(Failed::kUnsound);
+  run_for(5000);
+  EXPECT_THAT(assignment.walk, testing::IsEmpty());
 }
 
 TEST_F(Room, AJobThatHasFoundItsViolationWaitsForAsManyWorkersAsItHad) {

@@ -1,5 +1,6 @@
 // A trace is the same however the job was searched, and whatever is lost while it is walked.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
@@ -128,6 +129,41 @@ TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
   }
   group.assign();
   expect_same_answer(group.finish(), on_one_thread(far_violation()));
+}
+
+// Every member is lost with its disk as the walk begins, and the next has so many percent of the memory that
+// the search took.
+std::optional<SearchOutcome> walk_after_total_loss(const LanesOptions& lanes, uint64_t percent, bool noted) {
+  TestGroup group(lanes_model(lanes), calm_config());
+  group.add_members(1);
+  group.assign();
+  uint64_t peak_bytes = 0;
+  group.run_until([&] {
+    const MemberStatus status = group.leader().status();
+    peak_bytes = std::max(peak_bytes, status.memory_bytes);
+    return !status.finding.empty();
+  });
+  if (noted) group.assignment.walk = group.leader().status().walk;
+  group.kill(group.assignment.leader);
+  group.config.memory_bytes = peak_bytes * percent / 100;
+  group.add_members(1);
+  group.assign();
+  group.run_until([&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; });
+  return group.leader().outcome();
+}
+
+// Its last waypoint is level 16, and five sixths of its states are beyond that.
+LanesOptions late_peak() { return {.lanes = 6, .length = 12, .violation_at = {{4, 4, 4, 4, 4, 4}}}; }
+
+TEST(Tracing, ANotedWalkSparesANewGroupTheLevelsBeyondItsWaypoint) {
+  EXPECT_FALSE(walk_after_total_loss(late_peak(), 30, false));
+  expect_same_answer(walk_after_total_loss(late_peak(), 30, true).value(), on_one_thread(late_peak()));
+}
+
+// An expected failure: journal/bugs/jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md.
+TEST(Tracing, KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain) {
+  const std::optional<SearchOutcome> outcome = walk_after_total_loss(late_peak(), 4, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome) << "no trace", "no trace");
 }
 
 TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {

@@ -62,7 +62,8 @@ Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgre
       established_(established),
       previous_(previous),
       last_try_(assignment.last_try),
-      fitted_partitions_(std::min(assignment.fitted_partitions, kMaxPartitions)) {
+      fitted_partitions_(std::min(assignment.fitted_partitions, kMaxPartitions)),
+      walk_(assignment.walk.begin(), assignment.walk.end()) {
   std::vector<MemberId>& participants = survey_.participants = ordered_like(previous, assignment.members);
   survey_.members = participants.size();
   survey_.suspend = assignment.suspend;
@@ -305,6 +306,9 @@ void Leader::judge_survey() {
   // the leader's will refuse the plan, as a failed check.
   for (const Inventory& inventory : survey_.inventories) {
     knowledge_.learn(inventory.news, setup_.model->state_words());
+  }
+  if (const std::optional<News> noted = decode<News>(walk_)) {
+    knowledge_.learn(*noted, setup_.model->state_words());
   }
   if (knowledge_.settled()) {
     return;

@@ -80,6 +80,7 @@ class Leader {
   std::set<MemberId> unhelpful_;             // Their rows do not continue the ledger.
   bool last_try_;
   uint32_t fitted_partitions_;
+  std::string walk_;  // As in Assignment.
   bool planned_ = false;
   uint32_t wanted_members_ = 0;
   std::vector<MemberId> slow_;
