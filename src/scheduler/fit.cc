@@ -35,11 +35,7 @@ bool drop_logs(State& state, WorkerEntry& worker, int64_t most_served_ms = INT64
   }
   if (least == nullptr || least->note.served_ms > most_served_ms) return false;
   state.host.log(fmt::format("job {} loses its logs on {}, whose disk is needed", least->id(), worker.name));
-  state.forget(*least, worker);
-  if (worker.draining) {
-    state.add_holder(*least, worker);
-    least->holders.at(worker.name).cleared = true;
-  }
+  state.clear_logs(*least, worker);
   worker.cleared_ms = state.now_ms;
   return true;
 }

@@ -229,7 +229,7 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
     if (JobEntry* job = state.find(id); job == nullptr) {
       state.order(worker, Forget{id});
     } else if (job->member_on(worker) == nullptr) {
-      state.add_holder(*job, worker);
+      take_logs(state, *job, worker);
     }
   }
 }

@@ -37,6 +37,14 @@ bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names) {
   return true;
 }
 
+void take_logs(State& state, JobEntry& job, WorkerEntry& worker) {
+  const auto is_it = [&](const WorkerIdentity& named) {
+    return named.name == worker.name || named.id == worker.lasting_id;
+  };
+  if (job.result || std::ranges::any_of(job.note.searched_by, is_it)) return state.add_holder(job, worker);
+  state.clear_logs(job, worker);
+}
+
 bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
   if (!state.revoked.covers(worker)) return false;
   state.turned_away[worker] = state.now_ms;

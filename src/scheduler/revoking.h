@@ -13,6 +13,10 @@ void expel_revoked(State& state);
 // whose work is in that search, so the job begins again. False if it goes on.
 bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names);
 
+// For a worker that has logs of the job. Unless the note names it, nobody knows whose states are in them, as
+// that note may have been lost. They are then deleted.
+void take_logs(State& state, JobEntry& job, WorkerEntry& worker);
+
 // Refuses the worker if it is revoked, and says whether it did.
 bool turn_away(State& state, LinkId link, const WorkerIdentity& worker);
 

@@ -296,6 +296,13 @@ void State::forget(JobEntry& job, WorkerEntry& worker) {
   remove_holder(job, worker);
 }
 
+void State::clear_logs(JobEntry& job, WorkerEntry& worker) {
+  forget(job, worker);
+  if (!worker.draining) return;
+  add_holder(job, worker);
+  job.holders.at(worker.name).cleared = true;
+}
+
 void State::forget_holders(JobEntry& job) {
   while (!job.holders.empty()) forget(job, *job.holders.begin()->second.worker);
 }

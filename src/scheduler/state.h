@@ -379,6 +379,7 @@ struct State {
   void remove_holder(JobEntry& job, WorkerEntry& worker);
   // Has the holder, or all of them, delete the job's logs.
   void forget(JobEntry& job, WorkerEntry& worker);
+  void clear_logs(JobEntry& job, WorkerEntry& worker);  // The job may still return to a worker that drains.
   void forget_holders(JobEntry& job);
 
   // Tells a group that has changed what it is now. No worker gets another's work before the store has the

@@ -76,6 +76,22 @@ TEST_F(Revoking, AJobWhoseNoteIsLostBeginsAgain) {
   }
 }
 
+// Their logs may hold the states of a third worker, which had left the job.
+TEST_F(Revoking, MembersThatRestartKeepTheirLogsOnlyIfTheNoteNamesThem) {
+  add_workers({4, 4});
+  for (const bool note_is_lost : {false, true}) {
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 2});
+    run_for(300);
+    for (auto& [link, report] : reports) report = {.logs = {job}};
+    if (note_is_lost) note.clear();
+    change_scheduler();
+    for (const auto& [link, report] : reports) EXPECT_EQ(report.logs.empty(), note_is_lost);
+    run_for(5000);
+    finish();
+    EXPECT_TRUE(saved.contains(job));
+  }
+}
+
 TEST_F(Revoking, AFoundViolationIsReplayedElsewhere) {
   add_workers({4, 4});
   submit();
