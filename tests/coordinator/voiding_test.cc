@@ -79,6 +79,24 @@ TEST_F(Voiding, JobsThatReusedItWaitForItsNewVerdict) {
   EXPECT_EQ(*index.find(second)->searched_by->at(0), good);
 }
 
+TEST_F(Voiding, AnyRevocationVoidsAReusedSafeWhoseSourceIsLost) {
+  const JobId lost_its_ending = add("a");
+  const JobId of_lost_ending = add("a");
+  const JobId of_lost_job = add("b");
+  index.apply({.endings = {reused_by(of_lost_ending, {.job = lost_its_ending, .verdict = "safe"}),
+                           reused_by(of_lost_job, {.job = 99, .verdict = "safe"})}});
+  const JobId of_that = reuse("b");
+  end(lost_its_ending, "safe", {good});
+  ASSERT_THAT(feed.next(index), IsEmpty());
+  revoke({.ids = {bad.id}});
+  EXPECT_THAT(index.unfinished(), ElementsAre(of_lost_ending, of_lost_job, of_that));
+  EXPECT_EQ(index.reusable("b", ""), nullptr);
+  EXPECT_THAT(feed.next(index), ElementsAre(of_lost_ending, of_lost_job));
+  end(of_lost_ending, "safe", {good});
+  end(of_lost_job, "safe", {good});
+  EXPECT_THAT(index.unfinished(), IsEmpty());
+}
+
 TEST_F(Voiding, TheyRunThemselvesIfItGetsNone) {
   end(add("a"), "safe", {bad});
   const JobId second = reuse("a");

@@ -89,7 +89,10 @@ void JobIndex::end(SavedResult ending) {
   }
   if (!ending.trace.empty()) blobs_.insert(ending.trace);
   if (!ending.cut_short) job.early.reset();
-  if (const Job* source = find(ending.reused_from)) {
+  const Job* source = find(ending.reused_from);
+  job.names_are_lost =
+      ending.reused_from != 0 && (source == nullptr || !source->ending || source->names_are_lost);
+  if (source != nullptr) {
     job.searched_by = source->searched_by;
   } else if (!ending.searched_by.empty()) {
     std::vector<const WorkerIdentity*> workers;
@@ -126,7 +129,12 @@ void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
 
 // A violation stands, since anyone can replay its trace.
 bool JobIndex::void_if_revoked(Job& job) {
-  if (!job.ending || job.ending->verdict != "safe" || !job.searched_by) return false;
+  if (!job.ending || job.ending->verdict != "safe") return false;
+  if (job.names_are_lost && revoked_workers_ != RevokedWorkers()) {
+    void_ending(job, "");
+    return true;
+  }
+  if (!job.searched_by) return false;
   const auto revoked = std::ranges::find_if(
       *job.searched_by, [&](const WorkerIdentity* worker) { return revoked_workers_.covers(*worker); });
   if (revoked == job.searched_by->end()) return false;
@@ -150,7 +158,7 @@ void JobIndex::void_if_run_again(JobId id, std::optional<uint32_t> attempt) {
 
 void JobIndex::void_ending(Job& job, const std::string& worker) {
   const JobId id = job.submission.job;
-  if (const JobId source = job.ending->reused_from; source != 0) {
+  if (const JobId source = job.ending->reused_from; unfinished_.contains(source)) {
     follows_.insert(id);
     followers_.emplace(source, id);
   } else {

@@ -29,6 +29,7 @@ struct Job {
   std::optional<EarlyTrace> early;  // The shortest, unless it has ended with a violation of its own.
   // Of its ending, or the one that it reuses; null if that names none. They last as long as the index.
   std::shared_ptr<const std::vector<const WorkerIdentity*>> searched_by;
+  bool names_are_lost = false;  // With the entry of the ending that it reuses. Any revocation then voids it.
   std::shared_ptr<const VoidedResult> voided;
 
   // Only an ending of this attempt or a later one counts.
