@@ -258,7 +258,7 @@ Response Api::revoke(const Request& request) {
   if (body.contains("workers")) {
     const Fields fields(body, {"workers", "undo"});
     return revoke_workers(request, fields.texts("workers", kMaxWorkersInRequest),
-                          fields.flag("undo").value_or(false));
+                          fields.flag("undo").value_or(false), json::object());
   }
   const std::string user = Fields(body, {"user"}).text("user", 1024).value_or("");
   check_user_name(user);
@@ -267,6 +267,7 @@ Response Api::revoke(const Request& request) {
   const Revocation revocation{user, time_of_revocation_ms(request)};
   request.check_wanted();
   store_.revoke(revocation);
+  if (names_only_a_worker(user)) return revoke_workers(request, {user}, false, {{"user", user}});
   return saved_response({{"user", user}});
 }
 

@@ -45,7 +45,9 @@ class Api final : public HttpService {
   Response workers(const Request& request);
   Response drain(const Request& request);
   Response revoke(const Request& request);
-  Response revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo);
+  Response revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
+                          nlohmann::json answer);
+  bool names_only_a_worker(const std::string& name);
   Response cluster(const Request& request);
   Response metrics(const Request& request);
   nlohmann::json cluster_object(const Caller& caller, bool confirmed) const;

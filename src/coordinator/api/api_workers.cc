@@ -35,12 +35,27 @@ WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdent
 
 }  // namespace
 
-Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo) {
-  const json answer = ask_scheduler({{"ask", "identify"}, {"workers", words}});
-  if (!answer.contains("identities"))
+// Whoever gives such a name as a user's distrusts that worker, and must not be told that all is done while
+// its verdicts stand. A worker that has taken the name of a user with jobs is left alone.
+bool Api::names_only_a_worker(const std::string& name) {
+  if (name == kAdministrator || log_.read([&](const JobIndex& index) { return index.has_jobs_of(name); }))
+    return false;
+  if (log_.read([&](const JobIndex& index) {
+        return std::ranges::count(index.known_workers(), name, &WorkerIdentity::name) > 0;
+      }))
+    return true;
+  // Tokens can be revoked while there is no scheduler.
+  const std::optional<json> told = leadership_.ask({{"ask", "identify"}, {"workers", {name}}});
+  return told && !told->value("identities", json::array()).empty();
+}
+
+Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
+                             json answer) {
+  const json told = ask_scheduler({{"ask", "identify"}, {"workers", words}});
+  if (!told.contains("identities"))
     throw Refusal(kUnavailable, "the scheduler is of an older release; upgrade all three coordinators first");
   std::set<WorkerIdentity> known;
-  for (const json& worker : answer.at("identities")) known.insert({worker.at(0), worker.at(1)});
+  for (const json& worker : told.at("identities")) known.insert({worker.at(0), worker.at(1)});
   std::vector<WorkerRevocation> orders;
   log_.read([&](const JobIndex& index) {
     for (const std::string& word : words) orders.push_back(revocation_of(index, known, word, undo));
@@ -51,7 +66,8 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
     return std::ranges::count_if(index.unfinished(),
                                  [&](JobId id) { return index.find(id)->voided != nullptr; });
   });
-  Response response = json_response({{"workers", words}, {"undo", undo}, {"voided", voided}});
+  answer.update({{"workers", words}, {"undo", undo}, {"voided", voided}});
+  Response response = json_response(answer);
   response.saved = true;
   return response;
 }

@@ -72,6 +72,9 @@ class JobIndex {
   const std::set<JobId>& unfinished() const { return unfinished_; }
   uint64_t memory_bytes() const { return memory_bytes_; }  // Roughly.
   QueueLoad queue() const { return queue_; }
+  bool has_jobs_of(const std::string& user) const {
+    return queue_of_user_.contains(user);
+  }  // Finished or not.
   QueueLoad queue_of(const std::string& user) const;
 
   // The unfinished jobs that were cancelled, and by whom.
