@@ -30,8 +30,7 @@ The hard case is a worker that left the job under a scheduler that then died. It
 
 With the wait taken out (the planted bug `group-starts-unnamed`), 116 of 1,000 simulated nights have a result that leaves a worker out.
 
-A note used to be a mere hint, which the store may fail to read. Each assignment now says how many names are saved, and a scheduler that knows of fewer begins the job again. What is left: if the note is lost
-and every member has also restarted, the logs are used, and a worker that had left before is not named.
+A note used to be a mere hint, which the store may fail to read. Each assignment now says how many names are saved, and a scheduler that knows of fewer begins the job again. Members that have restarted cannot say so, and their logs are deleted unless the note names them.
 
 ## What voiding is
 
@@ -45,7 +44,15 @@ revocation could keep a night from being submitted.
 
 My first plan kept a job's logs and only dropped the revoked member. But its states are in the others' tables, so the job must begin again, under an identity that old logs and unsent results do not have.
 
-## The script of the bug
+## A worker's name as a user's
 
-The tester's script gave the worker's name to `/revoke` as `{"user": NAME}`, for want of a command, and said to change that line with the fix. A user and a worker may have the same name, so it is
-now `{"workers": [NAME]}`. With that one change the script says "gone". Its steps are the first test of `tests/cluster/test_revoking.py`.
+The script of the bug gives the worker's name to `/revoke` as `{"user": NAME}`. At first that succeeded and did nothing, and the script had to change. An operator would fall into the same trap. A user and a worker may share a name, and tokens are not listed anywhere.
+
+| option | why not, or why |
+|---|---|
+| Refuse a worker's name | Any worker could keep a user's tokens alive by taking their name. |
+| Revoke the tokens, and add a note | A script sees success, and the verdicts stand. |
+| Always revoke both | `token ci --revoke` would void a year of results of the worker `ci`. |
+| **Both, unless that user has a job** | Chosen. A wrong guess costs searches and a new folder, and never a verdict. The answer and the command say what was done. |
+
+The tokens go first, and need no scheduler. While there is none, a worker with no results is not recognised.

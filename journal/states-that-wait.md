@@ -42,5 +42,5 @@ The machine was too busy for times to show it, so these are shares of one profil
 
 ## Not covered
 
-Compiled code, the one step in progress, a core that miscomputes, and the few bytes that hold a finding or a coverage point. A flip in the filter of a table on disk can count a state twice, but loses none.
+Compiled code, the one step in progress, and a core that miscomputes. Findings and coverage points have [guards of their own](bugs/cluster-new-flipped-finding-gives-false-safe.md). A flip in the filter of a table on disk can count a state twice, but loses none.
 A flip in a table can put a wrong row in the ledger; the search then fails its checks until the scheduler starts it afresh, and `check` ends `incomplete`.

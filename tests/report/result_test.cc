@@ -28,7 +28,14 @@ json checked(const std::string& text) {
   const JobPlan::Step step =
       JobPlan(program, {.chosen = {{Engine::kReference}}}).next(check_reference(*merged_semantics(*program)));
   const auto* next = std::get_if<NextSearch>(&step);
-  return json::parse(result_of(next != nullptr ? next->chosen.value() : std::get<JobVerdict>(step), 0).json);
+  const Result result = result_of(next != nullptr ? next->chosen.value() : std::get<JobVerdict>(step), 0);
+  json object = json::parse(result.json);
+  // The store goes by the gist, and users by the JSON.
+  EXPECT_EQ(object.at("verdict"), verdict_name(result.gist.verdict));
+  EXPECT_EQ(object.at("states"), result.gist.states);
+  EXPECT_EQ(object.at("violation").is_null() ? json(0) : object["violation"].at("depth"),
+            result.gist.violation_depth);
+  return object;
 }
 
 Result result_after(const Program& program, const SearchOutcome& outcome) {

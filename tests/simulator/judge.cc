@@ -187,7 +187,7 @@ JobResult Judge::describe_early(JobId job, size_t stage, const FoundViolation& f
   const Specimen& specimen = specimen_of(job);
   Result result = result_of(specimen.search_at(stage).plan.value().early(found, Errands()).value(), 0);
   const std::optional<FoundViolation>& right = specimen.outcome().violation;
-  if (!right || found.depth < right->depth)
+  if (result.trace.empty() || !right || found.depth < right->depth)
     world_.fail(fmt::format("a wrong answer: job {} has the early result {}", job, result.json));
   return {std::move(result.json), std::move(result.trace)};
 }
