@@ -198,3 +198,33 @@ def test_a_coordinator_that_cannot_start_its_store_asks_the_others_about_a_token
     assert cluster.call(2, "/cluster")["ready"] is False
     for path in "/api/v1/cluster", "/metrics":
         assert cluster.exchange(2, path, token=token)[0].status == 401
+
+
+def test_a_night_with_assumptions_runs_again_whole_across_an_election(start_cluster, tmp_path):
+    """The same command again must not pass on what is void, and no job may keep the worker's name."""
+    cluster = start_cluster(1)
+    (tmp_path / "t.ring").write_text(RING)
+    (tmp_path / "night.json").write_text(json.dumps({"name": "rings", "jobs": [{"file": "t.ring"}]}))
+    assert cluster.run("submit", tmp_path / "t.ring", "--assumptions", "--wait").returncode == 0
+    assert cluster.run("submit", tmp_path / "t.ring", "--assumptions", "--wait").returncode == 0
+    assert cluster.run("nightly", tmp_path / "night.json", "--wait").returncode == 0
+
+    def jobs():
+        return [job(cluster, one["job"]) for one in cluster.call(0, "/jobs?limit=1000")["jobs"]]
+
+    before = jobs()
+    assert len(before) > 3
+    revoke(cluster, "worker-0")
+    scheduler = cluster.call(0, "/cluster")["leader"]
+    cluster.kill(scheduler)
+    cluster.start_coordinator(scheduler)
+    cluster.await_ready()
+    assert cluster.run("nightly", tmp_path / "night.json").returncode == 0
+    assert cluster.run("report", tmp_path / "night.json").returncode != 0
+    assert "safe" not in {one["verdict"] for one in jobs()}
+    start_worker(cluster, "sound")
+    eventually(lambda: all(one["verdict"] for one in jobs()))
+    after = {one["job"]: one for one in jobs()}
+    assert [after[one["job"]]["verdict"] for one in before] == [one["verdict"] for one in before]
+    assert {tuple(names(one)) for one in after.values() if one["verdict"] == "safe"} == {("sound",)}
+    assert cluster.run("report", tmp_path / "night.json").returncode == 0
