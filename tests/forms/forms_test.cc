@@ -90,6 +90,15 @@ TEST(Forms, HoldWhatFailuresLeaveBehind) {
   expect_proof(at_length("bench/coupled-night/failback-arm.ring", {{"WINDOW", "1"}, {"SIGNAL", "1"}}), 0);
 }
 
+TEST(Forms, ShiftAResultThatLandsAfterAClose) {
+  const std::string file = "tests/forms/late-result.ring";
+  EXPECT_EQ(search(at_length(file, {}, "32")).violation, ViolationKind::kAssertion);
+  for (uint32_t refinement = 0; refinement < kRefinements; ++refinement) {
+    EXPECT_EQ(search(at_length(file, {}), refinement).violation, ViolationKind::kAssertion) << refinement;
+  }
+  expect_proof(at_length(file, {{"WAITS", "1"}}), 0);
+}
+
 TEST(Forms, KeepAConstantAmongCountsOnceRefined) {
   for (const uint32_t refinement : {1, 2}) {
     EXPECT_FALSE(search(at_length("examples/shared-inbox.ring", {{"CLIENTS", "1"}}), refinement).violation);

@@ -165,7 +165,10 @@ void Census::add_direction(const OfEnd& facts) {
   add_each(facts.notices, state.notices, Part::kValue);
   add_each(facts.ids, state.requests, Part::kId);
   add_each(facts.ids, state.completions, Part::kId);
-  for (uint32_t index = facts.results.empty() ? 0 : state.accepted.read(state_); index-- > 0;) {
+  // An end in error keeps only results that were served.
+  const uint32_t served =
+      state.error.read(state_) != 0 ? state.requests.read_size(state_) : state.accepted.read(state_);
+  for (uint32_t index = facts.results.empty() ? 0 : served; index-- > 0;) {
     if (state.due_kinds.kind(state.requests.read(state_, index, Part::kKind)) == Due::kResult) {
       add(facts.results[state.requests.read(state_, index, Part::kLocal)],
           state.requests.place(index, Part::kValue));
