@@ -23,6 +23,28 @@ promise no order between the two, and one rule for all completions is simpler. r
 
 **Flushed receives** need no rule. A variant cannot see their completions: `recv` gives only notices. A notice that was accepted before the error already comes late, and `settle` is the marker that waits for it.
 
+## A second reading
+
+A tester (a model) read the sources again, and **agrees that no result lands after the requester has given up**.
+
+- In rxe_comp.c at 02fcfc12, only the completer's `do_read` and `do_atomic` write a result. A time-out, a refusal and a denial all end in `COMPST_ERROR`, which completes the request, sets the error and leaves. The next entry
+  drains the responses. Later patches split that drain in two, and keep it at the entry.
+- Omni-Path's driver is a second witness. hfi1's `rc_rcv_resp` drops the send lock to copy a read's data, but its caller holds the receive lock, and `rvt_rc_timeout` takes both.
+- ibv_post_send(3) does promise less. So this is a fact about two drivers, and no contract, and no adapter that does its transport in hardware was tried.
+
+No result said so. `Assumes` now names each of these where a variant can feel it, and so does the manual:
+
+| left out | a variant that is `safe` by it | what the sources say |
+|---|---|---|
+| A result after a time-out, a refusal, a denial or a death, or one that is served after a `close` | `faa-revoke` | Refuted for rxe, but for a death, which it does not have. |
+| A result after any error, under `landing = ordered` | It stores to a read's word behind a `close`, and expects that to stay. | rxe can. The setting asks for more than hardware gives. |
+| An `OK` that is made after the error | `close(q); if (!has_completion(q)) { assert(poll(q) != OK); }` | **rxe can**, for the one response that it has in hand. The model gives that request its `OK` before the `close`, or `FLUSHED` after it. |
+| A source that a dead adapter reads | It refills the source once `failed` is true. | Nothing. |
+| A copy of a refused `srd` notice | It takes `RNR_EXC` for proof that nothing arrived. | EFA's retransmission was not checked. |
+| An `srd` time-out that `failed` shows before its completion | `await (failed(q)); assert(has_completion(q));` | The verbs order no event with a completion. |
+
+The late `OK` is the one most worth a rule. It needs an acknowledgement on an end in error, in both engines and among the pulled events, and was not built.
+
 ## The wrong guess
 
 The first version let results land after every error, as the manual alone allows. That broke `faa-revoke` of the coupled night: a read
@@ -62,6 +84,7 @@ A `reset` in error pulls each choice of the unread sources, where all of them wo
 - An `srd` end forgot nothing of its pieces while failed requests owned them. So a value that was dead before the error was alive after it, and the two engines counted differently.
 - A pull forgets nothing on its way, so a path could hold a completion that small steps had taken eagerly, and did not replay. `spell_out.cc` now leaves those out.
 - The key kept a read's result that nothing could read.
+- The forms of a length of `any` [did not count a failed request's result](bugs/verdicts-forms-miss-failed-results.md), which was a false `safe`. No random variant has such a length.
 
 The first random variants let 9 of 15 planted bugs live, for want of aim: a thread's later look overwrote its earlier one, so no state tied a status to a word. Now each
 thread keeps all that it has seen, and `scripts/compare --failures` catches all 15, the last at seed 955. The engines agree on 440 of those variants and 416 of the first kind, and

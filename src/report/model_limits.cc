@@ -7,6 +7,7 @@
 
 #include "language/passes/dependent_loads.h"
 #include "language/tables/settings.h"
+#include "merge/failing_ends.h"
 #include "merge/usage.h"
 #include "report/weakenings.h"
 #include "report/words.h"
@@ -21,6 +22,7 @@ class ModelLimits {
   explicit ModelLimits(const Program& program)
       : program_(program),
         usage_(find_usage(program)),
+        can_fail_(find_failing_ends(program, usage_)),
         but_devices_(std::ranges::any_of(program.arrays, &Array::device) ? ", but not in device memory"
                                                                          : "") {}
 
@@ -29,6 +31,7 @@ class ModelLimits {
     add_settings();
     add_queues();
     add_faults();
+    add_failed_requests();
     add_if(std::ranges::count(program_.arrays, kHostsLock, &Array::name) != 0,
            "the `atomic` blocks of a host that name no lock share one lock");
     add_if(has_step(program_, Code::kQuiet),
@@ -56,6 +59,14 @@ class ModelLimits {
       for (const Post* post : usage_.ends[end].posts) {
         if (test(*post, program_.queue_pair_of(end))) return true;
       }
+    }
+    return false;
+  }
+
+  // Whether the usage of some end that can fail passes `test`, which also gets its queue pair.
+  bool fails(const auto& test) const {
+    for (EndId end = 0; end < program_.ends(); ++end) {
+      if (can_fail_[end] && test(usage_.ends[end], program_.queue_pair_of(end))) return true;
     }
     return false;
   }
@@ -171,8 +182,42 @@ class ModelLimits {
     add_if(!program_.queue_pairs.empty(), "no host crashes");
   }
 
+  // The verbs promise none of these. See journal/failed-requests.md.
+  void add_failed_requests() {
+    const auto looks = [](const EndUsage& end) {
+      return !end.posts.empty() && !end.threads(&EndUse::two_way, of(Condition::kCompletion)).empty();
+    };
+    const auto lands = [&](bool ordered) {
+      return fails([&](const EndUsage& end, const QueuePair& pair) {
+        return end.posts_any(has_result) && (pair.ordered_landing && !pair.is_srd()) == ordered;
+      });
+    };
+    const auto is_lossy_srd = [&](const QueuePair& pair) {
+      return pair.is_srd() && !pair.reliable &&
+             program_.loss + program_.link_failures + program_.nic_failures > 0;
+    };
+    add_if(lands(false),
+           "no result lands after a time-out, a refusal, an `ACCESS` or a death, or if it is served after a "
+           "`close`");
+    add_if(lands(true), "with `landing = ordered`, no result lands on an end in error");
+    add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
+             return program_.nic_failures > 0 && !pair.reliable && end.posts_any(has_source);
+           }),
+           "a dead adapter reads no source");
+    add_if(
+        fails([&](const EndUsage& end, const QueuePair&) { return looks(end) || end.posts_any(has_result); }),
+        "no `OK` completion is made once its end is in error");
+    add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
+             return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
+           }),
+           "with `transport = srd`, no copy of a refused notice arrives");
+    add_if(fails([&](const EndUsage& end, const QueuePair& pair) { return pair.is_srd() && looks(end); }),
+           "with `transport = srd`, `failed` shows a time-out no sooner than its completion");
+  }
+
   const Program& program_;
   const Usage usage_;
+  const std::vector<bool> can_fail_;
   const std::string_view but_devices_;
   std::vector<std::string> phrases_;
 };

@@ -71,6 +71,31 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   EXPECT_THAT(assumed_of(build_program({{{"t.ring", pooled}}, {}})), HasSubstr("`post_recv` takes effect"));
 }
 
+TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
+  struct Case {
+    std::string fault;
+    std::string settings;
+    std::string code;
+    std::string phrase;
+  };
+  const std::string read = "read(q, b.x, y); poll(q); assert(y == 0);";
+  const std::string look = "write(q, b.x, 1); if (failed(q)) { assert(has_completion(q)); }";
+  for (const auto& [fault, settings, code, phrase] : std::to_array<Case>({
+           {"loss = 1;", "", read, "no result lands after a time-out"},
+           {"loss = 1;", "landing = ordered;", read, "no result lands on an end in error"},
+           {"nic_failures = 1;", "", "write_from(q, b.x, y);", "a dead adapter reads no source"},
+           {"loss = 1;", "", look, "no `OK` completion"},
+           {"loss = 1;", "transport = srd;", "send(q, 0);", "no copy of a refused notice"},
+           {"loss = 1;", "transport = srd;", look, "no sooner than its completion"},
+       })) {
+    EXPECT_THAT(assumed_of(two_hosts_with(fault + settings, code)), HasSubstr(phrase));
+    EXPECT_THAT(assumed_of(two_hosts_with(settings, code)), Not(HasSubstr(phrase)));
+    EXPECT_THAT(assumed_of(two_hosts_with(fault + settings, "write(q, b.x, 1);")), Not(HasSubstr(phrase)));
+  }
+  EXPECT_THAT(assumed_of(two_hosts_with("", "read(q, b.x, y); close(q); y = 1; poll(q); assert(y < 2);")),
+              HasSubstr("no `OK` completion"));
+}
+
 TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt) {
   const auto assumed = [](const std::string& settings) {
     const std::string text = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
