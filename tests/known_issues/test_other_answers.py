@@ -71,7 +71,8 @@ def test_a_packet_from_before_a_receive_does_not_show_its_doorbell(tmp_path):
 
 @known_bug("verdicts-new-dependent-test-is-early")
 def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path):
-    text = """fabric { cpu = arm; } host a { } host b { mem lane: 0..1; } qp q[2]: a <-> b { landing = ordered; }
+    text = """fabric { cpu = arm; } host a { } host b { mem lane: 0..1; }
+        qp q[2]: a <-> b { landing = ordered; }
         process sender on a { send(q[1], 0); write(q[1], b.lane, 1); }
         process receiver on b { var i: 0..1 = lane; %s assert(i == 0 || has_notice(q[i])); }"""
     assert check(tmp_path, text % "load_fence;")["verdict"] == "safe"

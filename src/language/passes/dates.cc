@@ -146,14 +146,14 @@ class Dating {
   std::vector<uint32_t> dates_before(const Instruction& at, const Sources& sources) {
     std::vector<uint32_t> dates = dates_of(sources.variables);
     for (const ExprId pick : sources.picks) {
-      if (!dates_of(variables_of({.picks = {pick}})).empty())
-        dates.push_back(date_pick(at, program_.exprs[pick]));
+      if (!dates_of(variables_of({.picks = {pick}})).empty()) dates.push_back(date_pick(at, pick));
     }
     return dates;
   }
 
   // Of equal operands, the code may give either.
-  uint32_t date_pick(const Instruction& at, Expr pick) {
+  uint32_t date_pick(const Instruction& at, ExprId id) {
+    const Expr pick = program_.exprs[id];  // A copy, since more are added.
     const std::array operands = {pick.a, pick.b};
     const std::vector<uint32_t> dates = {add_date(1), add_date(1)};
     for (const int side : {0, 1}) {
