@@ -81,6 +81,13 @@ std::optional<ExpectLine> parse_expect_comment(const std::string& comment) {
 
 }  // namespace
 
+Sweep ExpectLine::sweep() const {
+  std::vector<std::string> options;
+  options.reserve(defines.size());
+  for (const auto& [name, values] : defines) options.push_back(fmt::format("{}={}", name, values));
+  return parse_sweep(options);
+}
+
 std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::string& text) {
   std::vector<ExpectLine> all;
   std::istringstream lines(language::normalized(text));

@@ -1,20 +1,21 @@
 // The `// expect` lines of a variant's file, as docs/commands.md describes them. Thread-safe.
 #pragma once
 
-#include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/violation.h"
+#include "language/sweep.h"
 
 namespace ringcheck {
 
 struct ExpectLine {
-  std::map<std::string, std::string> defines;
+  Defines defines;  // As written, so a value may be a list.
   bool safe = true;
   std::set<ViolationKind> kinds;  // Any of these passes. If there are none, any kind does.
 
+  Sweep sweep() const;
   bool allows(ViolationKind kind) const { return !safe && (kinds.empty() || kinds.contains(kind)); }
 };
 

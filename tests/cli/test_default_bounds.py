@@ -129,6 +129,14 @@ def test_a_missed_receive_is_searched_again_with_late_ones(tmp_path, srd):
     assert check(path, *options, "-DFENCE=1", status=0)["raised"] == {"late_receives.q": 1}
 
 
+@pytest.mark.parametrize("cpu", ["tso", "arm"])
+def test_a_recv_behind_a_post_recv_is_searched_again_with_late_receives(cpu):
+    command = [ROOT / "tests/litmus/unshared-recv-is-no-fence.ring", f"-Dfabric.cpu={cpu}"]
+    result = check(*command, status=1)
+    assert (result["violation"]["kind"], result["raised"]["late_receives.link"]) == ("final", 1)
+    check(*command, "-DFENCE=true", status=0)
+
+
 def test_a_pool_that_is_never_missed_needs_late_receives_only_on_arm():
     path = ROOT / "tests/litmus/credit-follows-late-receive.ring"
     assert "raised" not in check(path, "-DSTORE=1", status=0)

@@ -1,8 +1,7 @@
 // A `recv` that gives its receive back is no fence, even behind a `post_recv`. A later load passes both, and the
 // store before them.
-// expect with fabric.cpu=tso,arm: violation final
 // expect with fabric.cpu=tso,arm fabric.late_receives.link=1: violation final
-// expect with fabric.cpu=tso,arm FENCE=true: safe
+// expect with fabric.cpu=tso,arm fabric.late_receives.link=1 FENCE=true: safe
 param FENCE = false;
 
 fabric { }

@@ -5,9 +5,23 @@
 #include <fstream>
 #include <sstream>
 
+#include "language/excluded.h"
 #include "language/frontend.h"
 
 namespace ringcheck {
+namespace {
+
+// Any other error is left to the tests of that combination.
+bool is_excluded(const std::filesystem::path& file, const Defines& defines) {
+  try {
+    build_program(load_variant(file, defines));
+    return false;
+  } catch (const InputError& error) {
+    return dynamic_cast<const Excluded*>(&error) != nullptr;
+  }
+}
+
+}  // namespace
 
 std::string Expectation::name() const {
   std::string name = file.stem().string();
@@ -22,7 +36,17 @@ std::vector<Expectation> read_expectations(const std::filesystem::path& file) {
   std::vector<Expectation> expectations;
   std::ostringstream text;
   text << std::ifstream(file).rdbuf();
-  for (const ExpectLine& line : parse_expect_lines(file, text.str())) expectations.push_back({line, file});
+  for (const ExpectLine& line : parse_expect_lines(file, text.str())) {
+    std::vector<Defines> combinations = expand_sweep(line.sweep());
+    const auto is_skipped = [&](const Defines& defines) { return is_excluded(file, defines); };
+    // A line with nothing else to check stays, so that its tests fail.
+    if (combinations.size() > 1 && !std::ranges::all_of(combinations, is_skipped)) {
+      std::erase_if(combinations, is_skipped);
+    }
+    for (Defines& defines : combinations) {
+      expectations.emplace_back(Expectation{line, file}).defines = std::move(defines);
+    }
+  }
   return expectations;
 }
 

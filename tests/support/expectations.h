@@ -21,7 +21,8 @@ struct Expectation : ExpectLine {
 // GoogleTest finds it by its name.
 inline void PrintTo(const Expectation& expectation, std::ostream* out) { *out << expectation.name(); }
 
-// Throws InputError if the file has no such line, or a malformed one.
+// One for each combination that `ringcheck test` checks. Throws InputError if the file has no such line, or a
+// malformed one.
 std::vector<Expectation> read_expectations(const std::filesystem::path& file);
 
 // Those of every file in tests/litmus and tests/field-bugs, in a fixed order.

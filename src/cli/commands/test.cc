@@ -38,10 +38,7 @@ ExitStatus run_test(const TestCommand& command) {
   nlohmann::json jobs;
   for (const std::string& file : command.files) {
     for (const ExpectLine& line : parse_expect_lines(file, read_input_file(file, limits::kSourceBytes))) {
-      std::vector<std::string> defines;
-      defines.reserve(line.defines.size());
-      for (const auto& [name, values] : line.defines) defines.push_back(fmt::format("{}={}", name, values));
-      const Sweep sweep = parse_sweep(defines);
+      const Sweep sweep = line.sweep();
       add_sweep(manifest, {.file = file, .expect = expectation_text(line)}, sweep);
       jobs.push_back({{"file", file},
                       {"params", std::map(sweep.begin(), sweep.end())},
