@@ -235,7 +235,7 @@ Result make_result(const Program& program, const Trace& trace) {
 }
 
 void fall_back_on(json& result, json violation) {
-  if (StoredResult(result).verdict == Verdict::kSafe)
+  if (verdict_in(result) == Verdict::kSafe)
     result.update({{"reason", kMissedReason}, {"cause", name_of(Cause::kMissed)}});
   result["verdict"] = "violation";
   result["violation"] = std::move(violation);

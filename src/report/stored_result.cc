@@ -66,10 +66,14 @@ std::string_view vacuity_of(const json& safe) {
 
 std::string_view name_of(Cause cause) { return kCauseNames.at(static_cast<size_t>(cause)); }
 
-StoredResult::StoredResult(const json& result) : cause(cause_in(result)) {
+std::optional<Verdict> verdict_in(const json& result) {
   for (const Verdict each : {Verdict::kSafe, Verdict::kViolation, Verdict::kIncomplete}) {
-    if (result.value("verdict", json()) == verdict_name(each)) verdict = each;
+    if (result.value("verdict", json()) == verdict_name(each)) return each;
   }
+  return std::nullopt;
+}
+
+StoredResult::StoredResult(const json& result) : verdict(verdict_in(result)), cause(cause_in(result)) {
   if (verdict == Verdict::kViolation) {
     kind = result.at("violation").at("kind");
   }

@@ -26,4 +26,7 @@ struct StoredResult {
   std::vector<std::string> missed_covers;  // and the names of the user's covers that it did not reach.
 };
 
+// The verdict alone, which needs no other part of the result.
+std::optional<Verdict> verdict_in(const nlohmann::json& result);
+
 }  // namespace ringcheck

@@ -48,7 +48,7 @@ json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
   json result = parse_result(*stored);
   if (!with_levels && result.contains("levels")) result["levels"] = json::array();
   // Its scheduler could not read the early trace, or was of a release that has none.
-  if (job.early && StoredResult(result).verdict != Verdict::kViolation &&
+  if (job.early && verdict_in(result) != Verdict::kViolation &&
       !add_early_violation(blobs, compiling, *job.early, result))
     return stand_in(blobs, compiling, job, job.early->violation);
   return result;
@@ -67,7 +67,7 @@ bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const E
   const std::optional<std::string> trace = blobs.try_load(early.trace);
   const json replayed = violation ? json() : replayed_result(compiling, trace);
   if (!violation && replayed.is_null()) return false;
-  const bool was_safe = StoredResult(result).verdict == Verdict::kSafe;
+  const bool was_safe = verdict_in(result) == Verdict::kSafe;
   fall_back_on(result, violation ? json::parse(*violation) : replayed.at("violation"));
 
   const auto is_wanted = [](int, json::parse_event_t event, const json& key) {
