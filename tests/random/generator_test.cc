@@ -5,6 +5,7 @@
 #include <set>
 
 #include "language/frontend.h"
+#include "random/reorderings.h"
 #include "reference/checker/checker.h"
 
 namespace ringcheck {
@@ -20,9 +21,14 @@ TEST(Generator, GivesTheSameTextForTheSameSeed) {
 TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   std::set<Code> codes;
   std::set<Verb> verbs;
-  for (uint64_t seed = 0; seed < 1100; ++seed) {
-    // Timers and assumptions have drafts of their own. Every fourth has datagrams, and takes no time to make.
-    const std::string text = seed < 1000 ? random_draft(seed) : random_timed(4 * (seed - 1000));
+  std::vector<std::string> texts;
+  texts.reserve(1110);
+  for (uint64_t seed = 0; seed < 1000; ++seed) texts.push_back(random_draft(seed));
+  // Timers and assumptions have drafts of their own. Every fourth has datagrams, and takes no time to make.
+  for (uint64_t seed = 0; seed < 100; ++seed) texts.push_back(random_timed(4 * seed));
+  // So have Arm's locks, which are taken by an instruction of their own.
+  for (uint64_t seed = 0; seed < 10; ++seed) texts.push_back(random_dated_loads(seed));
+  for (const std::string& text : texts) {
     SCOPED_TRACE(text);
     for (const Thread& thread : program_of(text).threads) {
       for (const Instruction& instruction : thread.code) {
