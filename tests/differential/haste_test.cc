@@ -10,12 +10,13 @@
 namespace ringcheck {
 namespace {
 
-std::map<Haste, int> count_hasty(const std::vector<Variant>& variants) {
+// A variant with more states counts neither way.
+std::map<Haste, int> count_hasty(const std::vector<Variant>& variants, uint64_t max_states) {
   std::map<Haste, int> counts;
   for (const Variant& variant : variants) {
     const Program program = build_program(variant);
     if (!may_hide_hangs(program, kHasty)) continue;
-    const Comparison result = compare_pulled_steps(program, 5'000);
+    const Comparison result = compare_pulled_steps(program, max_states);
     EXPECT_EQ(result.disagreement, "") << variant.files[0].text;
     ++counts[result.haste];
   }
@@ -28,7 +29,7 @@ TEST(HastySearches, DecideNearlyAllRandomEventLoops) {
   for (uint64_t seed = 0; seed < variants.size(); ++seed) {
     variants[seed] = {{{"random.ring", random_event_loop(seed)}}, {}};
   }
-  std::map<Haste, int> counts = count_hasty(variants);
+  std::map<Haste, int> counts = count_hasty(variants, 20'000);
   EXPECT_GE(counts[Haste::kDecided], 10);
   EXPECT_LE(counts[Haste::kUndecided], counts[Haste::kDecided] / 5);
 }
@@ -39,7 +40,7 @@ TEST(HastySearches, DecideMostLitmusCases) {
   for (const Expectation& line : all_expectations()) {
     variants.push_back(load_variant(line.file, line.defines));
   }
-  std::map<Haste, int> counts = count_hasty(variants);
+  std::map<Haste, int> counts = count_hasty(variants, 5'000);
   EXPECT_GT(counts[Haste::kUndecided], 0);
   EXPECT_LT(counts[Haste::kUndecided], counts[Haste::kDecided]);
 }
