@@ -24,7 +24,7 @@ constexpr uint32_t kLeastRuns = 10;
 constexpr uint32_t kMostRuns = 120;
 constexpr uint64_t kStepsOfAllRuns = 16'000;
 // A run ends once its state has not grown for so many steps of each thread.
-constexpr uint32_t kPatience = 100;
+constexpr uint32_t kFillingPatience = 100;
 constexpr uint32_t kStepsBetweenLooks = 7;
 // Where a long queue can be drained in any order, each step is slow. A queue that is still growing after this
 // much work is too long for any search, and counts as full.
@@ -76,7 +76,7 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
   std::mt19937_64 random(seed);
   Coverage reached(fabric.program());
   const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
-  const uint64_t patience = kPatience * (state.threads.size() + 2);
+  const uint64_t patience = kFillingPatience * (state.threads.size() + 2);
   std::unordered_map<size_t, uint64_t> first_seen;
   std::string bytes;
   encode(state, bytes);

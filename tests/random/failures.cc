@@ -10,7 +10,7 @@ using generator::fill;
 using Texts = std::vector<std::string>;
 
 // Each thread keeps all that it has seen, by `note`.
-struct Theme {
+struct FailureTheme {
   Texts settings;
   Texts posts;
   Texts looks;  // What the sender does behind the error, besides polling.
@@ -21,7 +21,7 @@ struct Theme {
                   "while (poll(q) == OK) { note(4); }"};
 };
 
-Theme theme_of_completions() {
+FailureTheme theme_of_completions() {
   const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
   return {{"", "signaled = false;", "completions = wide;", "completions = narrow;", "completions = narrow;",
            "transport = ud;", "depth = 2; when_full = wait; frees = ack;"},
@@ -30,7 +30,7 @@ Theme theme_of_completions() {
           {"close(q);", "note(recv(q));"}};
 }
 
-Theme theme_of_refusals() {
+FailureTheme theme_of_refusals() {
   return {
       {"receives = pool; rnr = fail;", "receives = pool; rnr = fail; placement = any;",
        "receives = pool; rnr = fail; reliable = true;"},
@@ -40,7 +40,7 @@ Theme theme_of_refusals() {
       "receives pool on b: 3 = 0;\nqp twin: a <-> b { }"};
 }
 
-Theme theme_of_silence() {
+FailureTheme theme_of_silence() {
   const Texts sends = {"send(q, 1, id = 1);", "send(q, 1); send(q, 2, id = 2);"};
   return {{"", "signaled = false;"},
           sends,
@@ -55,7 +55,7 @@ Theme theme_of_silence() {
            "note(4); } }"}};
 }
 
-Theme theme_of(uint64_t seed) {
+FailureTheme failure_theme_of(uint64_t seed) {
   const Texts orders = {"",
                         "",
                         "",
@@ -158,7 +158,7 @@ std::string service(const std::string& name, const std::string& body) {
 
 Variant random_failure(uint64_t seed) {
   Dice dice(seed);
-  const Theme theme = theme_of(seed);
+  const FailureTheme theme = failure_theme_of(seed);
   const std::string settings = dice.among(theme.settings);
   const std::string queue = settings.starts_with("completions = wide")     ? "wide"
                             : settings.starts_with("completions = narrow") ? "narrow"

@@ -8,11 +8,11 @@
 namespace ringcheck::shard {
 namespace {
 
-const LanesOptions kLanes = {
+const LanesOptions kClaimedLanes = {
     .lanes = 5, .length = 7, .progress_lanes = 2, .back_edges = true, .padding_words = 8};
 
 TEST(Claims, ChangeNoLevelWhateverTheGroupAndItsRoom) {
-  const auto model = lanes_model(kLanes);
+  const auto model = lanes_model(kClaimedLanes);
   Group lone(model, {}, 1);
   const std::vector<Tally> expected = lone.finish();
   // The last two groups have relays, and the last has members that own nothing.
@@ -29,8 +29,8 @@ TEST(Claims, ChangeNoLevelWhateverTheGroupAndItsRoom) {
 }
 
 TEST(Claims, SendFewOfTheRepeats) {
-  Group whole(lanes_model(kLanes), {64}, 4);
-  Group claimed(lanes_model(kLanes), {64}, 4);
+  Group whole(lanes_model(kClaimedLanes), {64}, 4);
+  Group claimed(lanes_model(kClaimedLanes), {64}, 4);
   for (int level = 0; level < 6; ++level) claimed.close_level();
   claimed.claims = true;
   whole.finish();
@@ -40,7 +40,7 @@ TEST(Claims, SendFewOfTheRepeats) {
 
 TEST(Claims, LeaveAMemberOnlyItsShare) {
   const auto most_states = [](uint64_t kept_states) {
-    Group group(lanes_model(kLanes), {4}, 4);
+    Group group(lanes_model(kClaimedLanes), {4}, 4);
     group.close_level();
     group.claims = true;
     group.kept_states = kept_states;
@@ -71,7 +71,7 @@ TEST(Claims, KeepAnyProgress) {
 }
 
 TEST(Claims, ThatAreMalformedMisroutedOrRetiredAreRefused) {
-  Group group(lanes_model(kLanes), {8}, 2);
+  Group group(lanes_model(kClaimedLanes), {8}, 2);
   for (int level = 0; level < 8; ++level) group.close_level();
   Shard& maker = *group.members[0];
   Shard& owner = *group.members[1];
@@ -88,7 +88,7 @@ TEST(Claims, ThatAreMalformedMisroutedOrRetiredAreRefused) {
   EXPECT_TRUE(maker.take_answer(1, answer));
   EXPECT_FALSE(maker.take_answer(1, answer));
 
-  Shard later(lanes_model(kLanes), {8});
+  Shard later(lanes_model(kClaimedLanes), {8});
   later.set_routes(std::vector(8, kRouteHere));
   later.retire(100);
   EXPECT_FALSE(later.take_claims(0, batch.claims));

@@ -58,7 +58,7 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
   return load_program(options.on, defines);
 }
 
-struct Attempt {
+struct TriedWithRoom {
   Program program;
   Transplant tried;
   bool decided = false;
@@ -66,10 +66,10 @@ struct Attempt {
 
 // As in a check, a default bound that made a step wait must not decide, so the trace is tried again with more
 // room.
-Attempt try_with_room(const Program& program, const Trace& trace, const Program& changed) {
+TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Program& changed) {
   Bounds raised;
   for (int raises = 0;; ++raises) {
-    Attempt attempt{with_bounds(changed, raised)};
+    TriedWithRoom attempt{with_bounds(changed, raised)};
     const Program& other = attempt.program;
     attempt.tried = transplant(program, trace, other);
     SearchedOn found = search_on(other, attempt.tried);
