@@ -1,7 +1,9 @@
 """Every litmus test and field bug gives its `// expect` result through `check`, on both engines."""
+from itertools import chain
+
 import pytest
 from cli_support import RESULT_KEYS, ROOT, run, run_json
-from harness.examples import expectations
+from harness.examples import expectations_by_line
 from harness.local import flags
 
 FILES = sorted([*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")])
@@ -18,12 +20,12 @@ def test_the_files_are_there():
 
 @pytest.mark.parametrize("path", FILES, ids=lambda path: path.stem)
 def test_expected_result(path, tmp_path):
-    lines = expectations(path)
+    lines = expectations_by_line(path)
     assert len(lines) == path.read_text().count("// expect") > 0
     trace = tmp_path / "found.trace"
-    for line in lines:
-        verdict, kinds = line.verdict, line.kinds
-        command = ["check", path, *flags(line.defines)]
+    for case in chain(*lines):
+        verdict, kinds = case.verdict, case.kinds
+        command = ["check", path, *flags(case.defines)]
         status = 0 if verdict == "safe" else 1
         [reference] = run_json(*command, "--reference", status=status)
         [fast] = run_json(*command, "--workers", 2, "--small-steps", "--exhaustive", status=status)

@@ -121,7 +121,8 @@ def test_many_deep_results_take_little_memory(cluster):
         saved = cluster.submit(0, *[job_of(DEEP, N="50000")] * 300, user="deep")
         assert [one["levels"] for one in saved] == [job["levels"]] * 300
         listed = cluster.call(0, "/jobs?limit=1000&user=deep")["jobs"]
-        assert listed[::-1] == [{key: one[key] for key in one if key != "levels"} for one in saved]
+        left_out = ("levels", "searched_by")
+        assert listed[::-1] == [{key: one[key] for key in one if key not in left_out} for one in saved]
         assert cluster.call(0, "/wait", {"jobs": [job["job"]] * 300})["jobs"] == [job] * 300
         assert cluster.call(0, "/report?user=deep")["unread"] == 0
         assert grown_mib() < 100

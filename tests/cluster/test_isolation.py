@@ -47,9 +47,11 @@ def scratch_files(pid):
 
 def is_clean(cluster):
     node = cluster.nodes()["worker-0"]
+    folder = Path(node["dir"])
+    own_files = {folder / "ringcheck-bookmark", folder / "ringcheck-worker-secret"}
     try:
         return (not children(node["pid"]) and resident_mib(node["pid"]) < 200
-                and not any(path.is_file() for path in Path(node["dir"]).rglob("*"))
+                and set(filter(Path.is_file, folder.rglob("*"))) <= own_files
                 and not any(link.stat().st_blocks for link in scratch_files(node["pid"])))
     except FileNotFoundError:  # A thread or a file went while it was looked at.
         return False

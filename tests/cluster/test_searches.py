@@ -10,6 +10,8 @@ from local_cluster import ROOT, eventually, lanes
 PORT = 25100
 LANES = ROOT / "examples" / "lanes.ring"
 RING = ROOT / "bench" / "failover-ring.ring"
+# Its loop has no fence, and compiling may take only half of a worker's memory. See docs/known-issues.md.
+COSTLY_TO_COMPILE = ROOT / "tests/litmus/arm-endless-ring-needs-only-a-dependency.ring"
 
 
 @pytest.fixture(scope="module")
@@ -21,9 +23,7 @@ def define_flags(defines):
     return [word for define in defines.split() for word in ("-D", define)]
 
 
-def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
-    files = sorted([*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")])
-    assert len(files) > 140
+def check_expected_results(cluster, files):
     cases = {}
     for file in files:
         lines = expectations(file)
@@ -37,6 +37,17 @@ def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
             result = results[file.name]
             assert result["verdict"] == verdict, (file, defines, result["reason"])
             assert not kinds or result["violation"]["kind"] in kinds, (file, defines)
+
+
+def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
+    files = sorted([*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")])
+    assert len(files) > 140
+    files.remove(COSTLY_TO_COMPILE)
+    check_expected_results(cluster, files)
+
+
+def test_the_file_that_is_costly_to_compile_gives_its_expected_result_on_a_larger_worker(start_cluster):
+    check_expected_results(start_cluster(1, "--worker-memory", "1G", port_offset=40), [COSTLY_TO_COMPILE])
 
 
 @pytest.mark.parametrize("name, status, kind", [

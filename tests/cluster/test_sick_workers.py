@@ -11,7 +11,7 @@ from local_cluster import RINGCHECK, ROOT, eventually, litmus_job
 
 PORT = 28340
 # Its one violation is at the far end of some millions of states.
-LATE_BUG = """fabric { }
+LATE_BUG = """fabric { stores = 2; }
 host h { mem a: 0..39; mem b: 0..39; mem c: 0..39; }
 process p on h { while (a < 39) { a = a + 1; } }
 process q on h { while (b < 39) { b = b + 1; } }

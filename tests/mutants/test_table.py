@@ -4,6 +4,8 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+from harness.examples import expectations
+
 ROOT = Path(__file__).resolve().parents[2]
 PLANT_BUGS = ROOT / "scripts/plant-bugs"
 
@@ -16,7 +18,7 @@ def test_every_bug_still_applies():
 
 def test_the_seeds_reach_every_litmus_case():
     files = [*ROOT.glob("tests/litmus/*.ring"), *ROOT.glob("tests/field-bugs/*.ring")]
-    cases = sum(line.startswith("// expect") for file in files for line in file.read_text().splitlines())
+    cases = sum(len(expectations(file)) for file in files)
     tests = tomllib.loads((ROOT / "tests/mutants/tests.toml").read_text())["test"].values()
     assert 0 < cases <= min(test["seeds"] for test in tests if "--litmus" in test["flags"])
 
