@@ -98,7 +98,7 @@ TEST(Errors, InLocks) {
              {"mine = 1;", "'mine' is a lock"},
              {"var held: lock;", "only a routine's parameter can have the type lock"},
              {"lock local on h;", "belongs at top level"}}) {
-    EXPECT_THAT(error_of(start + "process p on h { " + body + " }"),
+    EXPECT_THAT(error_of(fmt::format("{}process p on h {{ {} }}", start, body)),
                 testing::AllOf(StartsWith("t.ring:3:"), HasSubstr(message)));
   }
   for (const auto& [declaration, message] : Cases{{"lock mine on g;", "'mine' is already declared on line 2"},
