@@ -92,7 +92,8 @@ void add_notice_bounds(const QueuePair& stated, const Program& searched, const U
     const bool is_pooled = queue == Points::kPooledNotices;
     if (stated.states_notices || (!is_pooled && stated.states_depth) || !usage.ends[sender].posts_notices())
       continue;
-    bounds.push_back({bound_of(kNoticesOfPair, stated), searched.notice_places(peer_of(sender)), index, queue,
+    const auto& row = searched.has_own_receives(peer_of(sender)) ? kReceivesOfPair : kNoticesOfPair;
+    bounds.push_back({bound_of(row, stated), searched.notice_places(peer_of(sender)), index, queue,
                       searched.points.full(index, queue),
                       !is_pooled && (stated.rnr_fails || stated.is_ud())});
   }
@@ -110,6 +111,7 @@ bool can_be_searched(const Program& written, const Bounds& raised) {
 }
 
 std::string_view setting_of(std::string_view bound) {
+  if (kind_of(bound) == kReceivesOfPair.name) return kNoticesOfPair.name;
   return kind_of(bound) == kPostsOfPair.name ? "depth" : kind_of(bound);
 }
 

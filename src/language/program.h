@@ -134,6 +134,7 @@ struct QueuePair {
   bool states_depth = false;    // It is not left to the default.
   uint32_t added_posts = 0;     // How much of `depth` is for the send queue alone. Only -D sets it.
   uint32_t notices = 0;         // See Program::notice_places().
+  uint32_t own_receives = 0;    // Likewise. Only -D sets it.
   uint32_t stale_requests = 0;  // See most_stale().
   bool states_notices = false;
   bool states_stale = false;
@@ -466,12 +467,17 @@ struct Program {
   Points::Queue queue_of_notices_from(EndId end) const {
     return pool_of(peer_of(end)) == kNone ? Points::kNoticeQueue : Points::kPooledNotices;
   }
+  // Whether its receives are raised apart from the notices of its peer, which has a pool.
+  bool has_own_receives(EndId end) const {
+    return pool_of(end) == kNone && pool_of(peer_of(end)) != kNone && !queue_pair_of(end).states_notices;
+  }
   // How many notices an end can have accepted and not yet received. Without a pool, these are its receives.
   uint32_t notice_places(EndId end) const {
     const uint32_t pool = pool_of(end);
     const QueuePair& pair = queue_pair_of(end);
     const uint32_t depth = pair.depth - pair.added_posts;
     if (pool == kNone && !pair.states_notices && (pair.states_depth || old.receives_are_depth)) return depth;
+    if (has_own_receives(end)) return std::max(depth, pair.own_receives);
     return std::max({pair.states_notices ? 0 : depth, pool == kNone ? 0 : pools[pool].size, pair.notices});
   }
 };

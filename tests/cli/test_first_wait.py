@@ -276,3 +276,34 @@ def test_a_heartbeat_that_may_stop_at_any_beat_is_known_to_be_endless(tmp_path):
         }
         process ear on rx { if (beat == 1) { cover("heard"); } }"""
     assert "still waits with `unplaced = 320`" in check(tmp_path, text, status=3)["reason"]
+
+
+# Only rx has a pool. It holds HELD notices at once, and then sends BACK to an end that may be slow.
+ONE_POOL = """param HELD = 2; param BACK = 5; fabric { cpu = sc; %s }
+    host tx { mem go: bool; } host rx { mem sent: bool; }
+    receives pool on rx: 2; qp link: tx <-> rx { receives = pool; } qp side: tx <-> rx;
+    process a on tx {
+      for (n in 1..HELD) {
+        send(link, 0); poll(link); write(side, rx.sent, true); poll(side); await (go); go = false;
+      }
+      for (n in 1..BACK) { recv(link); }
+    }
+    process b on rx {
+      for (n in 1..HELD) {
+        await (sent); sent = false; post_recv(pool); write(side, tx.go, true); poll(side);
+      }
+      for (n in 1..HELD) { recv(link); }
+      for (n in 1..BACK) { send(link, 0); assert(poll(link) == OK); }
+    }"""
+
+
+@pytest.mark.parametrize("held", [2, 6])
+def test_room_for_the_notices_of_a_pool_gives_its_peer_no_receives(tmp_path, held):
+    text = ONE_POOL % "rnr = fail;"
+    assert check(tmp_path, text, f"-DHELD={held}", status=1)["violation"]["kind"] == "assertion"
+    check(tmp_path, text, f"-DHELD={held}", "-DBACK=4", status=0)
+
+
+def test_the_receives_of_a_pools_peer_are_raised_by_themselves(tmp_path):
+    raised = check(tmp_path, ONE_POOL % "", "-DBACK=9", status=0)["raised"]
+    assert (raised["receives.link"], "notices.link" in raised) == (16, False)

@@ -22,8 +22,8 @@ inline void forget_bounds_of_pairs(std::map<std::string, std::string>& defines, 
     const size_t dot = name.find('.', kSettingPrefix.size());
     if (!name.starts_with(kSettingPrefix) || dot == name.npos) return false;
     const std::string_view bound = name.substr(kSettingPrefix.size(), dot - kSettingPrefix.size());
-    return bound == setting ||
-           (setting == "depth" && (bound == "notices" || bound == "stale" || bound == "posts"));
+    return bound == setting || (setting == "depth" && (bound == "notices" || bound == "receives" ||
+                                                       bound == "stale" || bound == "posts"));
   });
 }
 
@@ -147,16 +147,17 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "completions", .field = kField<&QueuePair::completions>, .kind = Pair::kNames, .reported = false},
 };
 
-// `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair. For `notices`, `stale` and `posts`, that states no bound,
-// but gives the value from which it is raised.
+// `-D fabric.NAME.PAIR=VALUE` sets one of these for one queue pair. For `notices`, `receives`, `stale` and `posts`, that
+// states no bound, but gives the value from which it is raised.
 inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
 inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::notices>, .low = 1, .high = limits::kUnplaced};
+inline constexpr Pair kReceivesOfPair{.name = "receives", .field = kField<&QueuePair::own_receives>, .low = 1, .high = limits::kUnplaced};
 inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth};
 inline constexpr Pair kPostsOfPair{.name = "posts", .field = {[](const QueuePair& pair) -> int64_t { return pair.depth; }, make_room_for_posts}, .low = 1, .high = limits::kDepth};
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.
 inline constexpr Pair kLateReceivesOfPair{.name = "late_receives", .field = kField<&QueuePair::late_receives>, .low = 1, .high = 1, .stated = &QueuePair::late_receives};
-inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kStaleOfPair, kPostsOfPair, kLateReceivesOfPair};
+inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kReceivesOfPair, kStaleOfPair, kPostsOfPair, kLateReceivesOfPair};
 // clang-format on
 
 }  // namespace setting_rows
@@ -167,6 +168,7 @@ using setting_rows::kLateReceivesOfPair;
 using setting_rows::kNoticesOfPair;
 using setting_rows::kPostsOfPair;
 using setting_rows::kQueuePairSettings;
+using setting_rows::kReceivesOfPair;
 using setting_rows::kStaleOfPair;
 using setting_rows::kUnplacedOfPair;
 

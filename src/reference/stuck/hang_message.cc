@@ -150,8 +150,9 @@ Violation HangMessage::violation(const State& rest) const {
       }
     };
     add_if(room_tested_[end] && sending_blocked_[end], "send", "depth", pair.depth);
-    add_if(notices_blocked_[end], "notice", pair.notices > 0 ? "notices" : "depth",
-           pair.notices > 0 ? pair.notices : pair.depth);
+    const uint32_t notices = program.has_own_receives(end) ? pair.own_receives : pair.notices;
+    add_if(notices_blocked_[end], "notice", notices > 0 ? "notices" : "depth",
+           notices > 0 ? notices : pair.depth);
     add_if(placement_blocked_[end], "placement", "unplaced", pair.unplaced);
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {
