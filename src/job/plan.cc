@@ -188,10 +188,20 @@ NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early)
           .early = std::move(early)};
 }
 
+// More room for these has shown no violation. If they yield to `depth`, the round that was safe is made
+// again.
+std::optional<JobPlan::Progress> JobPlan::after_yielding(const Progress& now, const Bounds& waiting) const {
+  Room room = now.room;
+  if (now.phase != Phase::kUsual || now.kept || !room.yield(due_, waiting)) return {};
+  return Progress{
+      .build = now.build, .phase = Phase::kUsual, .room = std::move(room), .every_step = now.every_step};
+}
+
 // A round at the defaults may meet a violation long before one with more room would.
 std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
                                                       const SearchOutcome& too_large) const {
-  if (now.phase != Phase::kUsual || now.kept || !now.waiting.empty() || now.room.raised.empty()) return {};
+  if (!now.waiting.empty()) return after_yielding(now, now.waiting);
+  if (now.phase != Phase::kUsual || now.kept || now.room.raised.empty()) return {};
   const bool has_late = std::ranges::any_of(
       now.room.raised, [](const auto& bound) { return kind_of(bound.first) == kLateReceivesOfPair.name; });
   if (has_late) return {};  // The round without them was safe, or had a hang that they may end.
@@ -296,8 +306,10 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
     return go_on(next);
   }
-  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states)
+  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
+    if (const std::optional<Progress> again = after_yielding(next, next.waiting)) return go_on(*again);
     return undecided(cut_short(outcome), next.waiting);
+  }
   if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
   Round::Step step = round_->next(outcome, errands);
   if (auto* ends = std::get_if<Round::Ends>(&step))
@@ -327,8 +339,10 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
   }
   if (!open.empty() && (verdict.is(Verdict::kSafe) || cause == Cause::kNoProof)) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
-    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands))
+    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands)) {
+      if (const std::optional<Progress> again = after_yielding(next, open.waiting)) return go_on(*again);
       return undecided(std::move(verdict), open.waiting);
+    }
     if (open.late_receives.empty()) next.waiting = open.waiting;
     return go_on(next);
   }
@@ -374,7 +388,8 @@ Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
   std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
   reached.resize(due_.program->points.count);
   for (const DefaultBound& bound : default_bounds(*due_.written, *due_.program)) {
-    if (bound.yields_to_depth && progress_.room.is_endless(due_, bound.name)) reached[bound.point] = false;
+    if (bound.yields_to_depth && progress_.room.has_yielded && progress_.room.is_endless(due_, bound.name))
+      reached[bound.point] = false;
   }
   return needs_of(*due_.written, *due_.program, reached, claim);
 }

@@ -307,3 +307,28 @@ def test_room_for_the_notices_of_a_pool_gives_its_peer_no_receives(tmp_path, hel
 def test_the_receives_of_a_pools_peer_are_raised_by_themselves(tmp_path):
     raised = check(tmp_path, ONE_POOL % "", "-DBACK=9", status=0)["raised"]
     assert (raised["receives.link"], "notices.link" in raised) == (16, False)
+
+
+# It fails only if STALE writes arrive after the last of their resets, and then resets for ever.
+RECONNECTS = """param STALE = 3; fabric { cpu = sc; }
+    host tx { } host rx { mem x[STALE]: bool; mem pad: bool; mem go: bool; }
+    qp q: tx <-> rx { unplaced = 1; depth = 1; } qp side: tx <-> rx;
+    service sender on tx {
+      for (n in 0..STALE - 1) { write(q, rx.x[n], true); reset(q); }
+      write(side, rx.go, true); loop { write(q, rx.pad, true); reset(q); }
+    }
+    process receiver on rx {
+      await (go); settle(q);
+      if (forall (i in 0..STALE - 1) !x[i]) { assert(exists (i in 0..STALE - 1) !x[i]); }
+    }"""
+
+
+def test_a_stated_depth_hides_no_violation_behind_endless_stale_requests(tmp_path):
+    assert check(tmp_path, RECONNECTS, status=1)["raised"] == {"stale.q": 8}
+    check(tmp_path, RECONNECTS, "-Dfabric.stale=2", status=0)
+
+
+@pytest.mark.parametrize("options", [[], ["--max-states=1000"], ["--reference"]])
+def test_it_still_bounds_them_if_more_room_shows_nothing(options):
+    [result] = run_json("check", ROOT / "tests/litmus/resets-for-ever.ring", *options, status=0)
+    assert "raised" not in result and "stale queue" in " ".join(result["caveats"])
