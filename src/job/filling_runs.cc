@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/container_hash/hash.hpp>
+#include <optional>
 #include <random>
 #include <span>
 #include <tuple>
@@ -12,6 +13,7 @@
 #include "language/length/length.h"
 #include "merge/hang_graph.h"
 #include "reference/fabric/sample_steps.h"
+#include "reference/stuck/fault_free.h"
 
 namespace ringcheck {
 namespace {
@@ -25,6 +27,8 @@ constexpr uint32_t kMostRuns = 120;
 constexpr uint64_t kStepsOfAllRuns = 16'000;
 // A run ends once its state has not grown for so many steps of each thread.
 constexpr uint32_t kFillingPatience = 100;
+// One that seeks progress may have to drain the queue and fill it again.
+constexpr uint32_t kPatienceForProgress = 3000;
 constexpr uint32_t kStepsBetweenLooks = 7;
 // Where a long queue can be drained in any order, each step is slow. A queue that is still growing after this
 // much work is too long for any search, and counts as full.
@@ -70,13 +74,20 @@ Step habit_of(const State& state, Step drawn, std::span<const Step> steps, uint3
   return drawn;
 }
 
-// Adds the steps that it takes to `spent`.
-Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uint32_t seed,
-                  uint64_t& spent) {
+struct FillingRun {
+  Filling filling = Filling::kNever;
+  bool makes_progress = false;
+};
+
+// Adds the steps that it takes to `spent`. With a goal, it has no faults, and ends at its first progress.
+FillingRun run_fills(const Fabric& fabric, State state, const DefaultBound& bound,
+                     std::optional<uint32_t> goal, uint32_t seed, uint64_t& spent) {
   std::mt19937_64 random(seed);
   Coverage reached(fabric.program());
   const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
-  const uint64_t patience = kFillingPatience * (state.threads.size() + 2);
+  const uint64_t patience = kFillingPatience * (state.threads.size() + 2) + (goal ? kPatienceForProgress : 0);
+  // By thread: its guard was false, and nothing has happened since.
+  std::vector<bool> spinning(state.threads.size());
   std::unordered_map<size_t, uint64_t> first_seen;
   std::string bytes;
   encode(state, bytes);
@@ -89,10 +100,12 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
     first_seen.emplace(hash_of_threads(state), taken);
     std::vector<Step> steps = sample_steps(fabric, state, random);
     const bool is_free = taken < free_steps;
-    if (!is_free || random() % free_steps >= kFaultsWhileFree)
+    if (goal || !is_free || random() % free_steps >= kFaultsWhileFree)
       std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
-    const auto draining = std::ranges::partition(
-        steps, [&](Step step) { return is_free || !drains(fabric, state, step, bound); });
+    const auto draining = std::ranges::partition(steps, [&](Step step) {
+      const bool spins = step.kind == StepKind::kThread && spinning[step.actor];
+      return is_free || (!spins && !drains(fabric, state, step, bound));
+    });
     const size_t others = steps.size() - draining.size();
     if (others == 0 || taken % kStepsBetweenLooks == 0) fabric.observe(state, reached);
     if (!is_free && taken % kStepsBetweenLooks == 0) {
@@ -104,22 +117,39 @@ Filling run_fills(const Fabric& fabric, State state, const DefaultBound& bound, 
     steps.resize(others > 0 ? others : steps.size());
     const Step drawn = steps[random() % steps.size()];
     const Step step = is_free || seed % 2 == 0 ? drawn : habit_of(state, drawn, steps, seed);
-    if (!fabric.apply(state, step, &reached).ok()) break;
+    const Outcome outcome = fabric.apply(state, step, &reached);
+    if (goal && is_progress(outcome, *goal)) return {.makes_progress = true};
+    if (!outcome.ok()) break;
+    if (step.kind != StepKind::kThread || outcome.moved) {
+      spinning.assign(spinning.size(), false);
+    } else if (outcome.retried) {
+      spinning[step.actor] = true;
+    }
   }
-  if (!reached.flags[bound.point] && work < kMostWork) return Filling::kNever;
+  if (!reached.flags[bound.point] && work < kMostWork) return {};
   const auto seen = first_seen.find(hash_of_threads(state));
-  return seen != first_seen.end() && seen->second < taken / 2 ? Filling::kInACycle : Filling::kOnce;
+  return {seen != first_seen.end() && seen->second < taken / 2 ? Filling::kInACycle : Filling::kOnce};
+}
+
+// The first run that fills the queue, or with a goal, that makes progress.
+FillingRun first_run(const Fabric& fabric, const State& start, const DefaultBound& bound,
+                     std::optional<uint32_t> goal) {
+  uint64_t spent = 0;
+  for (uint32_t seed = 0; seed < kMostRuns && (seed < kLeastRuns || spent < kStepsOfAllRuns); ++seed) {
+    const FillingRun run = run_fills(fabric, start, bound, goal, seed, spent);
+    if (goal ? run.makes_progress : run.filling != Filling::kNever) return run;
+  }
+  return {};
 }
 
 }  // namespace
 
 Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound) {
-  uint64_t spent = 0;
-  for (uint32_t run = 0; run < kMostRuns && (run < kLeastRuns || spent < kStepsOfAllRuns); ++run) {
-    if (const Filling filling = run_fills(fabric, start, bound, run, spent); filling != Filling::kNever)
-      return filling;
-  }
-  return Filling::kNever;
+  return first_run(fabric, start, bound, {}).filling;
+}
+
+bool fills_a_way(const Fabric& fabric, const State& start, const DefaultBound& bound, uint32_t goal) {
+  return first_run(fabric, start, bound, goal).makes_progress;
 }
 
 bool is_endless(const Program& written, const std::string& name) {

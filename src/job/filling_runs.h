@@ -13,6 +13,9 @@ namespace ringcheck {
 enum class Filling : uint8_t { kNever, kOnce, kInACycle };
 Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound);
 
+// Whether some such run, with no fault, makes progress towards the goal before its queue is full.
+bool fills_a_way(const Fabric& fabric, const State& start, const DefaultBound& bound, uint32_t goal);
+
 // Whether some run makes a step wait at the default bound of that name however far it can be raised, as a
 // heartbeat does.
 bool is_endless(const Program& written, const std::string& name);

@@ -128,6 +128,10 @@ class HangSight {
     return start_ ? filling_of(fabric_, *start_, bound) : Filling::kNever;
   }
 
+  bool has_way_when_full(const DefaultBound& bound) const {
+    return start_ && fills_a_way(fabric_, *start_, bound, goal_);
+  }
+
  private:
   const Program program_;
   const uint32_t goal_;
@@ -149,6 +153,16 @@ Bounds with_an_end(const Program& written, const Program& searched, const Trace&
       waiting.erase(bound.name);
   }
   return waiting;
+}
+
+// Whether a run gets out of the hang, with as much room as a job would give these bounds.
+bool has_way_with_most_room(const Program& written, const Program& searched, const Trace& trace,
+                            Bounds raised, const Bounds& waiting) {
+  for (const auto& [name, value] : waiting) raised[name] = std::max({raised[name], value, kEnoughForEndless});
+  const HangSight roomy(with_bounds(searched, raised), trace);
+  return std::ranges::any_of(default_bounds(written, roomy.program()), [&](const DefaultBound& bound) {
+    return waiting.contains(bound.name) && roomy.has_way_when_full(bound);
+  });
 }
 
 // Gives the hang more room for as long as a step waits in it. That is far cheaper than to search again.
@@ -176,7 +190,9 @@ Footing footing_of_hang(const Program& written, const Program& searched, const T
     if (!has_grown) break;
   }
   const Bounds finite = with_an_end(written, searched, trace, waiting);
-  return finite.empty() ? Footing{.confirmed_up_to = waiting} : Footing{{finite}};
+  if (!finite.empty()) return {{finite}};
+  if (has_way_with_most_room(written, searched, trace, raised, waiting)) return {{waiting}};
+  return {.confirmed_up_to = waiting};
 }
 
 }  // namespace

@@ -332,3 +332,11 @@ def test_a_stated_depth_hides_no_violation_behind_endless_stale_requests(tmp_pat
 def test_it_still_bounds_them_if_more_room_shows_nothing(options):
     [result] = run_json("check", ROOT / "tests/litmus/resets-for-ever.ring", *options, status=0)
     assert "raised" not in result and "stale queue" in " ".join(result["caveats"])
+
+
+@pytest.mark.parametrize("later", [45, 200])
+def test_an_endless_bound_makes_no_hang_that_a_long_queue_ends(tmp_path, later):
+    text = (UNPLACED_ENDS_IT % "").replace("write(bell, rx.ask", """
+        loop { choose { when (true) { break; } when (true) { write(data, rx.pad, true); poll(data); } } }
+        write(bell, rx.ask""")
+    assert check(tmp_path, text, f"-DLATER={later}", status=3)["cause"] == "default_bound"
