@@ -13,4 +13,4 @@ Found by testers who did not write the code (models). [The decision](../default-
 
 [False hangs](verdicts-new-false-hangs-without-late-receives.md) had the same cause.
 
-**What is left.** A hang in which an endless bound waits is confirmed only with 32 places or so, and the result says that. `stores` and a waiting send queue end at 255.
+**What is left.** A hang in which an endless bound waits is confirmed only with 32 places or so and [by runs with 255](verdicts-endless-bound-makes-a-hang.md), and the result says that. A post that waits at the default `depth` can decide a `safe`, with a caveat, if any thread asks `has_room` of that queue pair. `stores` and a waiting send queue end at 255.
