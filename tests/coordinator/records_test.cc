@@ -28,6 +28,29 @@ TEST(Records, KeepTheirStoredForm) {
     EXPECT_TRUE(step.at("op") == "add" || step.at("path") == "/format") << step;
 }
 
+// No value is a default, so a field that is renamed or dropped shows.
+TEST(Records, KeepEveryFieldOfFormat3) {
+  const auto change = nlohmann::json::parse(R"({
+    "submissions": [{"job": 2, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "text_bytes": 3,
+      "defines": {"N": "2"}, "params": "{}", "tags": {"a": "b"}, "max_states": 5, "max_depth": 6, "workers": 7,
+      "exhaustive": true, "reuse": false, "identity": "i", "meaning": "m", "submitted_ms": 8, "night": "n",
+      "assumptions": true, "weakenings": {"c": "d"}, "weakens": 1, "build": "b"}],
+    "endings": [{"job": 2, "verdict": "safe", "states": 9, "result": "r", "trace": "t", "build": "b",
+      "reused_from": 1, "finished_ms": 10, "weakened": [3], "cut_short": true, "other_text": true,
+      "weakenings": {"e": "f"}, "searched_by": [{"name": "w", "id": "1"}], "attempt": 1}],
+    "cancellations": [{"job": 2, "user": "ada"}],
+    "tenures": [{"token": 4, "coordinator": 1, "process": 11}],
+    "revocations": [{"user": "ada", "before_ms": 12}],
+    "restores": [{"at_ms": 13, "asked_ms": 14, "gives_up": [5]}],
+    "early_traces": [{"job": 2, "depth": 15, "violation": "v", "trace": "t"}],
+    "runs": [{"id": 16, "user": "ada", "run": "r/n", "origin": "o", "keys": {"e": "k"}, "at_ms": 17,
+      "night": "n"}],
+    "revoked_workers": [{"name": "w", "ids": ["1"], "undo": true}]})");
+  const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
+  const LogEntry entry = decode_entry(compress(saved.dump()));
+  EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())).at("change"), change);
+}
+
 TEST(Records, RefuseALaterFormatOrRelease) {
   nlohmann::json newer = nlohmann::json::parse(kSavedEntry);
   newer["format"] = 4;
