@@ -68,6 +68,8 @@ def test_a_word_beside_a_store_does_nothing_and_does_not_last(cluster):
     job = save_job(cluster, *COORDINATORS)
     done = cluster.run("found", "--dir", folder(cluster, 0))
     assert done.returncode == 2 and "holds a job store" in done.stderr
+    done = cluster.run("found", "--dir", cluster.dir / "misspelt" / "coordinator-0")
+    assert done.returncode == 2 and "Cannot make the folder" in done.stderr
     cluster.down()
     put_in(cluster, 2)
     found(cluster, 2)

@@ -49,7 +49,9 @@ Action define_found(CLI::App& app) {
     if (holds_job_store(folder)) {
       throw InputError(fmt::format("{} holds a job store. A new cluster needs three empty folders.", *dir));
     }
-    if (std::filesystem::create_directory(folder)) coordinator::give_to_owner_of_folder(folder);
+    std::error_code error;
+    if (std::filesystem::create_directory(folder, error)) coordinator::give_to_owner_of_folder(folder);
+    if (error) throw InputError(fmt::format("Cannot make the folder {}: {}.", *dir, error.message()));
     coordinator::give_word(folder / coordinator::kFoundFile);
     print_output(
         fmt::format("A new cluster is founded once all three coordinators run with empty folders. Every "

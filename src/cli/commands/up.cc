@@ -24,6 +24,7 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr double kUpTimeoutS = 120;
+constexpr double kUpSilenceS = 10;
 constexpr double kPortTimeoutS = 3;
 
 struct UpOptions {
@@ -191,6 +192,7 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
   cluster.save();
   const ClusterFile file = read_cluster_file(cluster.file());
   const std::string token = read_input_file(file.credentials / "token", 4096);
+  std::set<std::string> told;
   for (const Stopwatch watch;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
     const size_t before = started.size();
     for (size_t i = 0; i < cluster.nodes.size(); ++i) {
@@ -210,6 +212,9 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
     if (started.size() != before) cluster.save();
     const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')));
     if (lack.empty()) return;
+    // It may name a command that only the operator can run.
+    if (watch.seconds() > kUpSilenceS && told.insert(lack).second)
+      print_note(fmt::format("Still waiting: {}.", lack));
     if (watch.seconds() > kUpTimeoutS) {
       throw std::runtime_error(fmt::format("The cluster is not ready after {} s: {}. The logs are in {}.",
                                            kUpTimeoutS, lack, (cluster.dir / "logs").string()));
