@@ -27,7 +27,7 @@ class RemoteCluster(LocalCluster):
     def __init__(self, folder):
         super().__init__(folder, 7400)
         shutil.copytree(OLD_FILES, folder, dirs_exist_ok=True)
-        self.ada = (OLD_FILES / "ada.token").read_text().strip()
+        self.ada = (OLD_FILES / "ada.token").read_text().strip()  # Until a cluster is founded.
 
     def upgrade(self, *flags):
         assert self.run("credentials", "--dir", self.dir, *flags).returncode == 0

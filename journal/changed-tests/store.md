@@ -1,0 +1,17 @@
+# Changed tests: the job store
+
+Read by a tester (a model) who did not change them.
+
+- The campaign's `--origin`: it had been put on `cancel`, which has no such option, and not on `nightly`. A slip in the harness, now right. No fault, limit or timing changed.
+- The campaign's `leftovers`: a worker now keeps its secret and its bookmark by design. Only those two names are passed over, so any file of a job still fails it. As strict.
+- The campaign's `results_never_change`: a list leaves out `searched_by`, as it does `levels`. Every answer that is no list is still compared in that key. As strict.
+- test_tls.py: copied keys need `found`, which voids the token of 0.1.0, so the tests make a new one. The captures look for the token that is sent, and one still shows that it would be seen. old_store.py still uses each release's own tokens. As strict.
+- The two tests of a first start moved to test_founding.py. The first cuts the start at one place and not two, since the order is now fixed. The second also demands a `found` and a greater id. Stricter.
+- `test_a_snapshot_does_not_destroy_the_last_sound_copy` also damages etcd's log, or that new source would hide a broken `etcd.kept`. Needed to stay as strict.
+- `Store.TheScrubberGoesOnWhereItWasAfterARestart` waits for the repair in place of a trouble, since etcd's log now has a copy. Either needs the scrubber to reach that entry. As strict.
+- gate_test.cc, the founding model: its one exception, three copies, is in the new scenario only, and is the open bug of images that no disk has outlived. The old scenarios keep their faults and mutants. Its first-round unit tests no longer check `cold_ms`, whose job the restore of a founding has taken, and test_founding.py checks the ids.
+- `Records.KeepTheirStoredForm` **was weakened**: "later formats only add" passes if a later field is renamed or dropped. `Records.KeepEveryFieldOfFormat3` now pins every field.
+- old_store.py expects an empty `searched_by` where the old release gave none. Still an exact comparison.
+- The deleted tests of `all_noted`, of a member that sends no length and of a raw `serial` served a rolling upgrade from 0.3.0, which is no longer supported. Stores without notes have two new tests, and a backup of 0.3.0 keeps its own.
+- rolling_upgrade.py: old clients now also send `--assumptions`, and the old fabric's version has no default. Stricter.
+- test_known_issues.py: both expected failures became ordinary tests.
