@@ -29,7 +29,7 @@ The gate gains one note and two conditions: such a disk forces a cold round, and
 | who shows a bookmark | what happens |
 |---|---|
 | one that sends nonsense, or has other keys | The signature fails. It gets a good one. |
-| one from a cluster that was founded at the same address with the same keys | The first entry differs, so it is ignored. |
+| one from an earlier cluster with the same keys | The founding counts as a restore, so it is ignored. One from a *later* cluster [counts](bugs/store-new-old-disks-after-a-founding.md). |
 | one from before a deliberate `restore` or a lost entry | Its restore is older, so it is ignored. |
 | one from a restore with a clock far ahead | No restore could come after it, so it is ignored. |
 | one that saw the old machines start once more after the copy for a move | Tenures and jumps of ids move no bookmark. |

@@ -122,8 +122,12 @@ std::string Peers::command(const char* name, int member) const {
 }
 
 std::string Peers::advice_to_restore(int source) const {
-  if (source != kNoMember && is_outlived())
-    return "; put the later disks back, or give up what only they held with " + command("restore", source);
+  // An old disk that has served since may outrank the later ones.
+  if (source != kNoMember && is_outlived()) {
+    return "; put the later disks back and empty each folder that has none, or give up what only they held "
+           "with " +
+           command("restore", source);
+  }
   if (source != kNoMember) {
     return "; two disks are damaged or empty, or were put back from a copy or an image, so bring one back, "
            "or give up the jobs that only they held with " +

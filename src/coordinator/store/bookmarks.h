@@ -5,8 +5,8 @@
 // two disks held is gone, and the start gate shuts until the operator restores.
 //
 // Bookmarks are signed with coordinator.key, so nonsense and those of other keys count as none. So do those
-// of a log with another first entry, and those from before the last restore. One restore therefore ends the
-// hold of all bookmarks. Thread-safe.
+// from before the last restore or founding. One restore therefore ends the hold of all bookmarks.
+// Thread-safe.
 #pragma once
 
 #include <functional>

@@ -110,13 +110,15 @@ Bookmark JobLog::bookmark() const {
   return read([&](const JobIndex&) { return bookmark_; });
 }
 
-// No restore could come after one in the future, which only a wrong clock makes.
+// No restore could come after one in the future, which only a wrong clock makes. A founding counts as a
+// restore, so it exposes the disks of the cluster before it, though their first entry is another.
 bool JobLog::lacks(const Bookmark& bookmark) const {
   return read([&](const JobIndex& index) {
-    if (length_ == 0 || bookmark.first_id != ids_[1]) return false;
+    if (length_ == 0) return false;
     const int64_t restored_ms = index.last_restore().at_ms;
     if (bookmark.restored_ms != restored_ms)
       return bookmark.restored_ms > restored_ms && bookmark.restored_ms <= unix_time_ms();
+    if (bookmark.first_id != ids_[1]) return false;
     return bookmark.number > length_ || ids_[bookmark.number] != bookmark.id;
   });
 }

@@ -107,7 +107,7 @@ class JobLog {
   // Of the last entry whose loss would matter to anyone.
   Bookmark bookmark() const;
 
-  // Whether the bookmark is of this log, was not given up by a restore, and names an entry that is not in it.
+  // Whether the bookmark is from after a restore that this log lacks, or names an entry of it that is gone.
   bool lacks(const Bookmark& bookmark) const;
 
   // Waits for an entry after the first `length`.
