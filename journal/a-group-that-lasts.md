@@ -45,3 +45,14 @@ The point was fewer special cases, and the times show no sure gain at this size.
 A kept group saves a trial of a second or so for each large search, and on a large fleet the wait in the line and the recruiting. I did not measure that on many machines.
 
 Of the scheduler's 142 tests, 140 passed unchanged at the first build. One was the drain above. The other demanded that a group be let go as soon as its search ends, and is replaced by `tests/scheduler/searches_test.cc`.
+
+## Two fault campaigns
+
+A tester (a model) ran both on four cores of a machine with a load of 70 to 150. All 36 checks held in each.
+
+| seed | faults | results | seconds until a job searched again after a crash |
+|---|---|---|---|
+| 81437, five workers, three faults at once | 60 | 102 | median 9.6, most 78; 18 of 28 over 5 |
+| 5209, four workers, two at once, with the walk in the note | 30 | 107 | median 3.7, most 85; 7 of 24 over 5. After a lone fault, at most 1.8. |
+
+After a silence the second took up to 104 s. Its log shows two jobs that were set aside behind a wide one for about that long. The first run's times were not looked into.

@@ -24,6 +24,9 @@ Besides, only the members' memory has the violating state until the next checkpo
 **Fix.** The group that finds a violation records its size and partitions, and the job's note keeps them. On as many members the job then gets 16 more tries. Every second one starts with those partitions, and each keeps its tables full from the start.
 With fewer workers in service it waits. The trace is still the one that `check` gives.
 
+The three nights that were then read had fitted their last level by luck, and lost every copy of the violating state. So the note also keeps the ledger and the walk so far, and each new leader learns them.
+A new group then searches only up to the next waypoint.
+
 | step | nights that failed |
 |---|---|
 | before | 19 of 8,000 |
@@ -31,15 +34,17 @@ With fewer workers in service it waits. The trace is still the one that `check` 
 | and full tables | 6 of 16,000: four by revoking, one whose partitions a new leader did not know, and one that spent its tries on too few workers |
 | and the fit in the members' history, the tries only on as many members, and the wait | 3 of 40,000 |
 | and other numbers of partitions in every second try | 2 of 40,000, which is too few to show a gain |
+| and the walk in the note | 0 of 60,000, from seed 100,001. At the old rate, one such run in 20 has none. |
 
 **Wrong guesses.** The wait first went by the most workers on which the job had run out of room. That counts shortages from before the violation was found, and 14 of 16,000 failed.
 
-**What was not built.** A checkpoint before the walk: a job that barely fits has filled its disks too, so it has no room for one. The violating state and the ledger in the note: that shortens the search by at most nine levels, and a ring's peak is often long before its end.
+**What was not built.** A checkpoint before the walk: a job that barely fits has filled its disks too, so it has no room for one.
 A search that drops a share of its states: it can miss a violation that one history leads to, and would give another trace.
 
-**What is left.** Nothing proves that one of 16 tries fits. The three nights that were read had fitted their last level by luck, and then lost every copy of the violating state. That state and the ledger in the note would spare them that level.
-No test is expected to fail, since any change to the sources gives their seeds other nights. A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
+**What is left.** The search up to that waypoint must fit again. A ring's peak is often long before its end, and nothing proves that one of 16 tries fits. A ledger of over 1,024 levels is not noted.
+A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
+`Tracing.KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain` is the expected failure. It takes memory away, and so rests on no seed.
 
-**Cost.** None until a job with a violation runs out of room. One that never fits again now searches up to 17 times, where it searched twice.
+**Cost.** During a walk, up to about 50 KB in each report of the leader, in each assignment and in the note. A job that never fits again now searches up to 17 times, where it searched twice.
 
-**Test.** `Simulator.AJobThatBarelyFitsShipsItsViolationWhateverStrikesTheWalk`, the scheduler's `Room.AJobThatHasFoundItsViolation*`, and the planted bug `fit-forgotten`.
+**Test.** `Simulator.AJobThatBarelyFitsShipsItsViolationWhateverStrikesTheWalk`, `Tracing.ANotedWalk*`, the scheduler's `Room.*`, and the planted bug `fit-forgotten`.
