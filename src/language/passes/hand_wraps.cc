@@ -30,6 +30,11 @@ Holders read_by(const Program& program, uint32_t thread, ExprId value) {
   return read;
 }
 
+bool is_unsigned_variable(const Program& program, uint32_t thread, ExprId id) {
+  const Expr& expr = program.exprs[id];
+  return expr.op == Op::kVar && program.threads[thread].variables[expr.value].type.low >= 0;
+}
+
 // An instruction gives `to` the result of `value`, which reads `from`, or else what that holds.
 struct Transfer {
   uint32_t thread = 0;
@@ -60,7 +65,14 @@ std::vector<Transfer> transfers_of(const Program& program) {
         if (at.post.notice != kNone) give({Holder::kNotices, peer_of(end)}, at.post.notice);
       }
       if (at.code != Code::kPost) continue;
-      for (const ExprId value : at.post.values) give(array(at.post.remote), value);
+      for (const ExprId value : at.post.values) {
+        // However an addend was made, it lowers no word unless it is negative.
+        if (at.post.verb == Verb::kFetchAdd && is_unsigned_variable(program, thread, value)) {
+          copy(array(at.post.remote), array(at.post.remote));
+        } else {
+          give(array(at.post.remote), value);
+        }
+      }
       if (has_source(at.post.verb)) copy(array(at.post.remote), array(at.post.local));
       if (has_result(at.post.verb)) copy(array(at.post.local), array(at.post.remote));
     }
