@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 298 entries: 256 fixed, 23 partly fixed, 13 open, 6 no fix possible.
+Of 333 entries: 293 fixed, 25 partly fixed, 15 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,8 +11,8 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [a cancelled sweep](service-new-cancelled-sweep-holds-up-results.md), [a stalled disk](jobs-new-job-waits-on-a-stalled-disk.md), [a part that is searched again](jobs-new-part-is-searched-again.md), [a fault in the walk back](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) |
-| It takes minutes or gigabytes to show. | [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [large submissions](service-new-large-submissions-starve-others.md), [a full store](service-new-full-store-leaves-no-memory.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [a cancelled sweep](service-new-cancelled-sweep-holds-up-results.md), [a stalled disk](jobs-new-job-waits-on-a-stalled-disk.md), [a part that is searched again](jobs-new-part-is-searched-again.md) |
+| It takes minutes or gigabytes to show. | [verdicts-34](verdicts-34-memory-grows-with-messages.md), [large submissions](service-new-large-submissions-starve-others.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
 ## The checker
@@ -97,7 +97,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | yes |
 | [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | yes |
 | [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | yes |
-| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed | yes |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | fixed | yes |
 | [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | yes |
 | [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | yes |
 | [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | yes |
@@ -141,7 +141,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [reports-15](reports-15-flushed-requests-called-acknowledged.md) | Failed requests were said to have been acknowledged | fixed | yes |
 | [reports-16](reports-16-silent-post-called-flushed.md) | A post on a silent adapter was shown as FLUSHED | fixed | yes |
 | [reports-17](reports-17-no-fault-fired-is-false.md) | "No fault fired" was false | fixed | yes |
-| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | partly fixed | yes, and found a gap |
+| [reports-18](reports-18-wrap-by-remainder-not-seen.md) | "No `mod` value wrapped" was said of a position that wraps by `%` | fixed | yes |
 | [reports-19](reports-19-filtered-report-says-cut-short.md) | A filtered report said that `nightly` was cut short | fixed | yes |
 | [reports-20](reports-20-night-wrong-at-summer-time.md) | `nightly` named the wrong night when clocks changed | fixed | yes |
 | [reports-21](reports-21-large-parameter-shown-wrong.md) | A parameter above 2^53 was shown rounded | fixed | yes |
@@ -159,7 +159,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | yes, and found a gap |
-| [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | no fix possible |  |
+| [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | fixed | yes |
 | [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | yes |
 | [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | yes |
 | [core-16](core-16-searches-that-do-not-end.md) | Some searches do not end in a night | open |  |
@@ -167,12 +167,12 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | yes |
 | [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
 | [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | yes |
-| [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | open |  |
+| [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | partly fixed |  |
 | [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | yes, and found a gap |
 | [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
 | [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | yes, and found a gap |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
-| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
+| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | open |  |
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
@@ -180,7 +180,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
 | [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
 | [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | from 0.3.0 only |
-| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forget revocations | open |  |
+| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forgot revocations | partly fixed |  |
 
 ## Found since
 
@@ -219,7 +219,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [service-new](service-new-refused-drain-takes-effect.md) | A drain that was refused with 503 took effect | fixed | by its script only |
 | [service-new](service-new-weakened-jobs-pass-queue-limit.md) | The jobs that `--assumptions` adds pass the limit of the queue | fixed | yes, and found a gap |
 | [store-new](store-new-backup-not-known-for-a-copy.md) | Two ordinary backups were not known for copies | fixed | yes |
-| [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that is damaged on all three disks blocks a start | no fix possible |  |
+| [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that was damaged on all three disks blocked a start | fixed | yes |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | yes |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | yes |
 | [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | at 397 MiB only |
@@ -230,7 +230,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [store-new](store-new-warm-round-fails-under-load.md) | On a slow machine a warm round failed again and again | fixed | under load only |
 | [verdicts-new](verdicts-new-audit-of-reductions.md) | An audit of the reductions | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-choices-of-moduli.md) | Nested choices of moduli doubled the code with each | fixed | yes |
-| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | partly fixed | yes |
+| [verdicts-new](verdicts-new-dependent-load-is-old.md) | Under `cpu = arm`, a load that depends on another can give an old value | fixed | yes |
 | [verdicts-new](verdicts-new-far-count-taken-for-delivered.md) | A proof took a message for delivered by a far count | fixed | yes |
 | [verdicts-new](verdicts-new-notices-of-a-pool.md) | A third default bound, on the notices at an end with a pool, decided a `safe` | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-record-stand-in-outside-range.md) | A notice or an id was replaced by a value that its reader cannot take | fixed | yes |
@@ -268,14 +268,14 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | yes |
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
-| [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needs a `restore` | no fix possible |  |
+| [store-new](store-new-move-during-upgrade.md) | A move in the middle of an upgrade needed a `restore` | fixed | yes |
 | [verdicts-new](verdicts-new-receive-passes-an-earlier-store.md) | A `post_recv` could pass its thread's earlier store | fixed | yes, and found a gap |
 | [service-new](service-new-many-parameters-are-refused.md) | A job that set over 10,000 parameters was refused | fixed | yes |
 | [service-new](service-new-report-reads-part-of-a-night.md) | `GET /report` judged only part of a night whose `safe` jobs leave much unreached | fixed | its first fix, and its last on small nights only |
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
-| [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | no fix possible |  |
-| [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | no fix possible |  |
+| [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | fixed | yes |
+| [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | partly fixed |  |
 | [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | yes |
 | [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | yes |
 | [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | yes |
@@ -334,16 +334,58 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-close-passes-a-late-receive.md) | A `close` could pass its thread's late `post_recv` | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-large-blocks-waste-small-budget.md) | A simulated job "did not fit" while its members had a quarter of their memory free | fixed | only for harm to real workers |
 | [store-new](store-new-cut-backup-restores-without-jobs.md) | A backup whose log was cut short restored without its jobs | fixed | yes |
-| [jobs-new](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) | A job that only just fitted can lose its violation to a fault in the walk back | open |  |
-| [verdicts-new](verdicts-new-credit-outruns-efas-doorbell.md) | A credit on another path can outrun EFA's doorbell for a receive | open |  |
+| [jobs-new](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) | A job that only just fitted can lose its violation to a fault in the walk back | partly fixed |  |
+| [verdicts-new](verdicts-new-credit-outruns-efas-doorbell.md) | A credit on another path can outrun EFA's doorbell for a receive | fixed | yes |
 | [jobs-new](jobs-new-stalled-disk-ends-a-job.md) | One stall of a shared disk ended a healthy job | fixed | yes, and found a gap |
 | [service-new](service-new-cancelled-sweep-holds-up-results.md) | One user's cancel of a sweep held up everyone's results | partly fixed | yes, and found a gap |
 | [store-new](store-new-unborn-log-beside-two-lost-disks.md) | Two lost disks beside one that saw no leader used job ids again | fixed | yes |
-| [verdicts-new](verdicts-new-false-hangs-without-late-receives.md) | Hangs whose way out needs a late receive, or a deeper store buffer, are called stuck | partly fixed | yes, and found a gap, whose fix had no tester |
+| [verdicts-new](verdicts-new-false-hangs-without-late-receives.md) | Hangs whose way out needs a late receive, or a deeper store buffer, are called stuck | fixed | yes |
 | [verdicts-new](verdicts-new-forwarded-index-is-ordered.md) | Under `cpu = arm`, a load whose index came from the thread's own store was taken as ordered | fixed | yes |
-| [verdicts-new](verdicts-new-lock-is-a-fence.md) | Under `cpu = arm`, entering an `atomic` block orders more than a lock that only acquires | open |  |
+| [verdicts-new](verdicts-new-lock-is-a-fence.md) | Under `cpu = arm`, entering an `atomic` block orders more than a lock that only acquires | fixed | yes |
 | [verdicts-new](verdicts-new-unlock-is-a-fence.md) | Under `cpu = arm`, leaving an `atomic` block held back every later store | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-unlock-passes-too-few-stores.md) | Under `cpu = arm`, an unlock that waits for a late load passed too few later stores | fixed | yes |
 | [service-new](service-new-concurrent-submissions-pass-quota.md) | Concurrent submissions passed the store's quota | fixed | yes |
 | [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed | yes |
 | [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | open |  |
+
+## Found in 0.4.0 or since
+
+A tester tried each fix that was on the list at the start. What a tester found, it also mended, and nobody else has checked.
+
+| bug | what | state |
+|---|---|---|
+| [cluster](cluster-new-flipped-finding-gives-false-safe.md) | One flipped bit could lose a finding or a coverage point | fixed |
+| [cluster](cluster-new-flipped-state-ends-job.md) | One flipped bit ended a healthy job, with no retry | fixed |
+| [cluster](cluster-new-flipped-state-gives-false-safe.md) | One flipped bit in a waiting state gave a false `safe` | fixed |
+| [cluster](cluster-new-safe-outlives-a-revocation.md) | A `safe` could outlive the revocation of its worker | fixed |
+| [reports](reports-a-record-began-no-night.md) | A night that had only records passed as the night before | fixed |
+| [reports](reports-a-stored-run-could-not-be-mended.md) | A run that 0.4.0 had stored could not be mended | fixed |
+| [reports](reports-new-dashboard-loses-drafts.md) | The dashboard lost a user's edits | fixed |
+| [reports](reports-page-of-a-packed-trace.md) | The page of a packed trace drew an empty diagram | fixed |
+| [service](service-new-unready-coordinator-answers-void-token.md) | A coordinator that was not ready served `/cluster` and `/metrics` to a void token | fixed |
+| [store](store-new-early-etcd-accepted.md) | Any etcd 3.4 was accepted | fixed |
+| [store](store-new-old-disk-outranks-later-ones.md) | An old disk that has served outranks later disks that are put back beside it | open |
+| [store](store-new-old-disks-after-a-founding.md) | The disks of an earlier cluster served in silence after a founding | fixed |
+| [store](store-new-restore-cuts-log-at-damaged-key.md) | A restore cut the job log at an entry whose key was damaged | fixed |
+| [verdicts](verdicts-adapter-outlives-close.md) | An end in error read no source and landed no result | fixed |
+| [verdicts](verdicts-broken-standbys-still-excused.md) | Three broken failovers were still `safe` | fixed |
+| [verdicts](verdicts-close-passes-earlier-store.md) | A `close` could pass its thread's earlier stores | fixed |
+| [verdicts](verdicts-dead-lane-beside-a-live-one.md) | A ring that was dead on every schedule was `safe` beside a live one | fixed |
+| [verdicts](verdicts-default-bounds-decide.md) | Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal` | fixed |
+| [verdicts](verdicts-endless-bound-makes-a-hang.md) | An endless bound made a hang that 45 places end | partly fixed |
+| [verdicts](verdicts-error-completions-at-once.md) | All error completions came with the error | fixed |
+| [verdicts](verdicts-forms-miss-failed-results.md) | A form did not count a result that can land after a `close` | fixed |
+| [verdicts](verdicts-last-error-is-not-always-the-cause.md) | The last error that a thread saw is not always why it gives up | open |
+| [verdicts](verdicts-new-dependent-test-is-early.md) | Under `cpu = arm`, a test can pass the load that picks its queue pair | open |
+| [verdicts](verdicts-new-old-answers-across-a-lock.md) | Under `cpu = arm`, a test behind a lock gave wrong answers both ways | fixed |
+| [verdicts](verdicts-new-picked-value-loses-its-dependency.md) | Under `cpu = arm`, `min`, `max` and a `?:` between records passed on no dependency | fixed |
+| [verdicts](verdicts-ok-after-a-close.md) | No request gets its `OK` after a `close` | open |
+| [verdicts](verdicts-old-fault-excuses-broken-standby.md) | A failover that could never work was `safe` | fixed |
+| [verdicts](verdicts-old-packet-shows-a-doorbell.md) | On EFA, a packet from before a receive shows that receive's doorbell | open |
+| [verdicts](verdicts-poll-passes-late-receive.md) | A `poll` or `recv` could pass its thread's late `post_recv` | fixed |
+| [verdicts](verdicts-poll-passes-plain-store.md) | A `poll` or `recv` can pass its thread's plain stores | open |
+| [verdicts](verdicts-pools-room-gives-its-peer-receives.md) | Room for a pool's notices gave its peer more receives | fixed |
+| [verdicts](verdicts-recv-behind-a-receive-is-a-fence.md) | A `recv` behind a `post_recv` was a full fence | fixed |
+| [verdicts](verdicts-refused-send-arrives.md) | `RNR_EXC` proved that nothing had arrived | fixed |
+| [verdicts](verdicts-routine-error-spoils-an-excuse.md) | A peer's routine error made a violation of an `abort` after a real fault | fixed |
+| [verdicts](verdicts-stated-depth-hides-stale-requests.md) | A stated `depth` hid a violation behind endless stale requests | partly fixed |
