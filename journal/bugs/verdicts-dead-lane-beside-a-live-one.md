@@ -18,7 +18,7 @@ Found by a tester of 0.4.0 (a model). One of two endless rings got no credit aft
 
 **Cost.** No state is added. With k goals, and k above 1, each quiet state takes k + 1 walks where it took one. A variant with one goal is searched as before.
 
-**Outside the rule.** An excused `abort` of a thread with work left is a way for every goal, as it is for every stream. A thread that serves several lanes with one bare `progress` has one goal.
+**Outside the rule.** An excused `abort` is a way [only for its own thread's goals](verdicts-live-ring-may-abort-beside-a-dead-one.md). A thread that serves several lanes with one bare `progress` has one goal.
 
 **Tests.** `progress-of-each-thread`, `progress-of-a-standby` and `progress-of-each-lane` in `tests/litmus`, `test_a_message_names_who_is_to_blame`, and a third of `scripts/compare --excuses`.
 One test of a proof for any length had a watchdog whose `progress` idles until a fault, and now names a goal.

@@ -6,3 +6,8 @@ Read by a tester (a model) who did not change them.
 - `known_issues/test_details.py`, the hang on Arm: now in `test_shortest_hangs.py`, and stricter. It demands `minimal` and a depth within that of literal steps, in eight forms.
 - The same file, the watchdog beside a heartbeat: now there too. It states `stores = 2`, which is the default, so that it can also run under `arm`; under the file's own `sc` that changes nothing.
 - The same file, the wrap in a routine's `if`: now in `test_statements.py`, and stricter. It also demands the caveat where the run is too short to wrap.
+
+Not yet read by a second reader:
+
+- `test_giving_up.py`, the work that one length switches off: its sender was a process that hung, and the watchdog's freedom to give up a `progress` excused that at all lengths but 5. That is now `stuck` at every length. The sender is now a service that shares the watchdog's goal, and the watchdog never reaches its own statement, so only its `abort` can be the way out. The test still demands the violation at exactly `MESSAGES=5`.
+- `known_issues/test_excuses.py`, the dead ring beside one that may `abort`: now `tests/litmus/progress-beside-an-abort.ring`, with six more cases.

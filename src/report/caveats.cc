@@ -190,7 +190,9 @@ std::vector<std::string> caveats(const json& result) {
   if (progressed.is_null() && !result.at("done_reached"))
     out.emplace_back("No run finished: no state has every process ended and every message delivered.");
   if (result.at("aborts_reached"))
-    out.emplace_back("Some runs end in `abort`, after a queue pair went into error.");
+    out.emplace_back(
+        "Some runs end in `abort`, after a queue pair went into error. A failover that never works can end "
+        "so too, unless a required `cover` shows that it does.");
   note_assumptions(result, out);
   note_covers(coverage, out);
   const json unknown = coverage.value("unknown", json::array());

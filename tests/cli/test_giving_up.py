@@ -14,7 +14,7 @@ process sender on a {
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
 SWITCHES_OFF = """loop { choose { when (true) { } when (true) { break; }
-                                  when (true) { %s { progress(work); } } } }"""
+                                  when (never) { %s { progress(work); } } } }"""
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 
@@ -38,8 +38,8 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
 @pytest.mark.parametrize("test", ["if (MESSAGES != 5)", "if (MESSAGES - 5)", "for (i in 1..(MESSAGES != 5))",
                                   "if (tries == 0 && !(MESSAGES == 5))"])
 def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path, test):
-    pulse = "service pulse on b { loop { progress(work); mfence; } }"
-    (tmp_path / "a.ring").write_text(ANY_LENGTH % (SWITCHES_OFF % test) + pulse)
+    endless = ANY_LENGTH.replace("sent += 1; }", "sent += 1; } loop { progress(work); mfence; }")
+    (tmp_path / "a.ring").write_text(endless.replace("process", "service") % (SWITCHES_OFF % test))
     assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=5"
 
 

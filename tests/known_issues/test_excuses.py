@@ -29,12 +29,3 @@ def test_an_orderly_close_spoils_no_later_excuse(tmp_path):
         }
         service poller on tx { if (poll(primary) == OK) { done = true; } else { dead = true; } }"""
     expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
-
-
-def test_an_abort_that_a_live_ring_can_put_off_hides_no_dead_one(tmp_path):
-    text = FABRIC % "" + """
-        service one on tx { loop { flush(primary); if (poll(primary) != OK) { await (dead); } progress; } }
-        service two on tx {
-          loop { choose { when (true) { mfence; progress; } when (failed(primary)) { abort; } } }
-        }"""
-    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")

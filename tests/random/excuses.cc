@@ -67,16 +67,20 @@ std::string lanes(Dice& dice) {
   };
   const std::string server = dice.one_of({"", "", "progress;", "progress(ring);", "progress(lane[i]);"});
   return fill(
-             "fabric { $1 $2 }\nhost a { mem head[2]: mod 2; }\nhost b { mem tail[2]: mod 2; }\n"
+             "fabric { $1 $2 }\nhost a { mem head[2]: mod 2; mem gone: bool; }\nhost b { mem tail[2]: mod 2; "
+             "}\n"
              "qp q[i in 2]: a <-> b { depth = 1; unplaced = 1; path = i; reliable = i == 0; }\n",
-             {dice.one_of({"", "", "loss = 1;", "link_failures = 1;"}),
+             {dice.one_of({"", "loss = 1;", "link_failures = 1;"}),
               dice.one_of({"cpu = sc;", "", "cpu = arm; stores = 1;"})}) +
          fill(
              "service producer[i in 2] on a {\n  var n: mod 2;\n  loop {\n    $1\n    n += 1;\n"
-             "    write(q[i], b.tail[i], n);\n    if (poll(q[i]) != OK) { $2 }\n    $3\n  }\n}\n",
+             "    write(q[i], b.tail[i], n);\n    if (poll(q[i]) != OK) { $2 }\n    $3$4\n  }\n}\n",
              {dice.one_of({"await (head[i] == n);", "await (head[i] == n);", "while (head[i] != n) { }",
                            "choose { when (head[i] == n) { } when (i == 1 && quiet()) { return; } }"}),
-              dice.one_of({"", "return;", "abort;", "assume(false);"}), mark()}) +
+              dice.one_of({"", "return;", "abort;", "assume(false);", "gone = true; await (false);"}),
+              dice.one_of(
+                  {"", "", "if (gone) { abort; } ", "choose { when (true) { } when (gone) { abort; } } "}),
+              mark()}) +
          fill(dice.chance(50) ? "service consumer[i in 2] on b {\n  var n[2]: mod 2;\n  loop { await "
                                 "(tail[i] != n[i]); $1 }\n}\n"
                               : "service consumer on b {\n  var n[2]: mod 2;\n"

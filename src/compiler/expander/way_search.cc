@@ -137,7 +137,9 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
-  if (way == Way::kCut && status == kTaken) {
+  if (status == kCutShort && gives_up_goal(actions_[action])) {
+    way = Way::kProgress;
+  } else if (way == Way::kCut && status == kTaken) {
     raises_ = std::max(raises_, Raises::kCut);
     way = raises_ == Raises::kPassed ? Way::kUnfinished : way;
   }
@@ -152,6 +154,12 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
+}
+
+// The action has come to an avoidable end. An `abort` is never eager, so it begins an action.
+bool WaySearch::gives_up_goal(const Action& action) const {
+  return end_.before == Kernel::kNothingOwed && action.kind == ActionKind::kThread &&
+         is_among(team_->goal, program_.threads[action.actor].code[action.pc].own_goals);
 }
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.

@@ -101,6 +101,7 @@ class WaySearch {
   void start(std::span<const uint64_t> root);
   Way conclude(Way way);
   Way take_next_step();
+  bool gives_up_goal(const Action& action) const;
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);

@@ -120,21 +120,31 @@ struct Ahead {
   bool has_progress = false;
 };
 
+// Whether `stuck` asks for nothing but these goals.
+bool is_all_work(const Program& program, const std::vector<uint32_t>& goals) {
+  return !goals.empty() && goals.size() == program.goals.size() && program.streams.empty() &&
+         std::ranges::all_of(program.threads, &Thread::is_service);
+}
+
 // A service gives up work of its own only if it has that ahead wherever it may stay before its `abort`.
-void find_avoidable_aborts(const Program& program, Thread& service) {
+void find_avoidable_aborts(Program& program, uint32_t id) {
+  Thread& service = program.threads[id];
   const std::set<int64_t> copies = copies_of_the_length(program, service);
   for (Pc pc = 0; pc < service.code.size(); ++pc) {
     if (!may_be_kept(program, service.code[pc])) continue;
     const Ahead ahead(program, service, pc, copies);
-    if (ahead.has_progress) continue;
     for (const Pc end : ahead.aborts) {
       Instruction& abort = service.code[end];
       if (!std::exchange(abort.is_avoidable, true)) {
         abort.own_streams.assign(ahead.streams.begin(), ahead.streams.end());
+        abort.own_goals = goals_served(program, id, {.code = Code::kEnd});
       }
       std::erase_if(abort.own_streams, [&](uint32_t stream) { return !ahead.streams.contains(stream); });
+      if (!ahead.has_progress) abort.own_goals.clear();
     }
   }
+  // Such an `abort` is always a way out, so it needs no search for fair runs.
+  for (Instruction& at : service.code) at.is_avoidable &= !is_all_work(program, at.own_goals);
 }
 
 }  // namespace
@@ -172,10 +182,11 @@ void exempt_endless_processes(Program& program) {
 
 void find_avoidable_ends(Program& program) {
   const bool excuses_aborts = can_excuse_aborts(program);
-  for (Thread& thread : program.threads) {
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
     if (thread_has(thread, Code::kCut)) find_avoidable_assumptions(thread);
     if (excuses_aborts && thread.is_service && thread_has(thread, Code::kAbort))
-      find_avoidable_aborts(program, thread);
+      find_avoidable_aborts(program, id);
   }
 }
 

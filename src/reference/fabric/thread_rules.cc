@@ -295,6 +295,7 @@ class ThreadRun {
         return state_.streams[stream].delivered != move_.program.streams[stream].messages;
       });
       move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable && !gives_up_work};
+      if (move_.fabric.owes_nothing(state_)) move_.outcome.goals = at.own_goals;
       move_.reach(Points::kAborted);
     }
   }

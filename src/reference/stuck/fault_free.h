@@ -36,8 +36,8 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
 }
 
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
-  return !outcome.cut && (!outcome.ok() || (goal == kAnyGoal ? outcome.progress
-                                                             : std::ranges::count(outcome.goals, goal) != 0));
+  if (outcome.cut) return is_among(goal, outcome.goals);
+  return !outcome.ok() || (goal == kAnyGoal ? outcome.progress : is_among(goal, outcome.goals));
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
