@@ -2,7 +2,7 @@
 
 **Question.** Most of the fixes add behaviours to the fabric, or raise default bounds sooner. Each was measured by itself, on small sizes. Do they slow a whole night?
 
-**Answer.** Not the coupled night: it takes 94 s, and took 148 s on 0.4.0. But six of its 24 jobs are slower, and it is still far from [the 20 s of 0.3.0](figures-of-0.4.0.md#nights).
+**Answer.** Not the coupled night: it takes 94 s, and took 148 s on 0.4.0. But six of its 24 jobs take 1.4 to 2.6 times as long, and it is still far from [the 20 s of 0.3.0](figures-of-0.4.0.md#nights).
 The wide night, which was the slower one on 0.4.0, was not run.
 
 ## Method
