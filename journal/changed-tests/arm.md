@@ -10,6 +10,7 @@ Read by a second reader (a model).
 - `errors_test.cc`: `atomic (w) { }` is still refused, with a new reason. As strict.
 - `tables_test.cc`: dates go with memory, as old values do. It excuses nothing else.
 
-Changed by that reader, and not read by a third:
+Changed by that reader, and read by a third (a model):
 
 - `test_assumptions.py`, "a choice of records": it expected `incomplete`, and the model now decides it. The `PICKED` forms of `arm-unused-value-holds-no-store.ring` ask for the verdicts.
+  Finding: outdated by design, since the old text is now rightly `safe`. Stricter, as the new forms demand both verdicts. The other three held loads are still tested.

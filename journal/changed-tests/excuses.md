@@ -7,7 +7,9 @@ Read by a tester (a model) who did not change them.
 - The same file, the watchdog beside a heartbeat: now there too. It states `stores = 2`, which is the default, so that it can also run under `arm`; under the file's own `sc` that changes nothing.
 - The same file, the wrap in a routine's `if`: now in `test_statements.py`, and stricter. It also demands the caveat where the run is too short to wrap.
 
-Not yet read by a second reader:
+Changed later, and read by a second reader (a model):
 
 - `test_giving_up.py`, the work that one length switches off: its sender was a process that hung, and the watchdog's freedom to give up a `progress` excused that at all lengths but 5. That is now `stuck` at every length. The sender is now a service that shares the watchdog's goal, and the watchdog never reaches its own statement, so only its `abort` can be the way out. The test still demands the violation at exactly `MESSAGES=5`.
+  Finding: the old text is `stuck` at 4 too, so it was outdated by design. The new one is `safe` at 4 and 6, so a proof that counted the work would miss 5. As strict.
 - `known_issues/test_excuses.py`, the dead ring beside one that may `abort`: now `tests/litmus/progress-beside-an-abort.ring`, with six more cases.
+  Finding: the bug is fixed, and the first case demands `stuck` where the old test took any violation. Stricter. No case has [an idle arm in a correct ring](../bugs/verdicts-idle-arm-makes-the-peer-stuck.md).

@@ -14,3 +14,17 @@ Changed by a developer (a model) who wrote neither the tests nor the fixes. Each
 - `test_a_violation_outlasts_a_worker_that_cannot_replay_it`, a fault test: its variant states `stores = 2`. One developer proposed that, and another judged it.
   Unstated, the bound is now raised at its first wait, and the test timed out. Worse, a new search must be compiled, so the worker could fall sick there and never reach the replay that the test is about.
   With the bound stated, the search has the 3,869,868 states and 17,229,612 transitions that 0.4.0 gives for the old text. No limit, timing or assertion changed.
+
+## Second reading
+
+A second reader (a model) read these diffs, and did not run the tests. Each old test above was outdated, and each new one is as strict, with two notes:
+
+- The costly file is a real loosening: nothing now demands that it runs on a worker of 512 MiB. Its verdicts are still checked.
+- `stores = 2` changes a fault test's text, but states the old default, so it restores the old search. All its assertions stay. It does not test a worker that falls sick between two searches of a job.
+
+Three more changes came with the merge:
+
+- `unshared-recv-is-no-fence.ring`: the C++ tests run one search, so a line that needs the job's second round was wrong there. `test_default_bounds.py` now demands both old verdicts through the command line, and the raised bound too. As strict there, though a cluster is no longer asked for that violation without the setting.
+  The C++ tests now sweep each `// expect` line, and skip only combinations that the variant excludes.
+- `Generator.DraftsAreValidAndUseEveryInstructionAndVerb`: outdated by the instruction for Arm's locks. It keeps its 1,100 drafts and its assertions, and adds ten. As strict.
+- `HastySearches.DecideNearlyAllRandomEventLoops`: it compares variants of up to 20,000 states, for 5,000, since failed requests add states. The seeds and both thresholds stay, and more variants must agree. As strict, but it no longer holds them to the old size.

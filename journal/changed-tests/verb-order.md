@@ -6,7 +6,9 @@ Read by a tester (a model) who did not change them.
 - `Grounds.EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt`: the old sentence became untrue. The same five settings are tried for the new one. As strict.
 - `test_a_credit_on_another_path_outruns_a_receive_on_efa`, an expected failure: `efa-credit-outruns-doorbell.ring` has both its paths and more. Stricter.
 
-Changed by this reader:
+Changed by this reader, and read by another (a model):
 
 - `Grounds.APollThatWaitsForALateReceiveIsNamed` has a load behind its `poll`. Without one the wait assumes nothing.
+  Finding: outdated by design. Both assertions are unchanged, but none asks that the old text now lacks the sentence.
 - The expected failure for a `poll` behind a plain store has one too. Its old text is now `safe`, as `takes-follow-stores.ring` tests.
+  Finding: right. The old text is `safe`, and the new one keeps the control with `mfence` and shows what is left of the bug. As strict.
