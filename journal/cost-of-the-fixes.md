@@ -85,3 +85,8 @@ No fix was switched off to test these. They are what each fix's own entry predic
 | The safe `failback-arm` jobs have 1.03 to 1.17 times the states. | [Failed requests still read their sources](failed-requests.md#what-it-costs). |
 | `mpsc-tickets` has 0.7 to 0.9 times the states. | [`close` waits for earlier stores](bugs/verdicts-close-passes-earlier-store.md). |
 | Safe jobs of `failback-arm`, `mpsc-tickets` and `faa-revoke` take as little as 0.4 times as long, some with the same states. | Not established. A bound is no longer raised only after a whole search, but [on middling sizes of this night](default-bounds.md#cost) that gained nothing. |
+
+## Two scripts that upgrade from 0.3.0
+
+`fixed/store/13-rolling-upgrade-fails-valid-job` and `move-during-upgrade` replace coordinators of 0.3.0 one at a time, which 0.5.0 no longer supports. Both are moved to 0.4.0, by naming that release as the old one,
+and then say "gone". The first one's trigger, a variant that only the newer release accepts, is not certain to be met there.

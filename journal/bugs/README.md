@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 334 entries: 294 fixed, 25 partly fixed, 15 open.
+Of 336 entries: 294 fixed, 25 partly fixed, 17 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -390,3 +390,5 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-routine-error-spoils-an-excuse.md) | A peer's routine error made a violation of an `abort` after a real fault | fixed |
 | [verdicts](verdicts-stated-depth-hides-stale-requests.md) | A stated `depth` hid a violation behind endless stale requests | partly fixed |
 | [verdicts](verdicts-live-ring-may-abort-beside-a-dead-one.md) | A dead ring was `safe` while a live one was free to `abort` | fixed |
+| [verdicts](verdicts-abort-hides-a-dead-lane-of-its-thread.md) | A thread that is free to `abort` hides a dead lane of its own | open |
+| [verdicts](verdicts-idle-arm-makes-the-peer-stuck.md) | An event loop that may idle before its `abort` leaves its peer `stuck` | open |
