@@ -1,5 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <mutex>
+#include <ranges>
+#include <thread>
+
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
 #include "random/generator.h"
@@ -50,14 +55,22 @@ TEST(DeadValues, ABufferForgetsTheMessagesThatAreGone) {
 
 TEST(DeadValues, RandomVariantsReachEveryRule) {
   std::map<std::string_view, bool> reached;
-  for (uint64_t seed = 0;
-       seed < 1000 && (seed == 0 || std::ranges::any_of(
-                                        reached, [](const auto& each) { return !each.second; }));
-       ++seed) {
-    for (const auto& [rule, here] :
-         dead_rules_reached(build_program({{{"random.ring", random_leftovers(seed)}}, {}}))) {
-      reached[rule] |= here;
+  std::mutex mutex;
+  uint64_t next = 0;
+  const auto draw = [&] {
+    std::unique_lock lock(mutex);
+    while (next < 1000 &&
+           (reached.empty() || !std::ranges::all_of(reached | std::views::values, std::identity()))) {
+      const uint64_t seed = next++;
+      lock.unlock();
+      const auto rules = dead_rules_reached(build_program({{{"random.ring", random_leftovers(seed)}}, {}}));
+      lock.lock();
+      for (const auto& [rule, here] : rules) reached[rule] |= here;
     }
+  };
+  {
+    std::vector<std::jthread> threads(std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U));
+    for (std::jthread& thread : threads) thread = std::jthread(draw);
   }
   for (const auto& [rule, ever] : reached) {
     EXPECT_TRUE(ever) << rule;
