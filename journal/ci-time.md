@@ -58,3 +58,30 @@ CI took 47 minutes on 32 idle cores, most of them with one or two at work. No te
 - **pytest's longest files started last**, by the alphabet. They now start first, on as many workers as before.
 
 What each change gains by itself was not measured.
+
+## Side by side
+
+The stages ran in a row, each with an idle tail. They now run together, after the cheap linters. Builds and clang-tidy run at a lower priority than tests, and pytest deals out single tests on half as many processes as there are cores.
+
+The first cold run on 32 idle cores, at c0bb2467, took these seconds. A cluster's daemons are not in the CPU times.
+
+| stage | wall | CPU |
+|---|---|---|
+| style | 10 | 14 |
+| the program, which the next two wait for | 110 | 1,960 |
+| release | 365 | 1,810 |
+| cluster | 586 | 3,180 |
+| tidy | 505 | 2,700 |
+| thread | 797 | 2,310 |
+| address | stopped at 1,330, with one of 92 processes left | |
+
+Three things held it up, and were changed together, so their own gains are not known:
+
+- AddressSanitizer's build had the lowest priority, and ended at minute 10. It now comes first.
+- `DeadValues.RandomVariantsReachEveryRule` drew its seeds on one thread, and ran for over 12 minutes under AddressSanitizer. On eight threads, optimised, it takes 14 s for 100 s of CPU.
+- ThreadSanitizer followed the new guide to modelling after the tutorial, which was never meant.
+
+**What failed.** With the C++ tests at a lower priority too, two tests of the job store found "no majority" on a machine at a load of 120. And a campaign lost a paused coordinator to SIGHUP when the shell
+that had started CI exited, as [twice before](last-check.md). Start CI with `setsid` if it will outlive its shell.
+
+**What is left.** `test_workers.py` runs in a row for nearly all of the cluster stage, and the promises of time take about three minutes alone at the end. The CPU times add up to more than two cores do in 90 minutes, and two were not tried.
