@@ -30,4 +30,4 @@ I did not take the proposal to note a wrap when a run lowers the value by over h
 **Tests.** `test_a_routine_is_said_not_to_wrap_only_if_it_does_not` and `test_a_wrap_by_hand_is_followed_through_words_and_arithmetic`.
 
 A tester of that (a model) showed five more: an inner loop's counter that starts again (`for (slot in 0..3) { n = slot; }`), a value that comes back as a completion's `id`, one from `any`, a `cpu_compare_swap` to 0, and a 0 that has a variable's name.
-They are followed now, and are cases of the second test. `n -= n` is still not doubted.
+They are followed now, and are cases of the second test. So is `n -= n`: to subtract a position is doubted wherever the declaration itself is read.

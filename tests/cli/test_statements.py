@@ -73,7 +73,7 @@ def test_a_routine_is_said_not_to_wrap_only_if_it_does_not(variant, body, rounds
     "cpu_fetch_add(plain, 1); cpu_compare_swap(plain, 4, 0); n = plain;",
     "plain = any(i % 4, i % 4); n = plain;",
     "var id: 0..3; flush(q, id = i % 4); poll(q, id); n = id;",
-    "n = (n + 1) * (n < 3);"])
+    "n = (n + 1) * (n < 3);", "if (n == 3) { n -= n; } else { n += 1; }"])
 def test_a_wrap_by_hand_is_followed_through_words_and_arithmetic(tmp_path, step):
     (tmp_path / "a.ring").write_text(f"""fabric {{ }} host h {{ mem plain: 0..4; }}
         host far {{ }} qp q: h <-> far;

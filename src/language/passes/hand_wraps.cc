@@ -280,8 +280,9 @@ class Inflow {
       case Op::kDiv:
         return term_lowers(expr.a);
       case Op::kSub:
-        return term_lowers(expr.a) || !(is_short(constant(expr.b)) || is_position(each.thread, expr.b) ||
-                                        (constant(expr.b) == 1 && !meet(each.from, own_)));
+        return term_lowers(expr.a) ||
+               !(is_short(constant(expr.b)) ||
+                 ((constant(expr.b) == 1 || is_position(each.thread, expr.b)) && !meet(each.from, own_)));
       default:
         return true;
     }
