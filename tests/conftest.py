@@ -3,9 +3,9 @@ import pytest
 from harness.browser import chromium
 
 # One of these that started late would end alone.
-LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_trace_page.py", "test_dashboard.py",
-                 "test_gate.py", "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py",
-                 "test_night.py"]
+LONGEST_FILES = ["test_campaign.py", "test_walks.py", "test_workers.py", "test_sick_workers.py",
+                 "test_early_traces.py", "test_trace_page.py", "test_dashboard.py", "test_gate.py",
+                 "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py", "test_night.py"]
 
 
 def pytest_itemcollected(item):
@@ -16,6 +16,10 @@ def pytest_itemcollected(item):
 
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items):
+    owners = {}
+    for module in {item.module for item in items if hasattr(item.module, "PORT")}:
+        if (owner := owners.setdefault(module.PORT, module)) is not module:
+            raise pytest.UsageError(f"{owner.__name__} and {module.__name__} have the same PORT")
     items.sort(key=lambda item: item.path.name not in LONGEST_FILES)
 
 

@@ -8,7 +8,7 @@ import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually, lanes, litmus_job
 from test_sick_workers import start_worker, workers
 
-PORT = 27100
+PORT = 27200
 RING = """param N = 1;
 fabric { }
 host a { mem x: 0..1; }

@@ -1,0 +1,75 @@
+"""Searches that go on from a checkpoint."""
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+from local_cluster import COORDINATORS, eventually
+from worker_support import LANES, with_three_idle_workers, workers
+
+PORT = 25350
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster):
+    return start_shared_cluster(3, "--worker-memory", "1G")
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return with_three_idle_workers(shared_cluster)
+
+
+def said_of(cluster, job, pattern):
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/worker-*.log"))
+    return re.findall(rf"job {job} {pattern}", logs)
+
+
+def leader_of(cluster, job):
+    """The worker that planned the job's last epoch. Lines of a log begin with their time."""
+    return max((line, log.stem) for log in cluster.dir.glob("logs/worker-*.log")
+               for line in log.read_text().splitlines() if f"job {job} begins" in line)[1]
+
+
+def start_job_with_a_checkpoint(cluster):
+    """A light job takes none until it has met four losses. Gives the job and that level."""
+    [job] = cluster.jobs("submit", LANES, "-D", "LANES=5", "-D", "STATES=38", "--workers", 2, "--no-reuse",
+                         "--exhaustive")
+    job = job["job"]
+    eventually(lambda: (cluster.call(0, f"/jobs/{job}")["states"] or 0) > 38 ** 5 / 50)
+    for losses in range(1, 5):
+        cluster.kill(leader_of(cluster, job))
+        cluster.up("--workers", 3, "--worker-memory", "1G")
+        eventually(lambda: len(said_of(cluster, job, "begins .*: a member was lost")) == losses)
+    eventually(lambda: said_of(cluster, job, "has a checkpoint"))
+    level = min(map(int, said_of(cluster, job, r"has a checkpoint of level (\d+)")))
+    return job, level
+
+
+def expect_to_go_on_from(cluster, job, level, before):
+    [result] = cluster.jobs("wait", job)
+    assert (result["verdict"], result["states"]) == ("safe", 38 ** 5), result["reason"]
+    assert result["recoveries"] >= 5
+    assert starts_before(cluster, job, level) == before
+
+
+def starts_before(cluster, job, level):
+    return sum(int(start) < level for start in said_of(cluster, job, r"begins .* from level (\d+) "))
+
+
+def test_a_worker_lost_with_its_disk_does_not_restart_a_search_that_has_a_checkpoint(cluster):
+    job, level = start_job_with_a_checkpoint(cluster)
+    before = starts_before(cluster, job, level)
+    victim = leader_of(cluster, job)
+    cluster.kill(victim)
+    shutil.rmtree(Path(cluster.nodes()[victim]["dir"]) / "logs")
+    cluster.up("--workers", 3, "--worker-memory", "1G")
+    expect_to_go_on_from(cluster, job, level, before)
+
+
+def test_a_job_goes_on_after_every_node_is_killed(cluster):
+    job, level = start_job_with_a_checkpoint(cluster)
+    before = starts_before(cluster, job, level)
+    cluster.kill(*COORDINATORS, *workers(cluster))
+    cluster.up("--workers", 3, "--worker-memory", "1G")
+    expect_to_go_on_from(cluster, job, level, before)

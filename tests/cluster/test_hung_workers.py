@@ -1,0 +1,64 @@
+"""Workers whose threads stand still."""
+import contextlib
+import ctypes
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from local_cluster import RINGCHECK, eventually, is_alive
+from worker_support import await_line, finish, start_job, start_worker, with_three_idle_workers
+
+PORT = 25450
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+WAIT_FOR_THREADS = 0x40000000
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_shared_cluster):
+    return start_shared_cluster(3, "--worker-memory", "1G")
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    return with_three_idle_workers(shared_cluster)
+
+
+def freeze_thread(thread):
+    """No signal stops one thread alone, so this does it as a debugger would. False if it has ended."""
+    libc = ctypes.CDLL(None)
+    return all(libc.ptrace(request, thread, None, None) == 0 for request in (PTRACE_SEIZE, PTRACE_INTERRUPT))
+
+
+def test_a_hung_worker_starts_afresh_and_its_job_goes_on(start_cluster, tmp_path):
+    alone = start_cluster(0, port_offset=40)
+    worker = start_worker(alone, RINGCHECK, "--dir", tmp_path, "--memory", "1G", "--hang-limit", "5")
+    job, _ = start_job(alone, 1)
+    assert freeze_thread(worker.pid)
+    await_line(worker, "this worker hung, and starts afresh")
+    assert finish(alone, job)["recoveries"] >= 1
+    assert is_alive(worker.pid)
+
+
+def thread_names(pid):
+    names = {}
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            names[int(task.name)] = (task / "comm").read_text().strip()
+    return names
+
+
+def test_a_worker_starts_afresh_though_every_thread_that_works_has_hung(cluster, tmp_path):
+    """As they all do once one has stopped inside the allocator."""
+    worker = start_worker(cluster, RINGCHECK, "--dir", tmp_path, "--name", "hung", "--hang-limit", "5")
+    eventually(lambda: "hang-watch" in thread_names(worker.pid).values())
+    frozen = [thread for thread, name in thread_names(worker.pid).items()
+              if name != "hang-watch" and freeze_thread(thread)]
+    try:
+        assert worker.pid in frozen
+        await_line(worker, "this worker hung, and starts afresh")
+    finally:
+        os.kill(worker.pid, signal.SIGKILL)
+        for thread in set(frozen) - {worker.pid}:
+            while os.WIFSTOPPED(os.waitpid(thread, WAIT_FOR_THREADS)[1]):
+                pass
