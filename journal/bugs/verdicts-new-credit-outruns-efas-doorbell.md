@@ -33,8 +33,8 @@ So the sources allow the run, and none shows that it happens. EFA also serves `u
 | when the adapter's own traffic shows the doorbell | outcome |
 |---|---|
 | at the post | Rejected. Both doorbells can be late, so it misses a credit by another adapter that follows a post on this one. |
-| each request waits for just the doorbells before it | Exact, but it needs a count in every request and packet. Not built. |
-| when any packet of the adapter arrives | Chosen. An older packet counts too, but it can nearly always arrive before the receive is posted. [Where it cannot](verdicts-old-packet-shows-a-doorbell.md), a run is lost. `Assumes` says so. |
+| each request waits for just the doorbells before it | Exact, but it needs a count in every request and packet. [Built later](verdicts-old-packet-shows-a-doorbell.md). |
+| when any packet of the adapter arrives | Chosen at first. An older packet counts too, but it can nearly always arrive before the receive is posted. [Where it cannot](verdicts-old-packet-shows-a-doorbell.md), a run was lost. |
 
 There is no step in which the doorbell arrives. Accepting a notice stands for it, so no end is busy for it and no state is less quiet.
 

@@ -1,6 +1,6 @@
 # On EFA, a packet from before a receive shows that receive's doorbell
 
-State: open
+State: fixed
 
 Found by a tester (a model), in the fix for [the doorbell](verdicts-new-credit-outruns-efas-doorbell.md). 0.4.0 has the same answer.
 
@@ -12,11 +12,18 @@ It cannot if it waits for something that the credit brings about, such as a rece
 
 | option | outcome |
 |---|---|
-| Count, in each request, packet and piece, the unseen receives before it. | Exact. It needs a field in each queue of both engines, for each pool of the adapter. Not built. |
+| Count, in each request, packet and piece, the unseen receives before it. | Chosen. It is exact. |
 | Clear the count only by packets that are newer than the newest receive. | A false violation in each ring that sends a credit and then posts the next receive. |
 | Clear it only once the adapter has had a post since the oldest unseen receive. | It mends this case and no loop, where there always is such a post. |
 | Let an explicit Transmit clear it. | Exact for RC. But `srd` and `ud` have no such step, and every reduction takes it to be eager. |
+| Count in each packet the receives *behind* it. | As exact, but every `post_recv` must visit every packet, and 0 no longer means that a packet shows nothing. |
+| Choose at a `post_recv` whether it is late, and mark the packets behind it with one bit. | Not exact: a second receive can be late before the first is seen. |
 
-**What to do.** Send a credit on the path of its receive, or let the sender retry. `Assumes` names the rule in each variant that it applies to.
+**Fix.** A post notes the counts of its adapter's doorbells, packed in one number that its packets and pieces copy. When one of those arrives, that many receives are seen, and every other count goes down by as many.
+So what has arrived holds 0, and placement queues need no count. An end whose adapter has no such doorbell gets no bits.
 
-**Expected to fail.** `test_a_packet_from_before_a_receive_does_not_show_its_doorbell` in tests/known_issues.
+**A fetch now shows all the doorbells.** A `write_from` that is posted before a receive can fetch a flag that is stored behind it. Its arrival used to cover that. The answer to the adapter's read cannot pass the doorbell, so without this rule the fix gave a false violation.
+
+**Cost.** `srd-reorder` of the coupled night has the same states as before, in all its seven forms (141,049 by default). The counts of one adapter must fit 63 bits, or the variant is refused with a message that says so.
+
+**Tests.** `efa-old-packet-shows-no-doorbell.ring`, `efa-fetch-stays-behind-doorbell.ring`, and a third of the random variants of `--doorbells`, which hold a packet back among the receives of two pools.

@@ -10,7 +10,6 @@
 #include "compiler/code/thread_code.h"
 #include "compiler/forget/forget.h"
 #include "compiler/pull/shape_keys.h"
-#include "language/doorbells.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -155,9 +154,6 @@ class KernelWriter {
   void write_fabric_step(const Action& action, Value choice) {
     if (is_fault(action.kind) && can_excuse_aborts(program_)) {
       layout_.fault_fired.set(code_, 1);
-    }
-    if (shows_doorbell(program_, action.kind, action.actor)) {
-      see_doorbells(codegen_, action.actor);
     }
     native_rule_of(action.kind).fire({codegen_, directions_, action}, choice);
   }

@@ -4,6 +4,8 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
+#include <vector>
 
 #include "language/program.h"
 
@@ -36,10 +38,31 @@ inline bool can_outrun_doorbell(const Program& program, EndId requester) {
          !is_behind(program, program.doorbells[doorbell], requester);
 }
 
-// Whether a step of this end shows that its adapter has taken up a post: a packet arrives, or a datagram
-// completes.
-inline bool shows_doorbell(const Program& program, StepKind kind, EndId end) {
-  return takes_packet(kind) || (kind == StepKind::kAcknowledge && program.queue_pair_of(end).is_ud());
+// A request carries, for each doorbell of its adapter, the count of the unseen receives that were posted
+// before it. So do its packets and pieces. The counts lie side by side in one number.
+struct UnseenField {
+  uint32_t doorbell = 0;
+  uint32_t shift = 0;
+  uint32_t bits = 0;
+  int64_t mask() const { return (int64_t{1} << bits) - 1; }
+};
+inline constexpr uint32_t kMostUnseenBits = 63;
+
+inline std::vector<UnseenField> unseen_fields(const Program& program, EndId end) {
+  std::vector<UnseenField> fields;
+  for (uint32_t doorbell = 0, shift = 0; doorbell < program.doorbells.size(); ++doorbell) {
+    if (is_behind(program, program.doorbells[doorbell], end)) {
+      const uint32_t bits = std::bit_width(program.doorbells[doorbell].receives);
+      fields.push_back({doorbell, shift, bits});
+      shift += bits;
+    }
+  }
+  return fields;
+}
+
+inline uint32_t unseen_bits(const Program& program, EndId end) {
+  const std::vector<UnseenField> fields = unseen_fields(program, end);
+  return fields.empty() ? 0 : fields.back().shift + fields.back().bits;
 }
 
 }  // namespace ringcheck

@@ -160,7 +160,7 @@ class ModelLimits {
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
            "without a pool, an end starts with `depth` receives, and `recv` posts one again at once");
     add_if(!program_.doorbells.empty(),
-           "on EFA, an adapter has seen its receives once it has sent a packet or served a read");
+           "on EFA, an adapter has seen a receive once it has sent a later post or read from memory");
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };
     if (has_step(program_, Code::kPostRecv) || std::ranges::any_of(program_.arrays, is_doorbell)) {
       phrases_.emplace_back("a `post_recv` takes effect no later than a store");

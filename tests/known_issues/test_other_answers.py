@@ -57,18 +57,6 @@ def test_the_room_of_a_poll_shows_behind_an_earlier_store_though_a_load_follows(
     expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
 
 
-@known_bug("verdicts-old-packet-shows-a-doorbell")
-def test_a_packet_from_before_a_receive_does_not_show_its_doorbell(tmp_path):
-    text = """fabric { } host tx { mem credit: bool; } host rx { }
-        receives pool on rx: 1 = 0; receives inbox on tx: 1 = 0; qp other: tx <-> rx { path = 1; }
-        qp link: tx <-> rx { transport = srd; receives = pool; } qp same: tx <-> rx { receives = inbox; }
-        process receiver on rx { send(same, 0); post_recv(pool); write(other, tx.credit, true); }
-        process sender on tx {
-          await (credit); post_recv(inbox); %s send(link, 0); assert(poll(link) == OK); }"""
-    assert check(tmp_path, text % "")["verdict"] == "violation"
-    expect(check(tmp_path, text % "recv(same);")["verdict"], right="violation", known="safe")
-
-
 @known_bug("verdicts-new-dependent-test-is-early")
 def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path):
     text = """fabric { cpu = arm; } host a { } host b { mem lane: 0..1; }

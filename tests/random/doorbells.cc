@@ -55,10 +55,46 @@ Frame random_frame(Dice& dice, const std::string& refill) {
   return all[dice.chance(60) ? 0 : dice.between(1, std::ssize(all) - 1)];
 }
 
+// A packet that waits for the sender, or that tells when it was fetched, comes among two receives for each of
+// two doorbells. The sender then counts on some of those.
+std::string held_packet(Dice& dice) {
+  const auto among = [&] {
+    return dice.maybe(50, dice.one_of({"send(same, 0);", "send(same, 0);", "send(same, 0); poll(same);",
+                                       "write(same, a.note, 1);", "write_from(same, a.note, x);", "x = 1;",
+                                       "post_recv(spare);", "send(q, 0);", "send(q, 0); poll(q);"}));
+  };
+  const std::string same = dice.one_of(
+      {"", "", "arrival = any; placement = any;", "transport = srd; rnr = wait;", "transport = srd;"});
+  const bool resets = same.empty() && dice.chance(25);
+  return fill(
+      "fabric { $1 }\n"
+      "host a { mem got: mod 4; mem note: mod 4; mem seen: 0..4; }\nhost b { mem x: mod 4; }\n"
+      "receives spare on b: 3 = 0;\nreceives pool on b: 2 = 0;\nreceives inbox on a: 1 = 0;\n"
+      "qp p: a <-> b { receives = spare; transport = srd; }\n$2\nqp other: a <-> b { path = 1; reliable = "
+      "true; }\n"
+      "service sender on a { var r: 0..4; $3 seen = r; }\n"
+      "service receiver on b { $4 write(other, a.got, 1); }\n"
+      "process idle on a { }\n$5\n",
+      {dice.one_of({"", "", "cpu = sc;", "loss = 1;"}),
+       fill("qp q: a <-> b { receives = pool; transport = $1; }\nqp same: a <-> b { receives = inbox; $2 }",
+            {dice.one_of({"srd", "srd", "ud"}), same}),
+       fill("$1 await (got != 0); post_recv(inbox); $2 $3",
+            {dice.maybe(30, "send(q, 0); assume(poll(q) == OK);"),
+             dice.one_of({"recv(same);", "recv(same);", "await (note != 0);", "recv(q);"}),
+             dice.one_of(
+                 {"send(q, 1); r = poll(q);", "send(q, 1); r = poll(q);", "send(p, 1); r = poll(p);"})}),
+       fill("$1 $2 post_recv(pool); $3 post_recv(pool); $4",
+            {among(), resets ? "reset(same);" : "", among(), among()}),
+       dice.one_of({"final a.seen < 99;", "invariant a.seen != 3;"})});
+}
+
 }  // namespace
 
 Variant random_doorbells(uint64_t seed) {
   Dice dice(seed);
+  if (seed % 3 == 0) {
+    return {{{"random.ring", held_packet(dice)}}, {}};
+  }
   const bool has_pool = dice.chance(70);
   const std::string refill = has_pool ? "post_recv(pool);" : "recv(q);";
   const News news = random_news(dice);

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "language/frontend.h"
 #include "report/grounds.h"
 #include "report/weakenings.h"
@@ -94,6 +95,16 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
   }
   EXPECT_THAT(assumed_of(two_hosts_with("", "read(q, b.x, y); close(q); y = 1; poll(q); assert(y < 2);")),
               HasSubstr("no `OK` completion"));
+}
+
+TEST(Grounds, AnAdapterWhoseUnseenReceivesCannotBeCountedIsRefused) {
+  const auto build = [](const std::string& ends) {
+    const std::string text = R"(param N = 1; fabric { } host a { } host b { } qp side: a <-> b { path = 1; }
+      qp q[N]: a <-> b { transport = srd; } process p[i in N] on a { recv(q[i]); })";
+    build_program({{{"t.ring", text}}, {{"N", ends}}});
+  };
+  build("21");
+  EXPECT_THAT([&] { build("22"); }, testing::ThrowsMessage<InputError>(HasSubstr("too many receive queues")));
 }
 
 TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt) {

@@ -95,6 +95,7 @@ class Codegen {
   // What is being written, which decides what a doubt does there. See wide_code.h.
   enum class Writing : uint8_t { kSteps, kScan, kFinals } writing = Writing::kSteps;
   mutable std::map<uint32_t, Function> renumberings;  // By thread, once written. See date_code.h.
+  mutable std::map<uint32_t, Function> sightings;     // By doorbell, likewise. See direction_receives.cc.
 
  private:
   std::vector<int64_t> wakes_;

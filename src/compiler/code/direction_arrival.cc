@@ -34,6 +34,7 @@ void DirectionCode::forget_marks() const {
 
 void DirectionCode::overtake(Value index) const {
   const Queue& items = state_.items;
+  see_earlier_doorbells(items, index);
   const Queue::Entry word = {{Part::kKind, state_.item_kinds.code(Item::kWord)},
                              {Part::kLast, 1},
                              {Part::kAddress, item(index, Part::kAddress)},

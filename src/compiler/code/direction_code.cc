@@ -62,6 +62,7 @@ void DirectionCode::push_items(const Post& post, const PostOperands& operands, V
     entry.insert(entry.end(), {{Part::kKind, state_.item_kinds.code(kind)},
                                {Part::kLast, last ? 1 : 0},
                                {Part::kStrict, post.strict && kind != Item::kImmediate ? 1 : 0},
+                               {Part::kUnseen, unseen_now()},
                                {Part::kFence, std::exchange(fenced_by, 0)}});
     if (kind != Item::kImmediate) {
       add_grant(post, operands, entry);
@@ -100,6 +101,7 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
     Queue::Entry entry = {{Part::kKind, state_.due_kinds.code(kind)},
                           {Part::kLast, word + 1 == entries ? 1 : 0},
                           {Part::kSignaled, operands.signaled},
+                          {Part::kUnseen, unseen_now()},
                           {Part::kId, operands.id}};
     if (kind == Due::kSample) {
       entry.emplace_back(Part::kAddress, operands.remote + (state_.sampled.base(post.remote.array) + word));

@@ -101,6 +101,9 @@ class DirectionCode {
   void take_receive() const;        // Before its notice joins a queue.
   void give_back_receive() const;   // As `recv` does without a pool.
   Value can_miss_receives() const;  // It finds some, but their doorbell may have yet to come.
+  Value unseen_now() const;         // Part::kUnseen of a new post.
+  // The requester's adapter has taken up the entry's post, and so has seen the receives before that.
+  void see_earlier_doorbells(const Queue& queue, Value index) const;
   void flush_receives() const;
   Value finds_no_receive() const;
   void note_empty_pool() const;  // If that is why a notice is now refused or dropped.

@@ -12,7 +12,51 @@ const Column* unseen_at(const Codegen& codegen, EndId end) {
   return doorbell == kNone ? nullptr : &codegen.layout.unseen_receives[doorbell];
 }
 
+void lower_counts(Emitter& code, const Queue& queue, const UnseenField& field, Value by) {
+  code.for_range(0, queue.range(Part::kUnseen).bits() == 0 ? 0 : queue.size(code), [&](Value index) {
+    const Value all = queue.get(code, index, Part::kUnseen);
+    const Value count = all >> field.shift & field.mask();
+    queue.set(code, index, Part::kUnseen, all - (select(count < by, count, by) << field.shift));
+  });
+}
+
+// The oldest `count` of the doorbell's unseen receives cease to be so.
+void see_oldest(const Codegen& codegen, uint32_t doorbell, Value count) {
+  Emitter& code = codegen.code;
+  const auto write = [&] {
+    codegen.layout.unseen_receives[doorbell].add(code, 0 - code.argument());
+    for (EndId end = 0; end < codegen.program.ends(); ++end) {
+      const DirectionLayout& state = codegen.layout.directions[end];
+      for (const UnseenField& field : unseen_fields(codegen.program, end)) {
+        if (field.doorbell != doorbell) continue;
+        for (const Queue* queue : {&state.requests, &state.items, &state.stale, &state.pieces}) {
+          lower_counts(code, *queue, field, code.argument());
+        }
+      }
+    }
+  };
+  if (!codegen.sightings.contains(doorbell)) {
+    codegen.sightings[doorbell] = code.define("", write);
+  }
+  code.when(count != 0, [&] { code.call(codegen.sightings[doorbell], count); });
+}
+
 }  // namespace
+
+Value DirectionCode::unseen_now() const {
+  Value unseen = 0;
+  for (const UnseenField& field : unseen_fields(codegen_.program, end_)) {
+    unseen = unseen | codegen_.layout.unseen_receives[field.doorbell].get(code_) << field.shift;
+  }
+  return unseen;
+}
+
+void DirectionCode::see_earlier_doorbells(const Queue& queue, Value index) const {
+  const Value unseen = queue.get(code_, index, Part::kUnseen);
+  for (const UnseenField& field : unseen_fields(codegen_.program, end_)) {
+    see_oldest(codegen_, field.doorbell, unseen >> field.shift & field.mask());
+  }
+}
 
 Value DirectionCode::pool_is_empty() const {
   return plan_.pool == kNone ? 0 : codegen_.layout.receives[plan_.pool].get(code_) == 0;
@@ -37,8 +81,8 @@ Value DirectionCode::are_all_unseen() const {
 Value DirectionCode::can_miss_receives() const { return !reaches_no_responder() && are_all_unseen(); }
 
 void DirectionCode::take_receive() const {
-  if (const Column* unseen = unseen_at(codegen_, peer_of(end_))) {
-    unseen->add(code_, 0 - are_all_unseen());
+  if (const uint32_t doorbell = doorbell_at(codegen_.program, peer_of(end_)); doorbell != kNone) {
+    see_oldest(codegen_, doorbell, are_all_unseen());
   }
   if (plan_.pool != kNone) {
     codegen_.layout.receives[plan_.pool].add(code_, -1);
@@ -61,7 +105,7 @@ void DirectionCode::flush_receives() const {
     codegen_.layout.receives[pool].set(code_, 0);
   }
   if (const Column* unseen = unseen_at(codegen_, peer_of(end_))) {
-    unseen->set(code_, 0);
+    see_oldest(codegen_, doorbell_at(codegen_.program, peer_of(end_)), unseen->get(code_));
   }
 }
 
@@ -99,7 +143,7 @@ void post_receive(const Codegen& codegen, uint32_t pool) {
 void see_doorbells(const Codegen& codegen, EndId end) {
   for (uint32_t doorbell = 0; doorbell < codegen.program.doorbells.size(); ++doorbell) {
     if (is_behind(codegen.program, codegen.program.doorbells[doorbell], end)) {
-      codegen.layout.unseen_receives[doorbell].set(codegen.code, 0);
+      see_oldest(codegen, doorbell, codegen.layout.unseen_receives[doorbell].get(codegen.code));
     }
   }
 }

@@ -167,6 +167,7 @@ Value DirectionCode::may_be_duplicate() const {
 
 void DirectionCode::catch_up() {
   code_.leave_if(!may_be_duplicate(), kNotEnabled);
+  see_earlier_doorbells(state_.items, placing());
   state_.displaced.set(code_, 0);
   code_.leave(wake_self());
 }
@@ -179,6 +180,7 @@ void DirectionCode::drop_oldest_packet() {
 void DirectionCode::discard() {
   const Value at = placing();
   code_.leave_if(!may_be_duplicate(), kNotEnabled);
+  see_earlier_doorbells(state_.items, placing());
   code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
     const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
     code_.when(item(at, Part::kLast) || immediate, [&] {

@@ -21,6 +21,7 @@ void DirectionCode::push_pieces(const Post& post, const PostOperands& operands) 
     const int64_t remote = (reads ? state_.sampled : state_.targets).base(post.remote.array) + word;
     Queue::Entry entry = {{Part::kKind, code_of(stage)},
                           {Part::kLast, word + 1 == post.words && post.notice == kNone ? 1 : 0},
+                          {Part::kUnseen, unseen_now()},
                           {Part::kAddress, operands.remote + remote}};
     if (is_inline(post.verb)) {
       entry.emplace_back(Part::kValue, operands.values[word]);
@@ -32,9 +33,10 @@ void DirectionCode::push_pieces(const Post& post, const PostOperands& operands) 
     state_.pieces.push(code_, entry);
   }
   if (post.notice != kNone) {
-    state_.pieces.push(
-        code_,
-        {{Part::kKind, code_of(PieceStage::kNotice)}, {Part::kLast, 1}, {Part::kValue, operands.notice}});
+    state_.pieces.push(code_, {{Part::kKind, code_of(PieceStage::kNotice)},
+                               {Part::kLast, 1},
+                               {Part::kValue, operands.notice},
+                               {Part::kUnseen, unseen_now()}});
   }
 }
 
@@ -91,6 +93,7 @@ Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived
 void DirectionCode::move_at_requester(Value index) const {
   const Value local = piece(index, Part::kLocal);
   const auto fetch = [&] {
+    see_doorbells(codegen_, end_);
     set_piece(index, code_of(PieceStage::kWord),
               {{Part::kAddress, piece(index, Part::kAddress)},
                {Part::kValue, local_memory().read(state_.sources, local)},
@@ -226,6 +229,9 @@ void DirectionCode::move_piece(ActionKind kind, Value choice) const {
   code_.for_range(0, pieces(), [&](Value index) {
     const Value can = can_move(kind, index, arrived.get(), done.get());
     code_.when(can && passed.get() == choice, [&] {
+      if (kSteps[kind].actor == StepRow::kPeer) {
+        see_earlier_doorbells(state_.pieces, index);
+      }
       if (kind == ActionKind::kPieceAtRequester) {
         move_at_requester(index);
       } else if (kind == ActionKind::kPieceAtResponder) {

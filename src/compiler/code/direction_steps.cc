@@ -5,6 +5,7 @@
 namespace ringcheck::compiler {
 
 void DirectionCode::fetch_item(Value index) const {
+  see_doorbells(codegen_, end_);
   const Value source = source_of(index);
   const Value value = local_memory().read(state_.sources, source);
   for_wide_word(codegen_, state_.sources, source,
@@ -72,6 +73,7 @@ void DirectionCode::accept() {
   code_.leave_if(item_has_wrong_key(state_.items, at), 0);
   const Value revoked = select(item_is(at, Item::kNotice), item(at, Part::kRegion), 0);
   clear_grant(state_.items, at);
+  see_earlier_doorbells(state_.items, at);
   code_.when(item_is(at, Item::kProbe), [&] { accept_probe(at); });
   code_.when(plan_.defers_atomics ? item_is_atomic(at) : 0, [&] { accept_atomic(at); });
   const auto wait_if = [&](Value full, Points::Queue queue) {
@@ -173,6 +175,7 @@ Value DirectionCode::update_waits() const {
 Value DirectionCode::run_first_item() const {
   const Program& program = codegen_.program;
   const Value address = item(0, Part::kAddress);
+  see_earlier_doorbells(state_.items, 0);
   see_doorbells(codegen_, peer_of(end_));
   const Value old = remote_memory().read(state_.targets, address);
   code_.when(item_is(0, atomic_item(Verb::kCompareSwap)),
@@ -337,6 +340,7 @@ Value DirectionCode::try_acknowledge() {
     code_.leave_if(!has_requests() || !due_is(0, Due::kNothing), 0);
     code_.leave_if(state_.accepted.get(code_) == 0, 0);
     code_.leave_if(has_too_many_datagrams(), 0);
+    see_earlier_doorbells(state_.requests, 0);
     acknowledge_oldest();
     code_.leave(1);
   });

@@ -6,7 +6,7 @@
 namespace ringcheck::compiler {
 
 void DirectionCode::send_datagram(Value value) const {
-  state_.pieces.push(code_, {{Part::kValue, value}});
+  state_.pieces.push(code_, {{Part::kValue, value}, {Part::kUnseen, unseen_now()}});
   state_.accepted.add(code_, 1);
 }
 
@@ -32,6 +32,7 @@ void DirectionCode::move_datagram(ActionKind kind, Value index) const {
   const Layout& layout = codegen_.layout;
   code_.leave_if(!can_move_datagram(kind, index), kNoMoreChoices);
   if (kSteps[kind].actor == StepRow::kPeer) {
+    see_earlier_doorbells(state_.pieces, index);
     note_empty_pool();
     const Value no_place = !pool_is_empty() && notices_fill_their_places();
     code_.reach_if(no_place,
@@ -69,6 +70,7 @@ Offered offers_outrunning_datagram(const Site& at) {
 
 void fire_outrunning_datagram(const Writing& at, Value index) {
   at.code.leave_if(index >= at.direction().pieces(), kNoMoreChoices);
+  at.direction().see_earlier_doorbells(at.state().pieces, index);
   at.direction().note_missed_receives();
   at.state().pieces.remove(at.code, index);
 }

@@ -224,9 +224,9 @@ void ThreadWriter::write_retry(const Instruction& at) const {
 // It starts its merged step, so `other` is a copy.
 void ThreadWriter::write_quiet(const Instruction& at) {
   const Value quiet = code_.call(quiet_);
-  for (const Column& unseen : codegen_.layout.unseen_receives) {
-    unseen.set(code_, select(quiet, 0, unseen.get(code_)));
-  }
+  code_.when(codegen_.program.doorbells.empty() ? 0 : quiet, [&] {
+    for (EndId end = 0; end < codegen_.program.ends(); ++end) see_doorbells(codegen_, end);
+  });
   set(at.variable, quiet);
 }
 

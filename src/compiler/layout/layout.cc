@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
+#include "language/doorbells.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
 #include "language/tables/stages.h"
@@ -211,6 +212,13 @@ void set_request_ranges(const Plan& plan, EndId end, uint32_t most_dues, uint32_
                    : 0);
 }
 
+void set_unseen_ranges(const Program& program, EndId end, DirectionLayout& layout) {
+  const QueuePair& queue_pair = program.queue_pair_of(end);
+  const Range unseen = range_of_bits(unseen_bits(program, end));
+  (queue_pair.has_pieces() ? layout.pieces : layout.items).range(Part::kUnseen) = unseen;
+  layout.requests.range(Part::kUnseen) = queue_pair.is_ud() ? unseen : Range();
+}
+
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
@@ -254,6 +262,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.items.range(Part::kLast) = Range(longest > 1 ? 0 : 1, 1);
   layout.items.range(Part::kAddress) = layout.targets.range();
   layout.items.range(Part::kFence) = Range(0, plan.directions[end].fences ? depth : 0);
+  set_unseen_ranges(plan.program, end, layout);
   if (queue_pair.is_srd()) {
     lay_out_pieces(plan, end, placeable, layout, packer, component);
   } else if (queue_pair.is_ud() && depth != 0) {

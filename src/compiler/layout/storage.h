@@ -161,6 +161,7 @@ enum class Part : uint8_t {
   kStrict,
   kDeviceAhead,
   kAwaited,  // By a `revoke` of its region.
+  kUnseen,   // The unseen receives before its post, as language/doorbells.h packs them.
   kStale
 };
 inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;

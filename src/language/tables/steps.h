@@ -297,14 +297,6 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   // clang-format on
 }
 constexpr bool is_of_datagram(StepKind kind) { return kSteps[kind].subject == StepRow::kDatagram; }
-// Whether it works at the responder on something that is in flight.
-constexpr bool takes_packet(StepKind kind) {
-  using enum StepRow::Subject;
-  const StepRow::Subject subject = kSteps[kind].subject;
-  return kSteps[kind].actor == StepRow::kPeer &&
-         (subject == kOldestPacket || subject == kAnyPacket || subject == kStalePacket || subject == kPiece ||
-          subject == kDatagram);
-}
 constexpr bool is_time_out(StepKind kind) { return (kTimeOuts & of(kind)) != 0; }
 
 }  // namespace ringcheck

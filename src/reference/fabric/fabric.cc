@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "language/doorbells.h"
 #include "language/length/length.h"
 #include "language/traverse.h"
 #include "reference/fabric/blame.h"
@@ -144,9 +143,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
     state.fault_fired = notes_faults_;
   }
-  if (shows_doorbell(program_, kind, step.actor)) {
-    rules::see_doorbells(move, step.actor);
-  }
+  rules::see_earlier_doorbells(move, step);
   rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);
   rules::trim_settles(state);

@@ -23,6 +23,42 @@ bool are_all_unseen(const Program& program, const State& state, EndId end) {
                             : program.notice_places(end) - notices_held(state.ends[end]));
 }
 
+// The oldest `count` of the doorbell's unseen receives cease to be so.
+void see_oldest(Move& move, uint32_t doorbell, int64_t count) {
+  move.state.unseen_receives[doorbell] -= count;
+  for (EndId id = 0; count != 0 && id < move.program.ends(); ++id) {
+    for (const UnseenField& field : unseen_fields(move.program, id)) {
+      const auto lower = [&](auto& queue) {
+        for (auto& entry : queue) {
+          entry.unseen -= std::min(count, entry.unseen >> field.shift & field.mask()) << field.shift;
+        }
+      };
+      if (EndState& end = move.state.ends[id]; field.doorbell == doorbell) {
+        lower(end.requests);
+        lower(end.in_flight);
+        lower(end.stale);
+        lower(end.pieces);
+      }
+    }
+  }
+}
+
+// Those of the post that the step shows its adapter to have taken up: a packet arrives, or a datagram
+// completes.
+int64_t unseen_before(const Program& program, const EndState& end, Step step) {
+  if (step.kind == StepKind::kAcknowledge && program.queue_pair_of(step.actor).is_ud()) {
+    return end.requests.front().unseen;
+  }
+  // clang-format off
+  switch (kSteps[step.kind].actor == StepRow::kPeer ? kSteps[step.kind].subject : StepRow::kNoRequest) {
+    case StepRow::kOldestPacket: case StepRow::kAnyPacket: return end.in_flight[step.which].unseen;
+    case StepRow::kStalePacket: return end.stale[step.which].unseen;
+    case StepRow::kPiece: case StepRow::kDatagram: return end.pieces[step.which].unseen;
+    default: return 0;
+  }
+  // clang-format on
+}
+
 }  // namespace
 
 Wait wait_for_receive(const Program& program, EndId end) {
@@ -47,7 +83,7 @@ const char* remark_on_receive(const Attempt& at) {
 
 void take_receive(Move& move, EndId end) {
   if (are_all_unseen(move.program, move.state, end)) {
-    --move.state.unseen_receives[doorbell_at(move.program, end)];
+    see_oldest(move, doorbell_at(move.program, end), 1);
   }
   if (const uint32_t pool = move.program.pool_of(end); pool != kNone) {
     --move.state.receives[pool];
@@ -83,8 +119,26 @@ void ring_doorbell(Move& move, EndId end) {
 void see_doorbells(Move& move, EndId end) {
   for (uint32_t doorbell = 0; doorbell < move.program.doorbells.size(); ++doorbell) {
     if (is_behind(move.program, move.program.doorbells[doorbell], end)) {
-      move.state.unseen_receives[doorbell] = 0;
+      see_oldest(move, doorbell, move.state.unseen_receives[doorbell]);
     }
+  }
+}
+
+int64_t unseen_now(const Program& program, const State& state, EndId end) {
+  int64_t unseen = 0;
+  for (const UnseenField& field : unseen_fields(program, end)) {
+    unseen |= int64_t{state.unseen_receives[field.doorbell]} << field.shift;
+  }
+  return unseen;
+}
+
+void see_earlier_doorbells(Move& move, Step step) {
+  if (move.program.doorbells.empty() || !is_of_end(step.kind)) {
+    return;
+  }
+  const int64_t unseen = unseen_before(move.program, move.end(step), step);
+  for (const UnseenField& field : unseen_fields(move.program, step.actor)) {
+    see_oldest(move, field.doorbell, unseen >> field.shift & field.mask());
   }
 }
 
@@ -100,7 +154,7 @@ void flush_receives(Move& move, EndId end) {
   }
   if (const uint32_t doorbell = doorbell_at(move.program, end);
       doorbell != kNone && move.program.doorbells[doorbell].ends.size() == 1) {
-    move.state.unseen_receives[doorbell] = 0;
+    see_oldest(move, doorbell, move.state.unseen_receives[doorbell]);
   }
 }
 

@@ -129,6 +129,7 @@ bool can_fetch(const Program& program, const State& state, EndId end, uint32_t w
 void fetch(Move& move, EndId end, uint32_t word) {
   EndState& requester = move.state.ends[end];
   Request& request = requester.requests[next_to_transmit(requester)];
+  see_doorbells(move, end);
   request.data[word] = {Datum::kHeld, adapter_reads(move.fabric, move.state, end, request.local + word)};
 }
 
@@ -161,6 +162,7 @@ void transmit(EndState& end) {
   }
   packet.grant = request.grant;
   packet.strict = request.strict;
+  packet.unseen = request.unseen;
   end.in_flight.push_back(packet);
 }
 

@@ -53,7 +53,7 @@ void make_stale(Move& move, EndId id) {
         is_write(packet.verb) ? std::exchange(packet.notice, {}) : std::nullopt;
     keep(packet);
     if (imm) {
-      keep({.verb = Verb::kSend, .notice = imm});
+      keep({.verb = Verb::kSend, .notice = imm, .unseen = packet.unseen});
     }
   }
 }

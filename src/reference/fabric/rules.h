@@ -209,6 +209,9 @@ void note_missed_receive(const Move& move, EndId requester, Wait wait);
 void ring_doorbell(Move& move, EndId end);
 // The end's adapter has seen all the receives that were posted to it.
 void see_doorbells(Move& move, EndId end);
+int64_t unseen_now(const Program& program, const State& state, EndId end);  // For Request::unseen.
+// Before the step: if it shows that an adapter has taken up a post, that has seen the receives before it.
+void see_earlier_doorbells(Move& move, Step step);
 // Whether a notice of this end finds receives, but can miss them all.
 bool can_miss_receives(const Program& program, const State& state, EndId requester);
 // What a notice waits for at this end when all its receives are taken.

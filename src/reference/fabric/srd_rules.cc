@@ -105,9 +105,10 @@ void make_pieces(EndState& end) {
   for (uint32_t word = 0; word < request.data.size(); ++word) {
     end.pieces.push_back({stage, false, request.remote + word, stage == kWord ? 0 : request.local + word,
                           request.data[word].value});
+    end.pieces.back().unseen = request.unseen;
   }
   if (request.notice) {
-    end.pieces.push_back({.stage = kNotice, .value = *request.notice});
+    end.pieces.push_back({.stage = kNotice, .value = *request.notice, .unseen = request.unseen});
   }
   end.pieces.back().last = true;
 }
@@ -158,6 +159,7 @@ void move_piece(Move& move, Step step) {
   std::vector<Pending>& placement = move.state.ends[peer_of(step.actor)].placement;
   switch (piece.stage) {
     case kUnfetched:
+      see_doorbells(move, step.actor);
       piece.stage = kWord;
       piece.value = move.state.memory[piece.local];
       piece.resends = move.program.loss > 0 && !move.program.queue_pair_of(step.actor).reliable;
@@ -167,6 +169,7 @@ void move_piece(Move& move, Step step) {
       --move.state.loss;
       move.reach(Points::kLoss);
       if (step.kind == StepKind::kResendWord) {
+        see_doorbells(move, step.actor);
         piece.stage = kWord;
         piece.value = move.state.memory[piece.local];
         break;

@@ -52,6 +52,7 @@ struct Request {
   Grant grant;
   bool strict = false;
   uint32_t device_ahead = 0;  // A read of device memory waits for this much of the peer's device queue.
+  int64_t unseen = 0;         // The unseen receives before it, as language/doorbells.h packs them.
   bool operator==(const Request&) const = default;
 };
 
@@ -68,6 +69,7 @@ struct Packet {
   bool is_mark() const { return arrived && !notice; }
   Grant grant;
   bool strict = false;
+  int64_t unseen = 0;  // As in its request.
   bool operator==(const Packet&) const = default;
 };
 
@@ -119,6 +121,7 @@ struct SrdPiece {
   int64_t value = 0;
   uint32_t ahead = 0;    // An unsampled word waits for this many items of the peer's placement queue.
   bool resends = false;  // A fetched word keeps `local`, because a loss can have it fetched again.
+  int64_t unseen = 0;    // As in its request.
   bool operator==(const SrdPiece&) const = default;
 };
 

@@ -24,6 +24,7 @@ void join_send_queue(Move& move, EndId id, Request request) {
   } else if (end.error) {
     post_in_error(move, id, std::move(request));
   } else {
+    request.unseen = unseen_now(move.program, move.state, id);
     end.requests.push_back(std::move(request));
     end.has_strays = move.program.strays(id).can_meet_reset;
     if (queue_pair.is_srd()) {
@@ -333,8 +334,8 @@ class ThreadRun {
 
   void test_quiet(const Instruction& at) {
     const bool quiet = move_.fabric.quiet(state_);
-    if (quiet) {
-      std::ranges::fill(state_.unseen_receives, 0);
+    for (EndId end = 0; quiet && end < state_.ends.size(); ++end) {
+      see_doorbells(move_, end);
     }
     give(at, quiet);
   }

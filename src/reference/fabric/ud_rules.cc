@@ -7,7 +7,8 @@ namespace ringcheck::rules {
 void send_datagram(EndState& end) {
   Request& request = end.requests.back();
   request.transmitted = request.accepted = 1;
-  end.pieces.push_back({.stage = PieceStage::kNotice, .value = request.notice.value_or(0)});
+  end.pieces.push_back(
+      {.stage = PieceStage::kNotice, .value = request.notice.value_or(0), .unseen = request.unseen});
 }
 
 bool has_too_many_datagrams(const Program& program, const State& state, EndId end) {

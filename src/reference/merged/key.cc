@@ -20,6 +20,7 @@ struct KeyItem {
   Grant grant;
   bool strict = false;
   bool awaited = false;
+  int64_t unseen = 0;
 };
 
 void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
@@ -40,6 +41,7 @@ void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
         {is_write(packet.verb) ? KeyItem::kImmediate : KeyItem::kNotice, true, 0, *packet.notice});
   }
   items[first].grant = packet.grant;
+  items[first].unseen = packet.unseen;
 }
 
 void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
@@ -55,7 +57,8 @@ void add_untransmitted(const EndState& end, std::vector<KeyItem>& items) {
                   .expected = request.expected,
                   .notice = last ? request.notice : std::nullopt,
                   .grant = request.grant,
-                  .strict = request.strict},
+                  .strict = request.strict,
+                  .unseen = request.unseen},
                  items);
       if (has_source(request.verb) && request.data[word].stage == Datum::kAwaited) {
         items[at].kind = KeyItem::kSource;
@@ -111,6 +114,9 @@ class KeyWriter {
         continue;
       }
       put(request.signaled, live_id(plan_, id, request.id), request.accepted == packets_of(request));
+      if (plan_.program.queue_pair_of(id).is_ud()) {
+        put(request.unseen);
+      }
       if (is_atomic(request.verb) && plan_.directions[id].defers_atomics &&
           request.data[0].stage == Datum::kAwaited) {
         put(kExecute);
@@ -144,7 +150,7 @@ class KeyWriter {
       std::vector<KeyItem> items;
       add_packet(packet, items);
       put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected,
-          packet.grant.region + 1, packet.grant.key, packet.strict);
+          packet.grant.region + 1, packet.grant.key, packet.strict, packet.unseen);
     }
   }
 
@@ -182,7 +188,7 @@ class KeyWriter {
     put(items.size());
     for (const KeyItem& item : items) {
       put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by,
-          item.grant.region + 1, item.grant.key, item.strict, item.awaited);
+          item.grant.region + 1, item.grant.key, item.strict, item.awaited, item.unseen);
     }
   }
 
