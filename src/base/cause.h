@@ -22,6 +22,11 @@ enum class Cause : uint8_t {
   kNoTrace,       // A violation was found, but its trace cannot be had.
   kRejected,      // The reference checker does not accept its path.
   kMissed,        // The search missed a violation that was found otherwise.
+  kMaxTime,       // These three are as in base/time_limits.h.
+  kFinishBy,
+  kFirstTrace,
 };
+
+inline bool is_time_limit(Cause cause) { return cause == Cause::kMaxTime || cause == Cause::kFinishBy; }
 
 }  // namespace ringcheck

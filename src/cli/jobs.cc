@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "cli/terminal.h"
+#include "coordinator/common/clock.h"
 #include "language/frontend.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
@@ -82,6 +83,9 @@ json job_entry(const std::string& file, const Variant& variant, const JobLimits&
   if (limits.workers > 0) entry["workers"] = limits.workers;
   if (limits.assumptions) entry["assumptions"] = true;
   if (limits.exhaustive) entry["exhaustive"] = true;
+  if (limits.time.max_ms > 0) entry["max_time"] = coordinator::api_time(limits.time.max_ms);
+  if (limits.time.finish_by_ms > 0) entry["finish_by"] = coordinator::api_time(limits.time.finish_by_ms);
+  if (limits.time.first_trace) entry["trace"] = "first";
   return entry;
 }
 

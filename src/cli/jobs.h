@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/service_limits.h"
+#include "base/time_limits.h"
 #include "cli/client.h"
 #include "cli/show.h"
 #include "cli/variants.h"
@@ -26,6 +27,7 @@ struct JobLimits {
   uint64_t workers = 0;
   bool assumptions = false;
   bool exhaustive = false;
+  TimeLimits time;
 };
 
 // An element of a submission's `jobs`, as yet without its key.

@@ -15,7 +15,9 @@
 #include "cli/local_hunt.h"
 #include "cli/named_files.h"
 #include "cli/options.h"
+#include "cli/search_alarm.h"
 #include "cli/terminal.h"
+#include "coordinator/common/clock.h"
 #include "job/final_progress.h"
 #include "job/plan.h"
 #include "job/threads.h"
@@ -41,6 +43,7 @@ class SearchProgress {
   void show(uint64_t states, uint32_t depth, const std::string& finding, const std::string& line) {
     const std::lock_guard lock(mutex_);
     stopped_ = {.reason = finding.empty() ? "" : "; " + finding, .states = states, .depth = depth};
+    has_finding = !finding.empty();
     if (line_) line_->show(line);
   }
 
@@ -53,7 +56,15 @@ class SearchProgress {
             .depth = stopped_.depth};
   }
 
+  // A search that has found a violation goes on until it has a trace.
+  Cause limit_reached(const TimeLimits& limits, bool has_trace) const {
+    if (has_finding && !has_trace) return Cause::kNone;
+    return limits.reached(static_cast<int64_t>(watch.seconds() * 1000), coordinator::unix_time_ms(),
+                          has_trace);
+  }
+
   const Stopwatch watch;
+  std::atomic<bool> has_finding = false;
 
  private:
   std::mutex mutex_;
@@ -66,6 +77,10 @@ std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, dou
   return fmt::format("{}{}, depth {}, {} wide, {} states/s", counted(states, "state"),
                      expected ? of_expected(expected->least, expected->most) : "", depth, with_commas(width),
                      with_commas(static_cast<uint64_t>(states_per_s)));
+}
+
+std::string reason_of_alarm(Cause cause, const CheckOptions& options) {
+  return cause == Cause::kStopped ? kInterruptedReason : reason_at(cause, options.time);
 }
 
 Reductions reductions_of(const CheckOptions& options) {
@@ -90,8 +105,8 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
 }
 
 JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
-                               LocalHunt& hunt, const std::atomic<bool>& cancel,
-                               const ChildControl& children) {
+                               LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children) {
+  const std::atomic<bool>& cancel = alarm.flag();
   const Search& due = plan.due();
   const std::string name = due.name.empty() ? "" : due.name + ": ";
   const CheckDisk disk(options.disk_bytes);
@@ -112,13 +127,13 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
                                           status.expected_states),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  const std::shared_ptr<const Model> model = compile_search(due, children);
+  const std::shared_ptr<const Model> model = compile_search(due, {alarm.token(), children.alone});
   if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) { hunt.work(states); };
   SearchOutcome outcome = search_on_threads(model, search);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
-    outcome.cause = Cause::kStopped;
-    outcome.reason = kInterruptedReason;
+    outcome.cause = alarm.cause();
+    outcome.reason = reason_of_alarm(outcome.cause, options);
     return plan.cut_short(std::move(outcome));
   }
   disk.explain(outcome);
@@ -132,20 +147,22 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
 }
 
 ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options,
-                                 SearchProgress& progress) {
-  const std::atomic<bool>& interrupted = catch_interrupts();
+                                 SearchProgress& progress, const SearchAlarm& alarm) {
+  Cause stopped_by = Cause::kNone;
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
     progress.show(so_far.states, so_far.depth, "",
                   search_progress(so_far.states, so_far.depth, so_far.levels.back(),
                                   so_far.states / progress.watch.seconds()));
-    if (interrupted) return kInterruptedReason;
+    stopped_by = alarm.cause();
+    if (stopped_by != Cause::kNone) return reason_of_alarm(stopped_by, options);
     if (so_far.depth <= options.max_depth) return "";
     return fmt::format("the search passed its limit of depth {}", options.max_depth);
   };
   const Refusable refusable;
   ReferenceResult found = check_reference(
       semantics, {.max_states = options.max_states, .all_kinds = options.all_kinds, .why_stop = why_stop});
-  if (found.cause == Cause::kStopped && !interrupted) found.cause = Cause::kDepthLimit;
+  if (found.cause == Cause::kStopped)
+    found.cause = stopped_by == Cause::kNone ? Cause::kDepthLimit : stopped_by;
   return found;
 }
 
@@ -158,12 +175,12 @@ struct Searched {
 };
 
 JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
-                                 std::vector<Trace>& traces) {
+                                 const SearchAlarm& alarm, std::vector<Trace>& traces) {
   const Program& program = *plan.due().program;
   const auto semantics = plan.due().engine == Engine::kLiteral
                              ? literal_semantics(program, {.repaired_losses = options.retransmit})
                              : merged_semantics(program, plan.due().compile.reductions);
-  const ReferenceResult found = search_reference(*semantics, options, progress);
+  const ReferenceResult found = search_reference(*semantics, options, progress, alarm);
   JobPlan::Step step = plan.next(found);
   if (std::holds_alternative<JobVerdict>(step)) traces = found.traces;
   return step;
@@ -183,17 +200,21 @@ Searched search(const Program& program, const CheckOptions& options,
     };
     const InterruptDeadline deadline(
         [&] { return last_words(cut_short(Cause::kStopped, kInterruptedReason).result()); });
+    progress.has_finding = false;
+    const SearchAlarm alarm([&, &interrupted = catch_interrupts()] {
+      return interrupted ? Cause::kStopped : progress.limit_reached(options.time, hunt.has_shown());
+    });
     try {
       std::vector<Trace> traces;
-      JobPlan::Step step =
-          plan.due().engine == Engine::kFast
-              ? check_on_threads(plan, options, progress, hunt, catch_interrupts(), {.alone = true})
-              : check_on_reference(plan, options, progress, traces);
+      JobPlan::Step step = plan.due().engine == Engine::kFast
+                               ? check_on_threads(plan, options, progress, hunt, alarm, {.alone = true})
+                               : check_on_reference(plan, options, progress, alarm, traces);
       if (auto* verdict = std::get_if<JobVerdict>(&step))
         return {hunt.with_shown(std::move(*verdict)), progress.watch.seconds(), std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
+      if (alarm.flag()) return cut_short(alarm.cause(), reason_of_alarm(alarm.cause(), options));
       return cut_short(Cause::kStopped, error.what());
     } catch (const std::bad_alloc&) {
       return cut_short(Cause::kNoRoom, no_room_reason(memory_limit_bytes(), nullptr));
@@ -204,14 +225,19 @@ Searched search(const Program& program, const CheckOptions& options,
   }
 }
 
-// An interrupt only ends the sampling.
-void explain_cost_until_interrupt(JobVerdict& verdict) {
+// An interrupt only ends the sampling. So does the end of the time that is allowed for it past a limit.
+void explain_cost_until_interrupt(JobVerdict& verdict, const TimeLimits& limits, double seconds) {
+  const auto is_late = [&, watch = Stopwatch()] {
+    const auto elapsed_ms = static_cast<int64_t>((seconds + watch.seconds()) * 1000);
+    return limits.reached(elapsed_ms - kExplainingMs, coordinator::unix_time_ms() - kExplainingMs, false) !=
+           Cause::kNone;
+  };
   std::stop_source stop;
   const std::future<void> explained = std::async(std::launch::async, [&] {
     explain_cost(verdict, Errands(ChildControl{.stop = stop.get_token(), .alone = true}));
   });
   while (explained.wait_for(kInterruptPollTime) != std::future_status::ready) {
-    if (catch_interrupts()) stop.request_stop();
+    if (catch_interrupts() || is_late()) stop.request_stop();
   }
 }
 
@@ -303,13 +329,14 @@ nlohmann::json job_of(const Result& result, const std::string& file) {
 std::optional<Result> check_aside(const Program& program, CheckOptions options, const std::stop_token& stop) {
   options.workers = 1;
   options.disk_bytes = 0;
-  std::atomic<bool> cancel = false;
-  const std::stop_callback on_stop(stop, [&] { cancel = true; });
   SearchProgress progress(false);
+  const SearchAlarm alarm(
+      [&] { return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false); });
+  const std::atomic<bool>& cancel = alarm.flag();
   std::optional<JobVerdict> shown;
   for (JobPlan plan = plan_of(program, options); !cancel;) {
     LocalHunt unused(plan, options.show, progress.watch, shown);
-    JobPlan::Step step = check_on_threads(plan, options, progress, unused, cancel, {.stop = stop});
+    JobPlan::Step step = check_on_threads(plan, options, progress, unused, alarm, {.stop = stop});
     if (const auto* next = std::get_if<NextSearch>(&step)) {
       plan = plan.after(*next);
       continue;
@@ -332,7 +359,7 @@ ExitStatus check_variant(const Program& program, const std::string& file, const 
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
-  explain_cost_until_interrupt(searched.verdict);
+  explain_cost_until_interrupt(searched.verdict, options.time, searched.seconds);
   nlohmann::json job = result_json(searched.verdict, searched.seconds);
   job["file"] = file;
   if (options.assumptions && searched.verdict.is(Verdict::kSafe))

@@ -22,6 +22,7 @@ struct CheckOptions {
   uint64_t workers = usable_cores();
   uint64_t max_states = SearchLimits().max_states;
   uint64_t max_depth = SearchLimits().max_depth;
+  TimeLimits time;
   uint64_t memory_bytes = 0;
   std::optional<uint64_t> disk_bytes;
 

@@ -68,6 +68,11 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
                    : text);
 }
 
+bool LocalHunt::has_shown() const {
+  const std::lock_guard lock(mutex_);
+  return shown_.has_value();
+}
+
 JobVerdict LocalHunt::with_shown(JobVerdict verdict) const {
   const std::lock_guard lock(mutex_);
   if (shown_ && (verdict.violations.empty() || verdict.violations[0].depth > shown_->violations.at(0).depth))

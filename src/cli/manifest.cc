@@ -9,6 +9,8 @@
 
 #include "base/error.h"
 #include "cli/terminal.h"
+#include "cli/times.h"
+#include "coordinator/common/clock.h"
 #include "language/excluded.h"
 #include "report/night.h"
 #include "report/verdict_text.h"
@@ -83,12 +85,24 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
                            : entry.require_covers) = value;
   } else if (key == "max_states") {
     entry.limits.max_states = manifest_count(value, place, 1e15);
+  } else if (key == "max_time") {
+    const auto ms = parse_duration(value.is_string() ? value.get<std::string>() : value.dump());
+    demand(ms.has_value(), place, fmt::format("must be {}", kDurationForms));
+    entry.limits.time.max_ms = ms.value_or(0);
+  } else if (key == "finish_by") {
+    entry.finish_by = value.is_string() ? value.get<std::string>() : "";
+    entry.limits.time.finish_by_ms =
+        parse_clock_time(entry.finish_by, coordinator::unix_time_ms()).value_or(0);
+    demand(entry.limits.time.finish_by_ms > 0, place, R"(must be a time, as "07:00" or "2027-01-31 07:00")");
+  } else if (key == "trace") {
+    demand(value == "first" || value == "shortest", place, R"(must be "first" or "shortest")");
+    entry.limits.time.first_trace = value == "first";
   } else if (key == "max_depth") {
     entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);
   } else {
     demand(key == "workers", place,
            "is not a key of a manifest. A job has file, params, expect, require_covers, assumptions, "
-           "exhaustive, max_states, max_depth and workers");
+           "exhaustive, max_states, max_depth, max_time, finish_by, trace and workers");
     entry.limits.workers = manifest_count(value, place, UINT32_MAX);
   }
 }

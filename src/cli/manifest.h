@@ -15,6 +15,7 @@ struct ManifestEntry {
   Defines defines;
   std::string expect = "safe";
   JobLimits limits;
+  std::string finish_by;  // As written. `limits` has the time that it means now.
   bool require_covers = false;
   size_t sweep = 0;  // The same for the combinations of one sweep, which stand together.
 };

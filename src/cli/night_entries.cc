@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "cli/jobs.h"
 #include "report/night.h"
@@ -63,7 +64,12 @@ json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const st
     return error_entry(listed.file, listed.defines, tags, loaded.error, manifest.folder);
   json entry = job_entry(listed.file, loaded.variant, listed.limits, reuse);
   entry["tags"] = tags;
-  return with_key(entry);
+  if (listed.finish_by.empty()) return with_key(entry);
+  // A run that resumes after that hour has the same jobs.
+  const json time = std::exchange(entry["finish_by"], listed.finish_by);
+  entry = with_key(entry);
+  entry["finish_by"] = time;
+  return entry;
 }
 
 bool is_job_of(const json& entry, const json& job) {

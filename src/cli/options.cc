@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "cli/times.h"
 #include "report/words.h"
 
 namespace ringcheck::cli {
@@ -54,6 +55,24 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& 
     count = static_cast<uint64_t>(value);
   };
   return app.add_option_function<std::string>(name, parse, help)->type_name("N");
+}
+
+void add_time_options(CLI::App& app, TimeLimits& limits) {
+  const auto parse = [&limits](const std::string& given) {
+    const std::optional<int64_t> ms = parse_duration(given);
+    if (!ms) throw CLI::ValidationError("--max-time", fmt::format("`{}` is not {}", given, kDurationForms));
+    limits.max_ms = *ms;
+  };
+  // Both gain an end for a search that is too large. Off, since a slow or failing machine could then change a
+  // verdict or a trace. Turn them on for sizes that may be out of reach. See journal/limits-on-time.md.
+  app.add_option_function<std::string>("--max-time", parse,
+                                       "End each variant after this long, as 90s, 30m or 2h")
+      ->type_name("TIME");
+  app.add_option_function<std::string>(
+         "--trace", [&limits](const std::string& given) { limits.first_trace = given == "first"; },
+         "Which trace ends the search (default: shortest)")
+      ->check(CLI::IsMember({"first", "shortest"}))
+      ->type_name("WHICH");
 }
 
 void add_exhaustive_option(CLI::App& app, bool& exhaustive) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time_limits.h"
 #include "cli/client.h"
 #include "cli/command.h"
 #include "cli/show.h"
@@ -27,6 +28,9 @@ void add_define_option(CLI::App& app, std::vector<std::string>& defines, bool sw
 // A whole number from 1 to `most`, written as 5000000, 5,000,000 or 5e6.
 CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& count, uint64_t most,
                               const std::string& help);
+
+// --max-time and --trace.
+void add_time_options(CLI::App& app, TimeLimits& limits);
 
 void add_assumptions_option(CLI::App& app, bool& assumptions);
 void add_exhaustive_option(CLI::App& app, bool& exhaustive);

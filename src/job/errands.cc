@@ -222,7 +222,8 @@ void explain_cost(JobVerdict& verdict, const Errands& errands) {
           ? errands.reductions_off(independent_parts(*verdict.program).programs, verdict.reductions)
           : errands.reductions_off({verdict.program.get(), 1}, verdict.reductions);
   const Cause cause = verdict.outcome.cause;
-  const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit || cause == Cause::kNoRoom;
+  const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit ||
+                        cause == Cause::kNoRoom || is_time_limit(cause);
   if (is_limit && verdict.is(Verdict::kIncomplete) && !verdict.length)
     verdict.profile = errands.profile(verdict.program->variant);
 }

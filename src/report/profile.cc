@@ -47,6 +47,19 @@ json profile_json(const Profile& profile) {
       {"states", profile.states}, {"depth", profile.depth}, {"whole", profile.whole}, {"sources", sources}};
 }
 
+std::string largest_sources(const Profile& profile) {
+  constexpr size_t kNamed = 3;
+  std::vector<std::string> names;
+  uint64_t left = profile.states;
+  for (const StateSource& source : profile.sources) {
+    if (names.size() == kNamed) break;
+    names.push_back(
+        fmt::format("{} ({}, {:.1f} times)", source.name, source.kind, factor_between(left, source.left)));
+    left = source.left;
+  }
+  return listed(names);
+}
+
 std::string profile_text(const json& job, const TextStyle& style) {
   if (!job.contains("profile")) return "";
   const json& profile = job.at("profile");

@@ -11,6 +11,9 @@ namespace ringcheck {
 
 nlohmann::json profile_json(const Profile& profile);
 
+// As "link from tx (queues, 31.0 times) and tail (memory, 2.5 times)".
+std::string largest_sources(const Profile& profile);
+
 // Empty if the job has no profile.
 std::string profile_text(const nlohmann::json& job, const TextStyle& style);
 

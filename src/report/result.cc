@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/build_id.h"
 #include "language/frontend.h"
@@ -137,10 +138,22 @@ json larger_json(const LargerSearch& larger) {
           {"clears", larger.clears}};
 }
 
+// Clauses to follow a reason.
+std::string what_made_it_large(const JobVerdict& verdict) {
+  std::string text;
+  if (!verdict.raised.empty()) text += "; it needed " + with_values_of("", verdict.raised);
+  if (verdict.profile && !verdict.profile->sources.empty())
+    text += "; its first states come most from " + largest_sources(*verdict.profile);
+  std::set<std::string> off;
+  for (const ReductionOff& reduction : verdict.reductions_off) off.emplace(reduction.name);
+  if (!off.empty()) text += "; all or part of it had to do without " + listed({off.begin(), off.end()});
+  return text;
+}
+
 json stopped_json(const Variant& variant, const Stopped& stopped) {
   json result = blank_result(variant, Engine::kFast, stopped.seconds);
   result.update({{"reason", stopped.reason},
-                 {"cause", name_of(Cause::kStopped)},
+                 {"cause", name_of(stopped.cause)},
                  {"states", stopped.states},
                  {"depth", stopped.depth},
                  {"workers", stopped.workers},
@@ -173,6 +186,12 @@ std::string with_values_of(std::string text, const Bounds& bounds) {
   return text;
 }
 
+std::string reason_at(Cause limit, const TimeLimits& limits) {
+  if (limit == Cause::kFirstTrace) return "its first trace was all that was asked for";
+  if (limit == Cause::kFinishBy) return "the clock reached its `finish_by`";
+  return "it reached its time limit of " + duration_text(static_cast<double>(limits.max_ms) / 1000);
+}
+
 json param_json(const std::string& text) {
   int64_t number = 0;
   const char* end = text.data() + text.size();
@@ -192,6 +211,8 @@ json result_json(const JobVerdict& verdict, double seconds) {
   json result = blank_result(program.variant, verdict.engine, seconds);
   result["verdict"] = name_in(kVerdictNames, verdict.outcome.verdict);
   if (!verdict.outcome.reason.empty()) result["reason"] = verdict.outcome.reason;
+  if (is_time_limit(verdict.outcome.cause) && verdict.is(Verdict::kIncomplete))
+    result["reason"] = verdict.outcome.reason + what_made_it_large(verdict);
   if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_of(verdict.outcome.cause);
   add_counts(result, verdict);
   add_violations(result, verdict);

@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/time_limits.h"
 #include "report/gist.h"
 #include "report/result_text.h"
 #include "report/verdict.h"
@@ -44,7 +45,11 @@ struct Stopped {
   double fingerprint_bits = 0;
   std::vector<std::pair<uint32_t, uint64_t>> level_samples;  // Depth and width, by ascending depth.
   std::optional<FoundViolation> unreplayed;
+  Cause cause = Cause::kStopped;
 };
+
+// The `reason` of a job that has reached that one of its limits.
+std::string reason_at(Cause limit, const TimeLimits& limits);
 
 // An `incomplete` result with all the keys, for a job that was cancelled or given up. The variant need not
 // build.

@@ -24,8 +24,11 @@ constexpr std::array kCauseNames = {"",
                                     "no_proof",
                                     "no_trace",
                                     "rejected_trace",
-                                    "missed"};
-static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kMissed) + 1);
+                                    "missed",
+                                    "max_time",
+                                    "finish_by",
+                                    "first_trace"};
+static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kFirstTrace) + 1);
 
 // Results before 0.5.0 have only a sentence.
 Cause cause_in_old(const json& result) {

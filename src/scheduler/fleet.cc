@@ -25,6 +25,10 @@ Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
   endpoint_.listen(net::parse_address(options.listen));
 }
 
+int64_t Fleet::unix_ms() {
+  return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 void Fleet::lead(StoredFleet stored, SchedulerStore& store) {
   follow();
   token_ = stored.token;

@@ -56,6 +56,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   void on_frame(net::LinkId link, net::ByteView frame) override;
   void on_close(net::LinkId link, const std::string& why) override;
   int64_t now_ms() override { return net::steady_ms(); }
+  int64_t unix_ms() override;
   void send(fleet::LinkId link, const fleet::ToWorker& message) override;
   void close(fleet::LinkId link) override;
   void log(const std::string& line) override;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/reach.h"
+#include "base/time_limits.h"
 #include "language/program.h"
 #include "report/gist.h"
 #include "scheduler/worker_identity.h"
@@ -25,6 +26,8 @@ struct JobSpec {
   bool exhaustive = false;     // Only the breadth-first search of all merged steps.
   std::vector<uint8_t> stage;  // Which of its searches is due, as a PlanNote of job/plan.h.
   uint32_t attempt = 0;        // How often it has begun again because one of its workers was revoked.
+  TimeLimits time{};
+  bool has_trace = false;  // The store had an early one when it handed the job over.
 };
 
 // How a job ended.

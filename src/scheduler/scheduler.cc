@@ -5,6 +5,7 @@
 #include "base/wire.h"
 #include "scheduler/adoption.h"
 #include "scheduler/candidates.h"
+#include "scheduler/deadlines.h"
 #include "scheduler/drains.h"
 #include "scheduler/failures.h"
 #include "scheduler/fit.h"
@@ -66,14 +67,14 @@ WorkerEntry* Scheduler::worker_on(LinkId link) {
   return worker != state_.workers.end() && worker->second.link == link ? &worker->second : nullptr;
 }
 
-// Under a new scheduler, the workers first get a moment to tell of a violation.
 void Scheduler::check_cancel(JobEntry& job) {
-  const bool known = job.phase != Phase::kGathering || state_.now_ms - state_.started_ms >= kBeatMs;
-  if (!job.cancel_reason.empty() && job.note.finding.empty() && known) state_.give_up(job, job.cancel_reason);
+  if (!job.cancel_reason.empty() && job.note.finding.empty() && state_.has_heard_of(job))
+    state_.give_up(job, job.cancel_reason);
 }
 
 void Scheduler::plan() {
   const int64_t passed_ms = state_.now_ms - std::exchange(planned_ms_, state_.now_ms);
+  state_.unix_ms = state_.host.unix_ms();
   check_workers(state_);
   check_speeds(state_);
   const auto has_left = [&](const auto& knock) { return state_.now_ms - knock.second > kKnockShownMs; };
@@ -102,6 +103,7 @@ void Scheduler::plan() {
   for (auto& [id, job] : state_.jobs) {
     if (job.note.troubled_ms > 0) job.note.troubled_ms += passed_ms;
     check_cancel(job);
+    check_deadlines(state_, job);
     check_failures(state_, job);
     if (job.result) continue;
     check_suspects(state_, job);

@@ -33,6 +33,7 @@ JobNote lasting_part(JobNote note) {
   note.strikes.pass(Milestone::kNextSearch);
   return {.large = note.large,
           .admitted = note.admitted,
+          .turn_ms = note.turn_ms,
           .group_size = note.group_size,
           .peak_need = note.peak_need,
           .recoveries = note.recoveries,

@@ -16,6 +16,8 @@ constexpr int64_t kNewMs = 4000;
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 100;
 constexpr uint32_t kWorkersPerBorrower = 8;
+constexpr int64_t kAssuredLoanMs = 20'000;
+constexpr int64_t kFirstTurnMs = 600'000;
 
 // Each user's first job, then each user's second, and so on. `turns` are those that users have had already.
 std::vector<JobEntry*> in_turn(const std::vector<JobEntry*>& jobs,
@@ -27,13 +29,30 @@ std::vector<JobEntry*> in_turn(const std::vector<JobEntry*>& jobs,
   return ordered;
 }
 
+// Unless its end is in sight, or its checkpoint might not be kept.
+bool has_had_its_turn(const State& state, const JobEntry& job) {
+  const int64_t elapsed_ms = state.elapsed_ms(job);
+  if (elapsed_ms < std::max(job.note.turn_ms, kFirstTurnMs)) return false;
+  const double ahead_ms = 1000 * job.progress.ahead_s / std::max(job.size(), 1U);
+  const bool ends_soon = job.found || !job.note.finding.empty() ||
+                         (ahead_ms > 0 && ahead_ms < 2 * static_cast<double>(elapsed_ms));
+  const auto lacks_disk = [](const MemberEntry& member) { return member.worker->disk_fill() > 0.5; };
+  return !ends_soon && job.note.admitted != 1 && std::ranges::none_of(job.members, lacks_disk);
+}
+
 std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large) {
   std::vector<JobEntry*> line;
   std::vector<JobEntry*> others;
   std::map<std::string_view, uint32_t> admitted;
   std::set<std::string_view> served;
+  const bool some_starve = std::ranges::any_of(large, [&](const JobEntry* job) {
+    return !job->runs() && state.now_ms - job->waits_since_ms > kFirstTurnMs;
+  });
   for (JobEntry* job : large) {
-    if (job->runs()) {
+    if (job->runs()) job->waits_since_ms = state.now_ms;
+    if (job->runs() && some_starve && has_had_its_turn(state, *job)) {
+      job->note.admitted = 0;
+    } else if (job->runs()) {
       state.admit(*job);
       served.insert(job->spec->user);
     }
@@ -41,9 +60,11 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
     admitted[job->spec->user] += job->note.admitted > 0 ? 1 : 0;
   }
   std::ranges::sort(line, {}, [](const JobEntry* job) { return std::pair(job->note.admitted, job->id()); });
-  // The longest go first, but pass only those that came less than their own length before them.
-  std::ranges::sort(others, {}, [](const JobEntry* job) {
-    return std::pair(static_cast<double>(job->arrived_ms) / 1000 - job->progress.ahead_s, job->id());
+  // The longest go first, but pass only those that came less than their own length before them, and only
+  // for their first turn.
+  std::ranges::sort(others, {}, [&](const JobEntry* job) {
+    const double lead_s = state.elapsed_ms(*job) < kFirstTurnMs ? job->progress.ahead_s : 0;
+    return std::pair(static_cast<double>(job->waits_since_ms) / 1000 - lead_s, job->id());
   });
   others = in_turn(others, admitted);
   // A user with no job in the line goes before the waiting job of a user who has one running.
@@ -88,21 +109,27 @@ uint32_t grant_to_running(const JobEntry& job, uint32_t need, uint32_t left) {
   return job.progress.phase == MemberPhase::kNeedsRoom && size <= left ? size : 0;
 }
 
-// The newest short jobs that have no workers borrow a core, with users taking turns.
+// The newest short jobs that have no workers borrow a core, with users taking turns. So does the oldest that
+// they have kept from having any.
 void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   std::vector<JobEntry*> jobs;
+  const JobEntry* passed_over = nullptr;
   for (const Allotment& share : shares) {
     JobEntry& job = *share.job;
     const bool fits = 2 * job.note.peak_bytes <= state.memory_bytes &&
                       (!job.members.empty() || job.need() == 1) && !job.is_in(MemberPhase::kNeedsRoom);
-    const bool is_short = job.note.served_ms < kShortMs && state.now_ms - job.arrived_ms < 3 * kShortMs;
-    if (share.need == 0 && !job.runs() && fits && is_short) jobs.push_back(&job);
+    if (share.need > 0 || job.runs() || !fits) continue;
+    const int64_t age_ms = state.now_ms - job.arrived_ms;
+    if (job.note.served_ms < kShortMs && age_ms < 3 * kShortMs) jobs.push_back(&job);
+    if (job.note.served_ms < kAssuredLoanMs && age_ms > 2 * kAssuredLoanMs &&
+        (passed_over == nullptr || job.id() < passed_over->id()))
+      passed_over = &job;
   }
   std::ranges::sort(jobs, std::greater(), &JobEntry::id);
   jobs = in_turn(jobs, {});
   // Stopping and starting are dear, so one that borrows already may fall twice as far back.
   const size_t places = 1 + state.in_service / kWorkersPerBorrower;
-  std::set<const JobEntry*> chosen;
+  std::set<const JobEntry*> chosen = {passed_over};
   for (size_t rank = 0; rank < jobs.size(); ++rank) {
     if (rank < (jobs[rank]->phase == Phase::kBorrowing ? 2 * places : places)) chosen.insert(jobs[rank]);
   }

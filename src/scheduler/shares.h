@@ -3,6 +3,9 @@
 // Jobs stand in the order in which they were admitted, and a job is admitted only while those before it have
 // workers to grow into. So few are begun, and those are finished. A small group wastes the least, so a job
 // gets more workers than its memory calls for only from what is then left.
+//
+// But a job may have no end. So one that has had a long turn while another has long waited loses its place.
+// Each of its turns is as long as all before it, so it is set aside only a few times.
 #pragma once
 
 #include <vector>

@@ -19,13 +19,6 @@ constexpr int64_t kSearchPerShrink = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr size_t kLongestNotedOutcomeBytes = 128 << 10;  // A note is one value in the store.
 
-// A search that has ended has closed one level more than its outcome counts.
-Reach reach_of(const JobEntry& job) {
-  if (job.note.whole.states > 0) return job.note.whole;
-  if (job.found) return {job.found->states, job.found->depth};
-  return {job.progress.states, std::max(job.progress.closed_levels, 1U) - 1};
-}
-
 }  // namespace
 
 std::vector<JobEntry*> WorkerEntry::jobs() const {
@@ -42,6 +35,13 @@ MemberEntry* JobEntry::member_on(const WorkerEntry& worker) {
 MemberEntry* JobEntry::member(MemberId id) {
   const auto found = std::ranges::find(members, id, &MemberEntry::id);
   return found == members.end() ? nullptr : &*found;
+}
+
+// A search that has ended has closed one level more than its outcome counts.
+Reach JobEntry::reach() const {
+  if (note.whole.states > 0) return note.whole;
+  if (found) return {found->states, found->depth};
+  return {progress.states, std::max(progress.closed_levels, 1U) - 1};
 }
 
 uint32_t JobEntry::wish() const {
@@ -168,7 +168,7 @@ void State::add_job(JobSpec spec) {
   job.note.identity = identity_of(spec);
   job.note.attempt = spec.attempt;
   last_job = std::max(last_job, spec.id);
-  job.arrived_ms = host.now_ms();
+  job.arrived_ms = job.waits_since_ms = host.now_ms();
   job.spec = std::make_shared<const JobSpec>(std::move(spec));
   urgent = true;
 }
@@ -235,7 +235,9 @@ void State::dismiss_recruits(JobEntry& job) {
 }
 
 void State::admit(JobEntry& job) {
-  if (job.note.admitted == 0) job.note.admitted = next_number();
+  if (job.note.admitted != 0) return;
+  job.note.admitted = next_number();
+  job.note.turn_ms = 2 * elapsed_ms(job);
 }
 
 void State::remove_member(JobEntry& job, WorkerEntry& worker) {
@@ -396,11 +398,11 @@ void State::end(JobEntry& job, JobResult result) {
   enter(job, Phase::kSaving);
 }
 
-void State::give_up(JobEntry& job, const std::string& reason) {
+void State::give_up(JobEntry& job, const std::string& reason, Cause cause) {
   if (job.result) return;
   host.log(fmt::format("job {} is incomplete: {}", job.id(), reason));
   const std::string& finding = job.note.finding;
-  const Reach reach = reach_of(job);
+  const Reach reach = job.reach();
   Stopped stopped{.reason = finding.empty() ? reason : fmt::format("{} ({})", reason, finding),
                   .states = reach.states,
                   .depth = reach.depth,
@@ -408,7 +410,8 @@ void State::give_up(JobEntry& job, const std::string& reason) {
                   .workers = job.peak_workers,
                   .recoveries = job.note.recoveries,
                   .collision_probability = collision_probability(reach.states),
-                  .fingerprint_bits = kFingerprintBits};
+                  .fingerprint_bits = kFingerprintBits,
+                  .cause = cause};
   for (const LevelSample& level : job.levels) {
     if (job.note.whole.states == 0 && level.depth <= reach.depth)
       stopped.level_samples.emplace_back(level.depth, level.width);

@@ -24,6 +24,7 @@ class SchedulerHost {
  public:
   virtual ~SchedulerHost() = default;
   virtual int64_t now_ms() = 0;
+  virtual int64_t unix_ms() { return now_ms(); }  // Only for `finish_by`.
   virtual void send(LinkId link, const ToWorker& message) = 0;
   virtual void close(LinkId link) = 0;
   virtual void log(const std::string& line) = 0;
@@ -146,6 +147,7 @@ struct Shortage {
 struct JobNote {
   bool large = false;     // One of its searches has outgrown a trial.
   uint64_t admitted = 0;  // Its place in the line, where lower is sooner; 0 if it has none yet.
+  int64_t turn_ms = 0;    // That place is safe until it has run this long in all. See shares.h.
   uint32_t group_size = 0;
   uint32_t peak_need = 1;  // The most workers that it has asked for.
   uint32_t recoveries = 0;
@@ -233,6 +235,9 @@ struct JobEntry : SearchEntry {
   bool has_untried = false;  // There are workers that have not charged it, so it keeps off those that have.
 
   int64_t arrived_ms = 0;
+  int64_t waits_since_ms = 0;    // When it arrived, or last had workers of its own.
+  int64_t noted_elapsed_ms = 0;  // See deadlines.h for these two.
+  std::optional<int64_t> time_up_ms;
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;
@@ -240,6 +245,8 @@ struct JobEntry : SearchEntry {
   std::optional<int64_t> gathering_ms;  // When it was first seen with holders, since it last had a group.
 
   JobId id() const { return spec->id; }
+  bool has_trace() const { return spec->has_trace || !early_trace.trace.empty(); }
+  Reach reach() const;
   MemberEntry* member_on(const WorkerEntry& worker);
   MemberEntry* member(MemberId id);
   void mark_changed(GroupChange kind = GroupChange::kPlanned) { change = std::max(change, kind); }
@@ -293,6 +300,7 @@ struct State {
   const SchedulerOptions options;
   const uint32_t token;
   int64_t now_ms;
+  int64_t unix_ms = 0;  // When this plan began.
 
   std::map<std::string, WorkerEntry> workers;
   std::map<std::string, int64_t> other_builds;  // When each such worker last knocked.
@@ -347,6 +355,10 @@ struct State {
   // name, and a job would follow a rolling reboot from one worker to the next.
   uint64_t lot_of(const WorkerEntry& worker) const;
   int64_t elapsed_ms(const JobEntry& job) const;
+  // Under a new scheduler, the workers first get a moment to tell of a violation.
+  bool has_heard_of(const JobEntry& job) const {
+    return job.phase != Phase::kGathering || now_ms - started_ms >= kBeatMs;
+  }
   // How long the search would stop while its group changed to this size.
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
@@ -393,7 +405,7 @@ struct State {
 
   // Ends the search and queues the result to be saved. The logs stay until it is.
   void end(JobEntry& job, JobResult result);
-  void give_up(JobEntry& job, const std::string& reason);
+  void give_up(JobEntry& job, const std::string& reason, Cause cause = Cause::kStopped);
 
  private:
   // Higher than any that this scheduler or an earlier one has given: for terms and members.

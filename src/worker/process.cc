@@ -49,7 +49,8 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
                        const ChildControl& control) {
   const auto start = std::chrono::steady_clock::now();
   const Errands errands(control);
-  JobPlan::Step step = plan.next(outcome, errands);
+  JobPlan::Step step =
+      is_time_limit(outcome.cause) ? plan.cut_short(outcome, false) : plan.next(outcome, errands);
   if (auto* next = std::get_if<NextSearch>(&step)) {
     JobResult result = job_result(std::move(next->early), 0);
     result.next_stage = std::move(next->note);

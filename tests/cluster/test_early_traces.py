@@ -26,6 +26,15 @@ def test_a_limit_gives_the_violation_of_check_on_any_group(cluster, tmp_path):
     assert (job["verdict"], job["has_trace"]) == ("incomplete", False)
 
 
+def test_limits_on_time_end_a_job_whose_result_is_then_not_reused(cluster):
+    for _ in range(2):
+        [job] = cluster.jobs("submit", *DEEP, "--trace", "first", "--wait")
+        assert (job["verdict"], job["cause"], job["reused_from"]) == ("violation", "first_trace", None)
+        assert job["violation"]["minimal"] is False
+    [job] = cluster.jobs("submit", *DEEP, "--exhaustive", "--max-time", "1s", "--wait")
+    assert (job["verdict"], job["cause"]) == ("incomplete", "max_time")
+
+
 def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
     watched = tmp_path / "watched.ring"
     watched.write_text(RING.read_text() + "service watchdog on tx { await (failed(link[1])); abort; }")

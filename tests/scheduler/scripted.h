@@ -85,8 +85,8 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
       scheduler->tick();
     }
   }
-  void submit() {
-    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}});
+  void submit(TimeLimits time = {}) {
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .time = time});
     run_for(300);
   }
   TaskReport& task() { return reports[placed.back().worker].tasks.at(0); }

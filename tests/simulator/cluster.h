@@ -17,7 +17,9 @@ namespace ringcheck::simulator {
 struct Cluster {
   Cluster(uint64_t seed, const Options& options)
       : world(seed, options),
-        scenario(options.walks ? draw_walk(world.dice) : draw_scenario(seed, world.dice)) {}
+        scenario(options.walks         ? draw_walk(world.dice)
+                 : options.time_limits ? draw_limited(seed, world.dice)
+                                       : draw_scenario(seed, world.dice)) {}
 
   World world;
   const Scenario scenario;

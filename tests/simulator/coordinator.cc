@@ -61,6 +61,8 @@ int64_t Coordinator::now_ms() {
   return static_cast<int64_t>(cluster_.world.now_us() / kMs) + int64_t{1'000'000} * node;
 }
 
+int64_t Coordinator::unix_ms() { return static_cast<int64_t>(cluster_.world.now_us() / kMs); }
+
 void Coordinator::send(fleet::LinkId link, const fleet::ToWorker& message) {
   if (links_.contains(link)) links_[link]->send(Connection::kCoordinator, fleet::encode(message));
 }

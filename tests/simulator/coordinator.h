@@ -36,6 +36,7 @@ class Coordinator final : fleet::SchedulerHost, SchedulerStore {
   Done on_thread(Done done);
 
   int64_t now_ms() override;
+  int64_t unix_ms() override;
   void send(fleet::LinkId link, const fleet::ToWorker& message) override;
   void close(fleet::LinkId link) override;
   void log(const std::string& line) override;

@@ -163,6 +163,10 @@ void Judge::see_scheduler_log(const std::string& line) {
 JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcome& outcome) {
   const Specimen& specimen = specimen_of(job);
   world_.log("worker {} has the outcome of job {}", node, job);
+  if (is_time_limit(outcome.cause)) {
+    world_.count("jobs explained when their time was up");
+    return {make_result_without_compiling(specimen.spec.variant, {.reason = outcome.reason}).json};
+  }
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
@@ -189,7 +193,22 @@ JobResult Judge::describe_early(JobId job, size_t stage, const FoundViolation& f
   const std::optional<FoundViolation>& right = specimen.outcome().violation;
   if (result.trace.empty() || !right || found.depth < right->depth)
     world_.fail(fmt::format("a wrong answer: job {} has the early result {}", job, result.json));
+  traced_.insert(job);
   return {std::move(result.json), std::move(result.trace)};
+}
+
+// Only if the job can have reached it.
+Cause Judge::limit_that_ended(JobId job, const JobResult& result) const {
+  const Submission& submitted = scenario_.jobs.at(job - 1);
+  const TimeLimits& time = submitted.spec.time;
+  const auto now_ms = static_cast<int64_t>(world_.now_us() / kMs);
+  for (const auto& [limit, is_reached] :
+       {std::pair(Cause::kMaxTime, time.max_ms > 0 && now_ms - submitted.at_us / kMs >= time.max_ms),
+        std::pair(Cause::kFinishBy, time.finish_by_ms > 0 && now_ms >= time.finish_by_ms),
+        std::pair(Cause::kFirstTrace, time.first_trace && traced_.contains(job))}) {
+    if (is_reached && mentions(result.json, reason_at(limit, time))) return limit;
+  }
+  return Cause::kNone;
 }
 
 void Judge::see_saved(JobId job, const JobResult& result) {
@@ -197,11 +216,14 @@ void Judge::see_saved(JobId job, const JobResult& result) {
   saved_.insert(job);
   rosters.erase(job);
   const JobResult& right = specimen_of(job).result;
-  if (mentions(result.json, "had been found")) {
+  const Cause limit = limit_that_ended(job, result);
+  if (mentions(result.json, "had been found") && (limit == Cause::kNone || !traced_.contains(job))) {
     world_.fail(fmt::format("job {} has a violation without its trace: {}", job,
                             result.json.substr(result.json.find("\"reason\""), 200)));
   } else if (result.json == right.json && result.trace == right.trace) {
     world_.count(right.trace.empty() ? "right results without a trace" : "right results with a trace");
+  } else if (limit != Cause::kNone) {
+    world_.count(limit == Cause::kFirstTrace ? "jobs ended by their first trace" : "jobs out of time");
   } else if (mentions(result.json, kCancelReason) && cancelled_.contains(job)) {
     world_.count("jobs cancelled");
   } else if (mentions(result.json, "It does not fit") && scenario_.memory == Memory::kCramped) {

@@ -67,6 +67,7 @@ class Judge {
   const Specimen& specimen_of(JobId job) const { return *scenario_.jobs.at(job - 1).specimen; }
   void see_plan(const std::string& line);
   void note_shortage(JobId job);
+  Cause limit_that_ended(JobId job, const JobResult& result) const;
   void fail_unless_lenient(const std::string& why);
 
   World& world_;
@@ -74,6 +75,7 @@ class Judge {
   std::map<JobId, Assignment> assignments_;
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
+  std::set<JobId> traced_;  // A worker has made an early trace.
   std::set<JobId> flipped_;
   std::set<JobId> short_of_room_;
   std::map<JobId, uint32_t> reached_;  // The highest level reported since the job last had cause to go back.

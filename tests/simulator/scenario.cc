@@ -138,6 +138,16 @@ Scenario draw_walk(Dice& dice) {
   return scenario;
 }
 
+Scenario draw_limited(uint64_t seed, Dice& dice) {
+  Scenario scenario = draw_scenario(seed, dice);
+  for (Submission& job : scenario.jobs) {
+    job.spec.time = {.max_ms = dice.chance(70) ? spread(dice, 100, 30'000) : 0,
+                     .finish_by_ms = dice.chance(40) ? spread(dice, 1000, 60'000) : 0,
+                     .first_trace = dice.chance(50)};
+  }
+  return scenario;
+}
+
 std::string describe(const Scenario& scenario) {
   const fleet::WorkerConfig& worker = scenario.worker;
   const Weather& weather = scenario.weather;

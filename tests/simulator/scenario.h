@@ -64,7 +64,8 @@ struct Scenario {
 };
 
 Scenario draw_scenario(uint64_t seed, Dice& dice);
-Scenario draw_walk(Dice& dice);  // See Options::walks.
+Scenario draw_walk(Dice& dice);                    // See Options::walks.
+Scenario draw_limited(uint64_t seed, Dice& dice);  // See Options::time_limits.
 
 std::string describe(const Scenario& scenario);
 

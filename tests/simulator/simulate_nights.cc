@@ -8,7 +8,8 @@ namespace ringcheck::simulator {
 namespace {
 
 constexpr const char* kUsage =
-    "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] [--log]\n";
+    "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] "
+    "[--time-limits] [--log]\n";
 
 Campaign parse_campaign(const std::vector<std::string>& arguments) {
   Campaign campaign{.first_seed = std::stoull(arguments.at(0)),
@@ -23,6 +24,8 @@ Campaign parse_campaign(const std::vector<std::string>& arguments) {
       campaign.options.answers_only = true;
     } else if (argument == "--walks") {
       campaign.options.walks = true;
+    } else if (argument == "--time-limits") {
+      campaign.options.time_limits = true;
     } else if (argument == "--log") {
       campaign.options.print_log = true;
     } else if (index == 1) {

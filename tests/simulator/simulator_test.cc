@@ -56,6 +56,17 @@ TEST(Simulator, AJobThatBarelyFitsShipsItsViolationWhateverStrikesTheWalk) {
   EXPECT_GT(summary.total.counts["jobs too big for a cramped fleet"], 0);
 }
 
+TEST(Simulator, ALimitOnTimeEndsAJobNoSoonerAndLosesNoViolation) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 300,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.time_limits = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  EXPECT_GT(summary.total.counts["jobs out of time"], 0);
+  EXPECT_GT(summary.total.counts["jobs explained when their time was up"], 0);
+}
+
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
   for (const uint64_t seed : {
            9593,    // An outcome reaches a new scheduler after it has begun the search again.

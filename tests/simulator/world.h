@@ -31,6 +31,7 @@ struct Options {
   bool answers_only = false;
   // Every night has one broken variant, a fleet that it barely fits, and faults in the walk back.
   bool walks = false;
+  bool time_limits = false;  // Jobs have limits on time that they may well reach.
 };
 
 struct Record {

@@ -110,6 +110,7 @@ Action define_check(CLI::App& app) {
   app.add_option("FILE", command->files, "The variants, or one manifest")->required()->type_name("");
   add_define_option(app, command->defines, true);
   add_search_options(app, *options);
+  add_time_options(app, options->time);
   add_assumptions_option(app, options->assumptions);
   add_exhaustive_option(app, options->exhaustive);
   add_result_options(app, options->show);

@@ -128,6 +128,7 @@ Action define_submit(CLI::App& app) {
                    "End as incomplete past this many states (default: 1.2e10)");
   add_count_option(app, "--max-depth", options->limits.max_depth, UINT32_MAX,
                    "End as incomplete past this depth (default: 100,000)");
+  add_time_options(app, options->limits.time);
   add_count_option(app, "--workers", options->limits.workers, UINT32_MAX, "Fix the size of each job's group");
   app.add_option("--key", options->key, "The same key gives the same jobs, however often it is sent")
       ->type_name("KEY");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -63,7 +64,25 @@ Variant read_variant(const json& object) {
 Fields job_fields(const json& object) {
   return {object,
           {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "exhaustive", "reuse",
-           "assumptions", "tags"}};
+           "assumptions", "tags", "max_time", "finish_by", "trace"}};
+}
+
+int64_t read_ms(const Fields& fields, const char* name, int64_t most_ms) {
+  const std::optional<double> seconds = fields.seconds(name);
+  if (seconds && (*seconds == 0 || *seconds * 1000 > static_cast<double>(most_ms)))
+    throw Refusal(kBadRequest,
+                  fmt::format("`{}` must be over 0 and at most {} seconds", name, most_ms / 1000));
+  return static_cast<int64_t>(std::ceil(seconds.value_or(0) * 1000));
+}
+
+TimeLimits read_time_limits(const Fields& fields) {
+  constexpr int64_t kLatestMs = 100'000'000'000'000;  // A time in milliseconds is taken for a mistake.
+  const json* trace = fields.find("trace");
+  if (trace != nullptr && *trace != "first" && *trace != "shortest")
+    throw Refusal(kBadRequest, R"(`trace` must be "first" or "shortest")");
+  return {.max_ms = read_ms(fields, "max_time", kLongestMaxTimeMs),
+          .finish_by_ms = read_ms(fields, "finish_by", kLatestMs),
+          .first_trace = trace != nullptr && *trace == "first"};
 }
 
 // Its variant must have been read.
@@ -109,7 +128,8 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
                  .exhaustive = fields.flag("exhaustive").value_or(false),
                  .reuse = fields.flag("reuse").value_or(true),
                  .assumptions = assumptions,
-                 .weakenings = std::move(weakenings)};
+                 .weakenings = std::move(weakenings),
+                 .time = read_time_limits(fields)};
   return {std::move(job), std::move(variant), result.is_null() ? "" : json_line(result), tokens};
 }
 

@@ -88,9 +88,13 @@ bool has_same_content(const Submission& earlier, const Submission& job) {
   const auto name_of_file = [](const Submission& one) { return one.file.substr(one.file.rfind('/') + 1); };
   // Only a job with an `error` has no meaning, unless it is of a release that names no build.
   const bool errs_alike = earlier.build.empty() || earlier.meaning.empty() == job.meaning.empty();
-  return earlier.identity == job.identity && earlier.workers == job.workers && earlier.reuse == job.reuse &&
-         earlier.assumptions == job.assumptions && name_of_file(earlier) == name_of_file(job) && errs_alike &&
-         earlier.tags == job.tags;
+  // A retry may come after the hour of `finish_by`, which its client then takes for the next day's.
+  const bool ends_alike = earlier.time.max_ms == job.time.max_ms &&
+                          earlier.time.first_trace == job.time.first_trace &&
+                          (earlier.time.finish_by_ms == 0) == (job.time.finish_by_ms == 0);
+  return earlier.identity == job.identity && ends_alike && earlier.workers == job.workers &&
+         earlier.reuse == job.reuse && earlier.assumptions == job.assumptions &&
+         name_of_file(earlier) == name_of_file(job) && errs_alike && earlier.tags == job.tags;
 }
 
 // Adds the jobs of a submission that the log does not hold yet, each finished at once if its result is known.
@@ -568,6 +572,8 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.push_back(
           {id, job.user, {{}, job.defines}, job.max_states, job.max_depth, job.workers, job.exhaustive});
       specs.back().attempt = index.find(id)->attempt();
+      specs.back().time = job.time;
+      specs.back().has_trace = index.find(id)->early.has_value();
     }
   });
   std::vector<std::string> names;

@@ -13,14 +13,15 @@
 
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
-}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TimeLimits, max_ms, finish_by_ms, first_trace)
+}  // namespace ringcheck
 
 namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file, text, text_bytes, defines,
                                                 params, tags, max_states, max_depth, workers, exhaustive,
                                                 reuse, identity, submitted_ms, night, assumptions, weakenings,
-                                                weakens, meaning, build)
+                                                weakens, meaning, build, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
                                                 reused_from, finished_ms, weakened, cut_short, other_text,
                                                 weakenings, searched_by, attempt)

@@ -37,6 +37,7 @@ struct Submission {
   std::map<std::string, std::string> weakenings;
   JobId weakens = 0;  // The job from which this one came in that way.
   std::string build;  // That accepted it, and so listed `weakenings`. Empty before 0.4.0.
+  TimeLimits time{};
 };
 
 // The bytes that they take, roughly. A job's include its ending, and its places in the index.

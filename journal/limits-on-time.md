@@ -1,0 +1,28 @@
+# Limits on time
+
+In a trial night of 31 variants, four were hopeless. Each held a worker until it was cancelled, a job of 4 s waited six minutes
+behind them, and an expected violation that had its trace after 45 s went on looking for the shortest.
+
+## Who keeps the time
+
+| option | verdict |
+|---|---|
+| The search, as for `max_states` | No. Those limits apply between levels, which can take hours, and they are part of a job's identity. A queued job has no search. |
+| The client, by a cancel | No. It may be asleep, and it cannot count the time with workers. |
+| The scheduler | Chosen. It already counted that time, in the job's note and in each member. The note is now also saved at each 32nd of `max_time`, or 5 s, in case all of them die together. |
+
+Limits on time are no part of a job's identity, so a `safe` is reused under any limit, and what a limit has ended never is.
+
+The scheduler cannot say what made a job large, since it compiles nothing. It makes up the outcome of a search that was cut short, and has
+one guest describe it, as it does for an outcome whose group was lost. That needed no new phase or message. After a minute the job ends without it.
+
+A job that has found a violation and is walking back goes on past its limit. The other choice would lose a violation that `status` had shown.
+
+## Starving
+
+| option | result |
+|---|---|
+| The job that has run least borrows first | Tried. With a backlog of long jobs, a new one of 13 s or 60 s waited for each of them to have its first seconds, and missed the placement test's bound of three times its length. |
+| The newest borrow as before, and so does the oldest that has not had 20 s | Chosen. |
+| Order the line by time used | Not tried. Every newcomer would stop a long job, which might then never end. |
+| Turns of ten minutes, doubling, that end only if another has waited as long | Chosen, for jobs too long to borrow. A job is set aside at most six times in ten hours. |

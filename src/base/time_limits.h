@@ -1,0 +1,28 @@
+// When a job is to end without waiting for its search. Such an end depends on the machines, so it is no part
+// of what the job is, and its result is never reused. Thread-safe.
+#pragma once
+
+#include <cstdint>
+
+#include "base/cause.h"
+
+namespace ringcheck {
+
+inline constexpr int64_t kLongestMaxTimeMs = int64_t{366} * 86'400'000;
+// A job whose time is up gets this much more, to find out what made it large.
+inline constexpr int64_t kExplainingMs = 60'000;
+
+struct TimeLimits {
+  int64_t max_ms = 0;        // Of the time in which it has workers; 0 for no limit.
+  int64_t finish_by_ms = 0;  // In Unix time; likewise.
+  bool first_trace = false;  // Any trace will do.
+
+  // The limit that a job has reached, or kNone.
+  Cause reached(int64_t elapsed_ms, int64_t unix_ms, bool has_trace) const {
+    if (first_trace && has_trace) return Cause::kFirstTrace;
+    if (max_ms > 0 && elapsed_ms >= max_ms) return Cause::kMaxTime;
+    return finish_by_ms > 0 && unix_ms >= finish_by_ms ? Cause::kFinishBy : Cause::kNone;
+  }
+};
+
+}  // namespace ringcheck

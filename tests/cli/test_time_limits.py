@@ -1,0 +1,43 @@
+"""Limits on time, for searches that would take far longer than any test. None depends on a machine's speed."""
+import json
+
+import pytest
+from cli_support import ROOT, WEAK_SAFE, run, run_json
+
+RING = ROOT / "bench/failover-ring.ring"
+HOPELESS = [RING, "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200"]
+
+
+def manifest_of(tmp_path, **keys):
+    (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": str(WEAK_SAFE)}], **keys}))
+    return tmp_path / "m.json"
+
+
+def test_a_search_that_is_out_of_time_says_what_made_it_large():
+    [result] = run_json("check", *HOPELESS, "--max-time", "0.5s", status=3)
+    assert result["cause"] == "max_time" and "time limit of 0.50 s" in result["reason"]
+    assert result["profile"]["sources"][0]["name"] in result["reason"]
+
+
+def test_the_reference_checker_heeds_it_too():
+    [result] = run_json("check", *HOPELESS, "--max-time", "0.2", "--reference", status=3)
+    assert result["cause"] == "max_time"
+
+
+def test_the_first_trace_ends_the_search(tmp_path):
+    [result] = run_json("check", *HOPELESS, "-DSETTLE=0", "--trace=first", "--trace-out", tmp_path / "t", status=1)
+    assert (result["cause"], result["violation"]["minimal"]) == ("first_trace", False)
+    run("replay", tmp_path / "t", status=1)
+
+
+def test_a_manifest_ends_by_the_clock(tmp_path):
+    [result] = run_json("check", manifest_of(tmp_path, finish_by="2020-01-01 07:00"), status=3)
+    assert (result["cause"], result["standing"]) == ("finish_by", "undecided")
+    run("check", manifest_of(tmp_path, finish_by="2999-01-01 07:00", max_time="1.5h"), status=0)
+
+
+@pytest.mark.parametrize("key, value", [("max_time", "0s"), ("max_time", "3 weeks"), ("max_time", "nan"),
+                                        ("finish_by", "25:00"), ("finish_by", "2027-02-30 07:00"),
+                                        ("finish_by", 7), ("trace", "any")])
+def test_a_bad_limit_is_refused(tmp_path, key, value):
+    assert f"`{key}` must be" in run("check", manifest_of(tmp_path, **{key: value}), status=2).stderr

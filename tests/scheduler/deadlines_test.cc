@@ -1,0 +1,109 @@
+// Limits on time, and jobs that have no end.
+#include <gmock/gmock.h>
+
+#include "scheduler/model_fleet.h"
+#include "scheduler/scripted.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+using testing::HasSubstr;
+
+class Deadlines : public Scripted {
+ protected:
+  // The cause that a worker has been asked to explain.
+  Cause explained() const { return placed.back().start.found.value_or(SearchOutcome()).cause; }
+  void sight() { scheduler->receive(placed.back().worker, Sighted{job, task().identity, {"", "a trace"}}); }
+};
+
+TEST_F(Deadlines, OnlyTheTimeWithWorkersCountsAndAWorkerSaysWhatMadeItLarge) {
+  submit({.max_ms = 60'000});
+  run_for(500'000);
+  add_workers({4});
+  run_for(300);
+  reach({.phase = MemberPhase::kSearching, .states = 5000});
+  run_for(59'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(1000);
+  ASSERT_EQ(explained(), Cause::kMaxTime);
+  EXPECT_EQ(placed.back().start.found.value().states, 5000);
+  finish();
+  EXPECT_EQ(saved[job], "done");
+}
+
+TEST_F(Deadlines, TheTimeOutlastsTheSchedulerAndAllWorkers) {
+  add_workers({4});
+  submit({.max_ms = 60'000});
+  for (int life = 0; life < 3; ++life) {
+    run_for(16'000);
+    reports[1] = {};
+    change_scheduler();
+  }
+  run_for(10'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(8000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, AnExplanationIsNotAwaitedForLong) {
+  add_workers({4});
+  submit({.max_ms = 1000});
+  run_for(kExplainingMs + 1500);
+  EXPECT_THAT(saved[job], HasSubstr(R"("cause":"max_time")"));
+}
+
+TEST_F(Deadlines, TheClockEndsAJobThatNeverRan) {
+  submit({.finish_by_ms = clock_ms + 10'000});
+  run_for(9000);
+  EXPECT_TRUE(saved.empty());
+  run_for(1000);
+  EXPECT_THAT(saved[job], HasSubstr("`finish_by` before it had a worker"));
+}
+
+TEST_F(Deadlines, AViolationThatIsFoundStillGetsItsTrace) {
+  add_workers({4});
+  submit({.max_ms = 1000});
+  reach({.phase = MemberPhase::kTracing, .finding = "a violation was found"});
+  run_for(3 * kExplainingMs);
+  EXPECT_EQ(placed.size(), 1);
+  EXPECT_TRUE(saved.empty());
+  go_on({"", "a trace"});
+  EXPECT_EQ(early_trace, "a trace");
+  EXPECT_THAT(saved[job], HasSubstr(R"("cause":"max_time")"));
+}
+
+TEST_F(Deadlines, TheFirstTraceEndsOnlyAJobThatAskedForIt) {
+  add_workers({4, 4});
+  for (const bool first : {false, true}) {
+    submit({.first_trace = first});
+    sight();
+    run_for(1000);
+    EXPECT_EQ(std::exchange(early_trace, ""), "a trace");
+    EXPECT_EQ(saved.contains(job), first);
+  }
+}
+
+TEST(HopelessJobs, DoNotKeepAShortOneWaiting) {
+  ModelFleet fleet(3);
+  const ModelJob hopeless{.states = 1e8, .levels = 1e5, .states_per_second = 2000};
+  for (int i = 0; i < 3; ++i) fleet.submit(hopeless);
+  fleet.run_for(20);
+  const JobId small = fleet.submit({.states = 4e7});
+  for (int i = 0; i < 6; ++i) fleet.submit(hopeless);
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[small].result == "safe"; }, 150));
+}
+
+TEST(HopelessJobs, TakeTurnsWithLongOnesAndLoseNoWork) {
+  ModelFleet fleet(1);
+  const JobId hopeless = fleet.submit({.states = 1e7, .levels = 1e4, .states_per_second = 2000});
+  fleet.run_for(20);
+  const JobId longer = fleet.submit({.states = 3e7, .states_per_second = 1e5});
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[longer].result == "safe"; }, 1200));
+  EXPECT_FALSE(fleet.searches[hopeless].result);
+  ASSERT_TRUE(fleet.finish(10'000));
+  EXPECT_EQ(fleet.searches[hopeless].result, "safe");
+  EXPECT_LT(fleet.searches[hopeless].searched, 1.01e7);
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
