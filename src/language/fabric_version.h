@@ -37,7 +37,8 @@ struct OldRules {
   bool receives_pass_stores = false;     // A `post_recv` takes effect at once, even ahead of buffered stores.
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
   // On in versions 1 to 4.
-  bool any_error_excuses = false;  // After a fault, it does not matter what error an `abort` follows.
+  bool any_error_excuses = false;      // After a fault, it does not matter what error an `abort` follows.
+  bool clearing_up_is_idling = false;  // A service that closes or drains before its `abort` gives up no work.
   bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
   bool doorbells_are_prompt = false;     // No news outruns a receive on `srd` or `ud`.
   bool receives_are_depth = false;       // `notices` counts only at an end with a pool.
@@ -56,7 +57,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.atomics_are_strict = old.stores_follow_loads = old.unlock_is_fence = version <= 3;
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
-  old.any_error_excuses = version <= 4;
+  old.any_error_excuses = old.clearing_up_is_idling = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = version <= 4;
   old.lock_is_fence = old.loads_have_no_dates = version <= 4;

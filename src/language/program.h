@@ -270,7 +270,7 @@ struct Instruction {
   bool is_avoidable = false;
   // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
   std::vector<uint32_t> own_streams;
-  std::vector<uint32_t> own_goals;  // Once nothing else is owed, it is a way out for these, and for no other.
+  std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   // Of a kAbort, kClose or kReset: no fault accounts for it if the last error that one of these threads saw
   // was the protocol's doing. See passes/witnesses.cc.
   std::vector<uint32_t> witnesses;
@@ -545,6 +545,11 @@ inline constexpr uint32_t kAnyGoal = kNone;
 
 inline bool is_among(uint32_t goal, const std::vector<uint32_t>& goals) {
   return goal == kAnyGoal ? !goals.empty() : std::ranges::count(goals, goal) != 0;
+}
+
+// Whether there are such goals, and to serve any of them is to serve that one.
+inline bool stands_for(uint32_t goal, const std::vector<uint32_t>& goals) {
+  return is_among(goal, goals) && (goal == kAnyGoal || goals.size() == 1);
 }
 
 // The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone

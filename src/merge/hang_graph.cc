@@ -15,19 +15,48 @@ bool ignores_eager_steps(const Instruction& at) {
          at.code == Code::kAbort;
 }
 
+using Links = std::vector<std::pair<uint32_t, uint32_t>>;
+
+// By state: it is in `work`, or the links, which are sorted, lead to it from there.
+std::vector<bool> reached_from(std::vector<uint32_t> work, const Links& links, uint32_t states) {
+  std::vector<bool> reached(states);
+  while (!work.empty()) {
+    const uint32_t state = work.back();
+    work.pop_back();
+    if (!reached[state]) {
+      reached[state] = true;
+      for (const auto& link : std::ranges::equal_range(links, state, {}, &Links::value_type::first)) {
+        work.push_back(link.second);
+      }
+    }
+  }
+  return reached;
+}
+
 }  // namespace
 
 // The millions of values of an `any` often all lead to one state.
-void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed) {
-  if (const Arc step{from, to, deed}; steps_.empty() || steps_.back() != step) {
+void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed,
+                         std::span<const uint32_t> goals_served) {
+  const Arc step{from, to, deed};
+  if (steps_.empty() || steps_.back() != step) {
     steps_.push_back(step);
   }
+  for (const uint32_t goal : goals_served) {
+    const auto latest = std::span(servings_).last(std::min(servings_.size(), goals_served.size()));
+    if (std::ranges::count(latest, Serving{step, goal}) == 0) servings_.push_back({step, goal});
+  }
+}
+
+void HangGraph::add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals) {
+  cuts_.emplace_back(from, thread);
+  if (!own_goals.empty()) states_giving_up_[own_goals].push_back(from);
 }
 
 // By state: the thread can move there, if need be after steps of its own that only try guards.
 std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
   std::vector<uint32_t> work;
-  std::vector<std::pair<uint32_t, uint32_t>> tries;  // To, and from.
+  Links tries;  // To, and from.
   for (const Arc& step : steps_) {
     if (step.deed.thread == thread) {
       step.deed.moves ? work.push_back(step.from) : tries.push_back({step.to, step.from});
@@ -39,19 +68,7 @@ std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
     }
   }
   std::ranges::sort(tries);
-  std::vector<bool> able(states);
-  while (!work.empty()) {
-    const uint32_t state = work.back();
-    work.pop_back();
-    if (!able[state]) {
-      able[state] = true;
-      for (const auto& [to, from] :
-           std::ranges::equal_range(tries, state, {}, &std::pair<uint32_t, uint32_t>::first)) {
-        work.push_back(from);
-      }
-    }
-  }
-  return able;
+  return reached_from(std::move(work), tries, states);
 }
 
 void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of,
@@ -70,6 +87,28 @@ void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_
   }
   for (uint32_t set = 0; set < sets.size(); ++set) {
     sets[set] = sets[set] && !starves[set];
+  }
+}
+
+void HangGraph::drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const {
+  if (states_giving_up_.empty()) return;
+  Links back;
+  for (const Arc& step : steps_) {
+    if (!step.deed.lingers && !step.deed.loads_old) back.emplace_back(step.to, step.from);
+  }
+  std::ranges::sort(back);
+  for (const auto& [goals, states] : states_giving_up_) {
+    std::vector<bool> puts_off(sets.size());
+    for (const auto& [step, goal] : servings_) {
+      if (set_of[step.from] == set_of[step.to] && is_among(goal, goals)) puts_off[set_of[step.from]] = true;
+    }
+    const std::vector<bool> can_give_up = reached_from(states, back, set_of.size());
+    for (uint32_t state = 0; state < set_of.size(); ++state) {
+      if (!can_give_up[state]) puts_off[set_of[state]] = true;
+    }
+    for (uint32_t set = 0; set < sets.size(); ++set) {
+      sets[set] = sets[set] && puts_off[set];
+    }
   }
 }
 
@@ -93,6 +132,7 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
   for (const uint32_t thread : threads) {
     drop_starving(thread, set_of, is_quiet, fair);
   }
+  drop_giving_up(set_of, fair);
   return fair;
 }
 
@@ -119,6 +159,7 @@ bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const
       drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
     }
   }
+  drop_giving_up(set_of, is_endless);
   return std::ranges::count(is_endless, true) != 0;
 }
 
@@ -130,13 +171,14 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) 
   if (has_cuts() && std::ranges::any_of(steps_, is_unfair)) {
     HangGraph settled = *this;
     std::erase_if(settled.steps_, is_unfair);
+    std::erase_if(settled.servings_, [&](const Serving& serving) { return is_unfair(serving.step); });
     return settled.find_hang(program, states);
   }
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
   const std::vector<bool> is_hang = fair_sets(set_of, sets);
 
-  std::vector<std::pair<uint32_t, uint32_t>> links;
+  Links links;
   for (const Arc& step : steps_) {
     if (set_of[step.from] != set_of[step.to]) {
       links.emplace_back(set_of[step.from], set_of[step.to]);

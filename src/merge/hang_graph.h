@@ -8,10 +8,15 @@
 // the largest sets are enough, and the answer does not depend on which alike states count as one. Without
 // such ends, any set that no step leaves is a hang.
 //
+// An `abort` that has goals of its own is put off only while they are served. So if a hang can reach one, it
+// also has a step that serves one of those goals. That too stays true as a set grows.
+//
 // A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
 // for loading old values.
 #pragma once
 
+#include <map>
+#include <span>
 #include <vector>
 
 #include "language/program.h"
@@ -33,11 +38,13 @@ class HangGraph {
     bool operator==(const Deed&) const = default;
   };
 
-  void add_step(uint32_t from, uint32_t to, const Deed& deed);
-  // The thread's step ends the run.
-  void add_cut(uint32_t from, uint32_t thread) { cuts_.emplace_back(from, thread); }
+  void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served);
+  // The thread's step ends the run. An `abort` has its Instruction::own_goals.
+  void add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals);
   bool has_cuts() const { return !cuts_.empty(); }
-  size_t bytes() const { return (steps_.size() + cuts_.size()) * kBytesPerStep; }
+  size_t bytes() const {
+    return (steps_.size() + cuts_.size()) * kBytesPerStep + servings_.size() * sizeof(Serving);
+  }
 
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
   // comes first. Empty if there is none.
@@ -55,16 +62,26 @@ class HangGraph {
     bool operator==(const Arc&) const = default;
   };
 
+  struct Serving {
+    Arc step;
+    uint32_t goal = 0;
+    bool operator==(const Serving&) const = default;
+  };
+
   // By state, its strongly connected set. A step never leads to a set with a higher number.
   std::vector<uint32_t> find_sets(uint32_t states) const;
   std::vector<bool> can_move(uint32_t thread, uint32_t states) const;
   // Takes out of `sets` those in which the thread never moves, though it can in each state that `counts`.
   void drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of, const std::vector<bool>& counts,
                      std::vector<bool>& sets) const;
+  // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them.
+  void drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
   std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
 
   std::vector<Arc> steps_;
   std::vector<std::pair<uint32_t, uint32_t>> cuts_;
+  std::vector<Serving> servings_;
+  std::map<std::vector<uint32_t>, std::vector<uint32_t>> states_giving_up_;  // By the goals of the `abort`.
 };
 
 }  // namespace ringcheck

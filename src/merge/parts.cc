@@ -99,6 +99,9 @@ class Groups {
     join_words(thread, at.post.local, at.post.words);
     join_if_any(thread, {kRegion, is_on_region(at.code) ? at.number : at.post.region});
     join_if_any(thread, {kPool, at.code == Code::kPostRecv ? at.number : pool_rung_by(program_, at)});
+    for (const uint32_t goal : at.own_goals) {  // Whoever serves it puts this `abort` off.
+      for (const uint32_t server : program_.goals[goal].threads) join_if_any(thread, {kThread, server});
+    }
     for (const uint32_t id : at.pick.ids) {
       if (is_on_stream(at.code)) {
         join_if_any(thread, {kStream, id});

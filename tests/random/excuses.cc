@@ -92,10 +92,38 @@ std::string lanes(Dice& dice) {
                      dice.one_of({"", "abort;", "abort;"})})});
 }
 
+// One thread feeds both lanes, and may idle or go on with one of them before it gives up.
+std::string event_loop(Dice& dice) {
+  const auto mark = [&] { return dice.one_of({"progress;", "progress(ring);", "progress(lane[i]);"}); };
+  return fill(
+      "fabric { $1 $2 }\nhost a { mem head[2]: mod 2; mem gone: bool; }\nhost b { mem tail[2]: mod 2; }\n"
+      "qp q[i in 2]: a <-> b { depth = 1; unplaced = 1; path = i; reliable = i == 0; }\n"
+      "$3 feeder on a {\n  var n[2]: mod 2;\n  var busy[2]: bool;\n  while (head[0] == 0) { choose {\n"
+      "    when (i in 0..1: !busy[i]$4) { busy[i] = true; n[i] += i; write(q[i], b.tail[i], n[i]); }\n"
+      "    when (i in 0..1: has_completion(q[i])) {\n"
+      "      if (poll(q[i]) != OK) { $5 } else { busy[i] = false; $6 }\n    }\n    $7\n  } }\n}\n$8\n",
+      {dice.one_of({"loss = 1;", "link_failures = 1;"}),
+       dice.one_of({"cpu = sc;", "", "cpu = arm; stores = 1;"}),
+       dice.one_of({"service", "service",
+                    "service stopper on b { await (tail[1] == 1); write(q[0], a.head[0], 1); }\nprocess"}),
+       dice.maybe(30, " && !gone"),
+       dice.one_of(
+           {"abort;", "gone = true;", "gone = true;", "if (gone) { abort; } gone = true; busy[i] = false;"}),
+       mark(),
+       dice.maybe(50, "when (true) { } ") +
+           dice.one_of({"", "when (gone) { abort; }", "when (failed(q[1])) { abort; }"}),
+       dice.one_of({"",
+                    "service reader on b { loop { await (tail[1] == 1); progress; await (tail[1] == 0); } }",
+                    "service beat on b { loop { mfence; progress(ring); } }",
+                    "service other on a { loop { choose { when (!gone) { progress(ring); } when (true) { } "
+                    "when (gone) { abort; } } } }"})});
+}
+
 }  // namespace
 
 std::string random_excuses(uint64_t seed) {
   Dice dice(seed);
+  if (seed % 6 == 3) return event_loop(dice);
   return seed % 3 == 0 ? lanes(dice) : failover(dice);
 }
 

@@ -137,7 +137,8 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
-  if (status == kCutShort && gives_up_goal(actions_[action])) {
+  if (status == kCutShort && end_.before == Kernel::kNothingOwed &&
+      stands_for(team_->goal, goals_given_up(actions_[action]))) {
     way = Way::kProgress;
   } else if (way == Way::kCut && status == kTaken) {
     raises_ = std::max(raises_, Raises::kCut);
@@ -150,16 +151,17 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   if (way == Way::kCut) {
-    graph_.add_cut(frame.state, deed.thread);
+    graph_.add_cut(frame.state, deed.thread, goals_given_up(actions_[action]));
     return Way::kUnfinished;
   }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
 }
 
 // The action has come to an avoidable end. An `abort` is never eager, so it begins an action.
-bool WaySearch::gives_up_goal(const Action& action) const {
-  return end_.before == Kernel::kNothingOwed && action.kind == ActionKind::kThread &&
-         is_among(team_->goal, program_.threads[action.actor].code[action.pc].own_goals);
+const std::vector<uint32_t>& WaySearch::goals_given_up(const Action& action) const {
+  static const std::vector<uint32_t> kNoGoals;
+  return action.kind == ActionKind::kThread ? program_.threads[action.actor].code[action.pc].own_goals
+                                            : kNoGoals;
 }
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
@@ -186,6 +188,10 @@ HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   for (const Points::Statement& statement : program_.points.statements) {
     deed.moves |= std::exchange(stepper_.coverage()[statement.point], 0) != 0;
   }
+  served_.clear();
+  for (uint32_t goal = 0; goal < program_.goals.size(); ++goal) {
+    if (std::exchange(stepper_.coverage()[program_.goals[goal].point], 0) != 0) served_.push_back(goal);
+  }
   return deed;
 }
 
@@ -197,7 +203,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   stepper_.count_work(kLookUpWork + 2 * next_.size());
   uint32_t& slot = slot_of(next_, hash);
   if (has_cuts_ && !path_.empty()) {
-    graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed);
+    graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed, served_);
   }
   if (graph_.bytes() > kMostBytes) {
     return Way::kTooLarge;

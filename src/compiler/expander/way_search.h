@@ -101,7 +101,7 @@ class WaySearch {
   void start(std::span<const uint64_t> root);
   Way conclude(Way way);
   Way take_next_step();
-  bool gives_up_goal(const Action& action) const;
+  const std::vector<uint32_t>& goals_given_up(const Action& action) const;
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
@@ -136,6 +136,7 @@ class WaySearch {
   std::deque<Frame> path_;
   std::vector<uint32_t> order_;  // The actions of the path's last state.
   std::vector<uint64_t> next_;
+  std::vector<uint32_t> served_;  // The goals that the step to it has served.
 };
 
 }  // namespace ringcheck::compiler

@@ -98,6 +98,7 @@ struct Ahead {
   Ahead(const Program& program, const Thread& thread, Pc from, const std::set<int64_t>& copies) {
     walk(thread, from, [&](Pc pc) {
       if (thread.code[pc].code == Code::kAbort) aborts.push_back(pc);
+      may_have_progress = may_have_progress || thread.code[pc].code == Code::kProgress;
       return !always_fails(program, thread.code[pc]);
     });
     walk(thread, from, [&](Pc pc) {
@@ -116,35 +117,149 @@ struct Ahead {
   }
 
   std::vector<Pc> aborts;
+  bool may_have_progress = false;  // At some length.
   std::set<uint32_t> streams;
   bool has_progress = false;
 };
 
-// Whether `stuck` asks for nothing but these goals.
-bool is_all_work(const Program& program, const std::vector<uint32_t>& goals) {
-  return !goals.empty() && goals.size() == program.goals.size() && program.streams.empty() &&
+// Whether all that is left is to abort. If the thread waits on the way, it only clears up its send queues.
+bool winds_down(const Program& program, const Thread& thread, Pc from) {
+  using enum Code;
+  bool works = false;
+  bool waits = false;
+  bool listens = false;
+  walk(thread, from, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    const auto is = [&](auto... codes) { return ((at.code == codes) || ...); };
+    works = works || is(kEnd, kProgress, kDeliver);
+    waits = waits || may_be_kept(program, at);
+    listens = listens || (is_step(at.code) && !is_fence(at.code) &&
+                          !is(kAbort, kStore, kPost, kPoll, kHasCompletion, kDrained, kClose, kReset,
+                              kBeginSettle, kFinishSettle));
+    return !works;
+  });
+  return !works && !(waits && listens);
+}
+
+// A process always gives up work of its own. A service does only if it has that ahead wherever it may stay
+// before it winds down.
+void find_work_given_up(const Program& program, Thread& thread, const std::vector<uint32_t>& goals) {
+  const std::set<int64_t> copies = copies_of_the_length(program, thread);
+  std::set<Pc> with_work;
+  std::set<Pc> past_progress;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (!may_be_kept(program, thread.code[pc])) continue;
+    const Ahead ahead(program, thread, pc, copies);
+    const bool has_given_up = !program.old.clearing_up_is_idling && winds_down(program, thread, pc);
+    for (const Pc end : ahead.aborts) {
+      Instruction& abort = thread.code[end];
+      abort.is_avoidable |= thread.is_service || !has_given_up;
+      if (has_given_up) continue;
+      if (with_work.insert(end).second) {
+        abort.own_streams.assign(ahead.streams.begin(), ahead.streams.end());
+        abort.own_goals = goals;
+      }
+      std::erase_if(abort.own_streams, [&](uint32_t stream) { return !ahead.streams.contains(stream); });
+      if (thread.is_service && !ahead.has_progress) abort.own_goals.clear();
+      if (goals.empty() || !ahead.may_have_progress) past_progress.insert(end);
+    }
+  }
+  // A thread that can go on with its goals is not bound to give up for the sake of a stream.
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (!past_progress.contains(pc)) thread.code[pc].own_streams.clear();
+  }
+}
+
+// Whether some `progress` of the thread comes round again, but only by way of a step on those ends.
+bool work_needs(const Thread& thread, const std::vector<uint32_t>& ends) {
+  const auto uses_them = [&](const Instruction& at) {
+    return is_on_end(at.code) &&
+           std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
+  };
+  const auto comes_round = [&](Pc start, bool may_use_them) {
+    bool is_back = false;
+    walk(thread, thread.code[start].next, [&](Pc pc) {
+      is_back = is_back || pc == start;
+      return !is_back && (may_use_them || !uses_them(thread.code[pc]));
+    });
+    return is_back;
+  };
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].code == Code::kProgress && comes_round(pc, true) && !comes_round(pc, false))
+      return true;
+  }
+  return false;
+}
+
+struct Fork {
+  Pc if_ok = kNone;
+  Pc otherwise = kNone;
+};
+
+// The first branch after a `poll`, if it asks about the status and nothing else.
+std::optional<Fork> test_of_status(const Program& program, const Thread& thread, const Instruction& poll) {
+  std::map<uint32_t, std::optional<int64_t>> if_ok = {{poll.variable, 0}};
+  const auto value_if_ok = [&](ExprId id) {
+    bool is_status = true;
+    for_each_part(program, id, [&](const Expr& part) {
+      is_status = is_status && (part.op != Op::kVar || if_ok[part.value]);
+    });
+    return is_status ? known_value(program, id, [&](uint32_t variable) { return if_ok[variable]; })
+                     : std::nullopt;
+  };
+  const Instruction* at = &thread.code[poll.next];
+  for (; at->code != Code::kBranch; at = &thread.code[at->next]) {
+    if (at->next == kNone || may_be_kept(program, *at)) return std::nullopt;
+    if_ok[at->variable] =
+        at->code == Code::kAssign && at->index == kNone ? value_if_ok(at->value) : std::nullopt;
+  }
+  const std::optional<int64_t> holds = value_if_ok(at->value);
+  if (!holds) return std::nullopt;
+  return *holds != 0 ? Fork{at->next, at->other} : Fork{at->other, at->next};
+}
+
+// By instruction: the thread can come to it, other than by winding down after a failed request of its work.
+std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
+  std::vector<bool> reached(thread.code.size());
+  for (std::vector<Pc> starts = {0}; !starts.empty();) {
+    const Pc start = starts.back();
+    starts.pop_back();
+    walk(thread, start, [&](Pc pc) {
+      if (reached[pc]) return false;
+      reached[pc] = true;
+      const Instruction& at = thread.code[pc];
+      const auto fork = at.code == Code::kPoll ? test_of_status(program, thread, at) : std::nullopt;
+      if (!fork || !winds_down(program, thread, fork->otherwise) || !work_needs(thread, at.pick.ids))
+        return true;
+      starts.push_back(fork->if_ok);
+      return false;
+    });
+  }
+  return reached;
+}
+
+// Whether `stuck` asks for nothing but one goal.
+bool has_one_question(const Program& program) {
+  return program.goals.size() == 1 && program.streams.empty() &&
          std::ranges::all_of(program.threads, &Thread::is_service);
 }
 
-// A service gives up work of its own only if it has that ahead wherever it may stay before its `abort`.
+// Two sorts of `abort` with goals cannot be put off, and so need no search for fair runs. To serve the only
+// goal is itself a way out. And an attempt at some work is within reach just as well if it ends in `abort`
+// as if it ends in `progress`, however busy its thread is with other work.
 void find_avoidable_aborts(Program& program, uint32_t id) {
-  Thread& service = program.threads[id];
-  const std::set<int64_t> copies = copies_of_the_length(program, service);
-  for (Pc pc = 0; pc < service.code.size(); ++pc) {
-    if (!may_be_kept(program, service.code[pc])) continue;
-    const Ahead ahead(program, service, pc, copies);
-    for (const Pc end : ahead.aborts) {
-      Instruction& abort = service.code[end];
-      if (!std::exchange(abort.is_avoidable, true)) {
-        abort.own_streams.assign(ahead.streams.begin(), ahead.streams.end());
-        abort.own_goals = goals_served(program, id, {.code = Code::kEnd});
-      }
-      std::erase_if(abort.own_streams, [&](uint32_t stream) { return !ahead.streams.contains(stream); });
-      if (!ahead.has_progress) abort.own_goals.clear();
+  Thread& thread = program.threads[id];
+  const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
+  if (thread.is_service || !goals.empty()) find_work_given_up(program, thread, goals);
+  if (goals.empty()) return;
+  const std::vector<bool> is_choice = reached_unless_work_fails(program, thread);
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    Instruction& at = thread.code[pc];
+    if (!at.own_goals.empty() && (has_one_question(program) || !is_choice[pc])) {
+      at.is_avoidable = false;
+      at.own_goals.clear();
     }
   }
-  // Such an `abort` is always a way out, so it needs no search for fair runs.
-  for (Instruction& at : service.code) at.is_avoidable &= !is_all_work(program, at.own_goals);
 }
 
 }  // namespace
@@ -185,8 +300,7 @@ void find_avoidable_ends(Program& program) {
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
     if (thread_has(thread, Code::kCut)) find_avoidable_assumptions(thread);
-    if (excuses_aborts && thread.is_service && thread_has(thread, Code::kAbort))
-      find_avoidable_aborts(program, id);
+    if (excuses_aborts && thread_has(thread, Code::kAbort)) find_avoidable_aborts(program, id);
   }
 }
 

@@ -36,7 +36,7 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
 }
 
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
-  if (outcome.cut) return is_among(goal, outcome.goals);
+  if (outcome.cut) return stands_for(goal, outcome.goals);
   return !outcome.ok() || (goal == kAnyGoal ? outcome.progress : is_among(goal, outcome.goals));
 }
 
@@ -47,7 +47,7 @@ inline HangGraph::Deed deed_of(const Transition& transition) {
 }
 
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
-// steps, and `cut` each thread that comes to an avoidable end instead.
+// steps, and `cut` each thread that comes to an avoidable end instead, with the goals of that end.
 template <typename Visit, typename Cut>
 bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit,
                   const Cut& cut) {
@@ -60,9 +60,10 @@ bool any_progress(const Semantics& semantics, const State& state, uint32_t goal,
       return;
     }
     progress = progress || is_progress(transition.outcome, goal);
-    if (!progress) {
-      transition.outcome.cut ? cut(transition.steps[0].actor) : visit(transition);
-    }
+    if (progress) return;
+    const uint32_t actor = transition.steps[0].actor;
+    transition.outcome.cut ? cut(actor, semantics.fabric().instruction(state, actor).own_goals)
+                           : visit(transition);
   });
   return progress;
 }

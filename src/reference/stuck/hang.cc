@@ -4,6 +4,7 @@
 #include "reference/stuck/hang.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/error.h"
 #include "merge/hang_graph.h"
@@ -45,10 +46,10 @@ struct LiteralClosure {
         if (is_new) {
           parents.emplace_back(node, transition.steps[0]);
         }
-        graph.add_step(node, index, deed_of(transition));
+        graph.add_step(node, index, deed_of(transition), transition.outcome.goals);
         bytes += 2 * sizeof(index) + (is_new ? next.size() + kBytesPerState : 0);
       };
-      if (any_progress(literal, state, goal, add, [&](uint32_t thread) { graph.add_cut(node, thread); })) {
+      if (any_progress(literal, state, goal, add, std::bind_front(&HangGraph::add_cut, &graph, node))) {
         return false;
       }
     }

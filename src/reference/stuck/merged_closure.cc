@@ -9,6 +9,7 @@
 #include <xxhash.h>
 
 #include <deque>
+#include <functional>
 #include <ranges>
 #include <set>
 
@@ -36,10 +37,9 @@ class MergedClosure {
       take(node, state);
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
-        if (has_cuts_) graph.add_step(node, next, deed_of(step));
+        if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals);
       };
-      if (any_progress(*merged_, state, goal, follow,
-                       [&](uint32_t thread) { graph.add_cut(node, thread); })) {
+      if (any_progress(*merged_, state, goal, follow, std::bind_front(&HangGraph::add_cut, &graph, node))) {
         return std::nullopt;
       }
     }

@@ -1,6 +1,7 @@
 #include "reference/stuck/progress_search.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "merge/hang_graph.h"
 #include "reference/stuck/fault_free.h"
@@ -26,7 +27,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
   std::string key;
   bool possible = false;
   HangGraph graph;
-  const auto push = [&](const State& state, const HangGraph::Deed& deed) {
+  const auto push = [&](const State& state, const HangGraph::Deed& deed, std::span<const uint32_t> served) {
     semantics_.key(state, key);
     possible = possible || hopeful.contains(key);
     if (possible || seen.size() > max_states) {
@@ -38,18 +39,19 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
       parents.push_back(node);
     }
     if (node != kNone && has_cuts_) {
-      graph.add_step(node, index, deed);
+      graph.add_step(node, index, deed, served);
     }
   };
   State state = without_faults(semantics_.fabric().program(), start);
-  for (push(state, {}); !possible && !stack.empty();) {
+  for (push(state, {}, {}); !possible && !stack.empty();) {
     node = stack.back().first;
     decode(stack.back().second, state);
     stack.pop_back();
     const size_t before = stack.size();
     possible = any_progress(
-                   semantics_, state, goal, [&](const Transition& step) { push(step.state, deed_of(step)); },
-                   [&](uint32_t thread) { graph.add_cut(node, thread); }) ||
+                   semantics_, state, goal,
+                   [&](const Transition& step) { push(step.state, deed_of(step), step.outcome.goals); },
+                   std::bind_front(&HangGraph::add_cut, &graph, node)) ||
                possible;
     if (!possible && seen.size() > max_states) {
       return kUndecided;
