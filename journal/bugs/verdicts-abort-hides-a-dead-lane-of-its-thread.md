@@ -1,17 +1,29 @@
-# A thread that is free to `abort` hides a dead lane of its own
+# A thread that was free to `abort` hid a dead lane of its own
 
-State: open
+State: fixed
 
 Foreseen by the author of [an earlier fix](verdicts-live-ring-may-abort-beside-a-dead-one.md), and shown by a second reader (both models).
 
 One service has a goal for each of two lanes. A fault kills one, and the service can then serve the other for ever, or choose an excused `abort`.
-The answer is a false `safe`, also with `--small-steps`. Without the arm that aborts it is `stuck` at depth 2, and so is the like variant with a service for each lane.
+The answer was a false `safe`. So it was if the dead lane owed a message, or kept a process from its end.
 
-**Cause.** `find_avoidable_aborts` in `src/language/passes/goals.cc` lets an `abort` give up every goal of its thread, if any `progress` lies ahead.
+**Cause.** The code alone said which goals an `abort` rescued: all those of its thread, and no others. That was too many here, and [too few for an idle loop's peer](verdicts-idle-arm-makes-the-peer-stuck.md).
+The code cannot tell the two apart, since the dead lane's `progress` is still there, behind a guard that stays false.
 
-**Why it stays.** To keep only the goals that lie ahead in the code would not do: the dead lane's `progress` is still there, behind a guard that stays false.
-The `abort` would have to be avoidable for one goal while its thread can still serve another. That was not built.
+**Fix.** The runs decide. A hang that can reach an `abort` with goals must serve one of them again and again, whatever is asked for and whether the thread is a process or a service.
+That is one test in `HangGraph`, which both engines and the replay share. It only adds hangs to those of 0.4.0, so old traces need no switch.
 
-**Meanwhile.** Use a service for each lane, or make the `abort` certain.
+| option | why not |
+|---|---|
+| Idling never puts an `abort` off. | A watchdog with no work would rescue any ring, as in `abort-that-can-be-put-off-is-no-way-out.ring`. |
+| Only the thread's own `progress` puts it off. | An idle standby that shares a live ring's goal would rescue a dead ring. So any thread's counts, and those threads are searched as one component. |
+| The rule with no exception, which was the first guess. | A correct loop with `if (poll(q[i]) != OK) { abort; }` in the arm of each lane would be `stuck`, since a fair run may always prefer the good lane. So such an `abort` is never put off. |
+| That exception for every `poll`. | An optional probe would be the freedom to `abort` again. So some `progress` of the thread must need that queue pair. |
 
-**Test.** `test_the_freedom_to_abort_hides_no_dead_lane_of_the_same_thread` in `tests/known_issues/test_excuses.py`.
+**Cost.** No state has a new bit, and no example or benchmark has both statements. A ring that aborts on its polls no longer needs the search for fair runs.
+A process with a `progress`, or a service with all of several goals, now needs it for any other `abort`.
+
+**Outside the rule.** A loop that goes on with one lane is `stuck` if the other's arm aborts on `failed`, or after a count of errors: it may always prefer the live arm.
+And the exception goes by the code, so an optional arm that tries the dead lane again and aborts on its `poll` is a way out.
+
+**Tests.** `progress-of-one-lane-puts-an-abort-off` and `progress-or-abort-ends-each-attempt` in `tests/litmus`, the event loops of `scripts/compare --excuses`, and four planted bugs.

@@ -17,8 +17,6 @@ Found by a tester (a model). A fault leaves one ring dead. The thread of another
 So it can be searched again with every step. Two correct random pairs of rings went from 1,485 states to 23,324, and under `arm` from 1,545 to 76,792. I picked them because their comparisons were slow.
 No example or benchmark has both statements, and an endless model of `rtrs` keeps its 30,328 states.
 
-**Outside the rule.** A thread that serves several goals gives up all of them, so its `abort` still [rescues a dead lane of its own](verdicts-abort-hides-a-dead-lane-of-its-thread.md). A process's `abort`, and that of a service whose stream lacks messages, is still a way out for all that is owed.
-
-The fix also makes [a correct event loop with an idle arm](verdicts-idle-arm-makes-the-peer-stuck.md) `stuck`.
+**Since replaced.** This rule [let a thread rescue a dead lane of its own](verdicts-abort-hides-a-dead-lane-of-its-thread.md), and made [a correct event loop with an idle arm](verdicts-idle-arm-makes-the-peer-stuck.md) `stuck`. The first entry has today's rule.
 
 **Tests.** `progress-beside-an-abort` and `progress-given-up-while-work-is-owed` in `tests/litmus`, the lanes of `scripts/compare --excuses`, and two planted bugs.
