@@ -11,21 +11,39 @@
 namespace ringcheck {
 namespace {
 
+bool has_live_results(const Plan& plan, EndId end) {
+  return std::ranges::any_of(plan.usage.ends[end].posts, [&](const Post* post) {
+    return has_result(post->verb) && !plan.result_is_dead(post->remote.array, post->local.array);
+  });
+}
+
 // A result that lands by itself shows nothing new if it is dead, or if it is one word, the next in order, and
 // its acknowledgement follows at once.
 void plan_landings(const Plan& plan, EndId end, Direction& direction) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
-  bool live = false;
-  bool unordered = queue_pair.placement == Placement::kAny;
-  for (const Post* post : plan.usage.ends[end].posts) {
-    if (has_result(post->verb)) {
-      live = live || !plan.result_is_dead(post->remote.array, post->local.array);
-      unordered = unordered || post->words > 1;
-    }
-  }
-  direction.lands_early = !queue_pair.ordered_landing && !queue_pair.has_pieces() && live &&
-                          (unordered || !direction.eager || direction.fences);
+  const bool unordered = queue_pair.placement == Placement::kAny ||
+                         std::ranges::any_of(plan.usage.ends[end].posts, [](const Post* post) {
+                           return has_result(post->verb) && post->words > 1;
+                         });
+  direction.lands_early = !queue_pair.ordered_landing && !queue_pair.has_pieces() &&
+                          has_live_results(plan, end) && (unordered || !direction.eager || direction.fences);
   direction.lands_unordered = direction.lands_early && unordered;
+}
+
+// By a `close`, or by denying a key.
+bool can_be_stopped(const Plan& plan, EndId end) {
+  return !plan.usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
+         plan.usage.ends[peer_of(end)].posts_keys();
+}
+
+// An acknowledgement after an error could as well come just before it, unless a test or a result can tell
+// that it has not. Under `ud`, a bound may hold it up until then.
+bool has_late_successes(const Plan& plan, EndId end, const Direction& direction) {
+  const QueuePair& queue_pair = plan.program.queue_pair_of(end);
+  const Guards shown = of(Condition::kCompletion) | (queue_pair.holds_places() ? 0 : of(Condition::kRoom));
+  return direction.used && plan.can_fail[end] && can_be_stopped(plan, end) && !queue_pair.is_srd() &&
+         (!plan.usage.ends[end].threads(&EndUse::two_way, shown).empty() || has_live_results(plan, end) ||
+          queue_pair.is_ud());
 }
 
 // An error completion can come at once unless something could tell that it has not: a test, the end's falling
@@ -33,14 +51,12 @@ void plan_landings(const Plan& plan, EndId end, Direction& direction) {
 bool has_late_errors(const Plan& plan, EndId end, const Direction& direction) {
   const Program& program = plan.program;
   const EndUsage& usage = plan.usage.ends[end];
-  const bool is_stopped = !usage.threads(&EndUse::enables, of(Condition::kInError)).empty() ||
-                          plan.usage.ends[peer_of(end)].posts_keys();  // By a `close`, or by denying a key.
-  const bool lands = is_stopped && (direction.lands_early ||
-                                    (program.queue_pair_of(end).is_srd() && usage.posts_any(is_read)));
+  const bool pieces_land =
+      can_be_stopped(plan, end) && program.queue_pair_of(end).is_srd() && usage.posts_any(is_read);
   return direction.used && plan.can_fail[end] &&
          (!usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty() ||
-          can_fall_silent(program, end) || usage.posts_any(has_source) || lands ||
-          can_overrun(program, program.completion_queue_of(end)));
+          can_fall_silent(program, end) || usage.posts_any(has_source) || direction.late_successes ||
+          pieces_land || can_overrun(program, program.completion_queue_of(end)));
 }
 
 Direction plan_direction(const Plan& plan, EndId end) {
@@ -109,6 +125,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
                               (has_step(plan.program, Code::kAbort) ||
                                asked(&EndUse::tests, of(Condition::kInError, Condition::kIsDrained)));
   plan_landings(plan, end, direction);
+  direction.late_successes = has_late_successes(plan, end, direction);
   direction.late_errors = has_late_errors(plan, end, direction);
   return direction;
 }

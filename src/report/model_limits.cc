@@ -187,26 +187,21 @@ class ModelLimits {
     const auto looks = [](const EndUsage& end) {
       return !end.posts.empty() && !end.threads(&EndUse::two_way, of(Condition::kCompletion)).empty();
     };
-    const auto lands = [&](bool ordered) {
-      return fails([&](const EndUsage& end, const QueuePair& pair) {
-        return end.posts_any(has_result) && (pair.ordered_landing && !pair.is_srd()) == ordered;
-      });
-    };
     const auto is_lossy_srd = [&](const QueuePair& pair) {
       return pair.is_srd() && !pair.reliable &&
              program_.loss + program_.link_failures + program_.nic_failures > 0;
     };
-    add_if(lands(false),
+    add_if(fails([](const EndUsage& end, const QueuePair&) { return end.posts_any(has_result); }),
            "no result lands after a time-out, a refusal, an `ACCESS` or a death, or if it is served after a "
            "`close`");
-    add_if(lands(true), "with `landing = ordered`, no result lands on an end in error");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return program_.nic_failures > 0 && !pair.reliable && end.posts_any(has_source);
            }),
            "a dead adapter reads no source");
-    add_if(
-        fails([&](const EndUsage& end, const QueuePair&) { return looks(end) || end.posts_any(has_result); }),
-        "no `OK` completion is made once its end is in error");
+    add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
+             return program_.nic_failures > 0 && !pair.reliable && looks(end);
+           }),
+           "a dead adapter makes no `OK` completion");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
            }),

@@ -1,5 +1,5 @@
 // After a `close`, or the denial of a peer's key, a result can land until its completion. A requester that has timed out
-// takes no more responses, and with `landing = ordered` a result comes only with `OK`.
+// takes no more responses.
 // expect with ERROR=CLOSE: violation assertion
 // expect with ERROR=DENIAL: violation assertion
 // expect with WAITS=DRAINED: violation assertion
@@ -9,7 +9,9 @@
 // expect with ERROR=DENIAL WAITS=RESET: safe
 // expect with ERROR=TIME_OUT: safe
 // expect with ERROR=DEATH: safe
-// expect with ORDERED=true: safe
+// expect with ORDERED=true: violation assertion
+// expect with ORDERED=true WAITS=POLL: safe
+// expect with ORDERED=true ERROR=TIME_OUT: safe
 enum Error { CLOSE, DENIAL, TIME_OUT, DEATH }
 enum Waits { NOT, POLL, DRAINED, RESET }
 param ERROR: Error = CLOSE;

@@ -55,6 +55,27 @@ FailureTheme theme_of_silence() {
            "note(4); } }"}};
 }
 
+// What was served before a `close` or a denied key can still succeed.
+FailureTheme theme_of_successes(Texts posts, Texts looks, bool denies) {
+  posts.insert(posts.end(), {"send(q, 1, id = 3);", "write(q, b.m[0], {2, 3}, imm = 1, id = 1);", "flush(q);",
+                             "write(q, b.y, 2, signaled = false);", "write_from(q, b.y, buf[1], id = 2);",
+                             "write(q, b.y, 3, fence = true);"});
+  looks.insert(looks.end(),
+               {"note(has_completion(q)); note(poll(q));", "note(has_room(q)); note(has_room(q));",
+                "buf[0] = 3; if (poll(q) == OK) { note(buf[0]); }", "if (poll(q, id) == OK) { note(id); }",
+                "await (quiet()); note(has_completion(q));", "send(q, 0, id = 2);"});
+  return {{"", "", "placement = any;", "atomics = ordered;", "landing = ordered;", "landing = ordered;",
+           "signaled = false;", "completions = wide;", "reuse = fresh;", "reuse = fresh; landing = ordered;",
+           "depth = 2; frees = ack; signaled = false;"},
+          posts,
+          looks,
+          denies ? Texts{"write(q, a.guarded, true, key = 1);"}
+                 : Texts{"note(y); note(x);", "x = 2;", "close(q);", ""},
+          denies ? "region w on a { guarded }" : "",
+          {"", "", "", "loss = 1;", "nic_failures = 1;"},
+          {denies ? "await (failed(q));" : "close(q);"}};
+}
+
 FailureTheme failure_theme_of(uint64_t seed) {
   const Texts orders = {"",
                         "",
@@ -80,7 +101,7 @@ FailureTheme failure_theme_of(uint64_t seed) {
                         "read(side, b.y, buf[0]); poll(side);", "note(buf[1]); note(buf[1]);"};
   const Texts targets = {"note(x);", "note(y); note(x);", "x = 2;", "close(q);",
                          "close(q); settle(q); note(x);"};
-  switch (seed % 11) {
+  switch (seed % 15) {
     case 0:
       return {orders, sources, reuses, targets};
     case 1:
@@ -129,6 +150,11 @@ FailureTheme failure_theme_of(uint64_t seed) {
               "",
               {"", "loss = 1;"},
               {"close(q); note(buf[0]); note(buf[1]);"}};
+    case 11:
+    case 12:
+    case 13:
+    case 14:
+      return theme_of_successes(results, reuses, seed % 15 == 14);
     default:
       return {{"", "placement = any;", "reuse = fresh;"},
               {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",

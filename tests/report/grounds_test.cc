@@ -83,9 +83,9 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
   const std::string look = "write(q, b.x, 1); if (failed(q)) { assert(has_completion(q)); }";
   for (const auto& [fault, settings, code, phrase] : std::to_array<Case>({
            {"loss = 1;", "", read, "no result lands after a time-out"},
-           {"loss = 1;", "landing = ordered;", read, "no result lands on an end in error"},
+           {"loss = 1;", "landing = ordered;", read, "no result lands after a time-out"},
            {"nic_failures = 1;", "", "write_from(q, b.x, y);", "a dead adapter reads no source"},
-           {"loss = 1;", "", look, "no `OK` completion"},
+           {"nic_failures = 1;", "", look, "no `OK` completion"},
            {"loss = 1;", "transport = srd;", "send(q, 0);", "no copy of a refused notice"},
            {"loss = 1;", "transport = srd;", look, "no sooner than its completion"},
        })) {
@@ -94,7 +94,7 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
     EXPECT_THAT(assumed_of(two_hosts_with(fault + settings, "write(q, b.x, 1);")), Not(HasSubstr(phrase)));
   }
   EXPECT_THAT(assumed_of(two_hosts_with("", "read(q, b.x, y); close(q); y = 1; poll(q); assert(y < 2);")),
-              HasSubstr("no `OK` completion"));
+              Not(HasSubstr("no `OK` completion")));
 }
 
 TEST(Grounds, AnAdapterWhoseUnseenReceivesCannotBeCountedIsRefused) {

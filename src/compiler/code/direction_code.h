@@ -141,7 +141,10 @@ class DirectionCode {
   // Failed requests (direction_failed.cc).
   Value has_failed_requests() const { return plan_.late_errors ? error() && state_.requests.size(code_) : 0; }
   Value sending() const { return state_.sending.get(code_); }
-  Value oldest_is_spent() const { return !oldest_is_sending() && !due_is(0, Due::kResult); }
+  // In error, so many of the first entries of `requests` can still be acknowledged.
+  Value served() const { return plan_.late_successes ? state_.accepted.get(code_) : 0; }
+  void fail_served_requests() const;
+  Value oldest_is_spent() const;
   void complete_in_error() const;
   void stop_failed_requests() const;  // They neither send nor land any more.
 
@@ -196,7 +199,8 @@ class DirectionCode {
   void complete_with_error(Value id) const;
   Value count_requests(const Queue& queue, Value first) const;  // That end from that entry on.
   Queue::Entry failed_request(Value id) const;
-  void keep_results(Value served) const;
+  Value count_served_entries() const;
+  void keep_results(Value accepted, Value untouched = 0) const;
   Value drop_held_packets() const;
   void fail_requests(Value gives_up) const;  // If the requester itself does, no result lands.
   void post_in_error(Value id) const;

@@ -1,6 +1,8 @@
 // Failed requests: those of an end in error that have yet to get their completions. Where the plan has no
 // `late_errors`, they get them at once. Otherwise each stays in `requests`, as one entry for each word of its
 // result that can still land, or as one that is due nothing. Their unread sources stay among the items.
+// Under `late_successes`, the oldest that were wholly served keep their entries as they were, and stay
+// accepted.
 #include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
@@ -21,17 +23,31 @@ Queue::Entry DirectionCode::failed_request(Value id) const {
   return {{Part::kKind, state_.due_kinds.code(Due::kNothing)}, {Part::kLast, 1}, {Part::kId, id}};
 }
 
-// Keeps the results among the first `served` entries that can still land, and nothing else but the ids.
-void DirectionCode::keep_results(Value served) const {
+// Those of the oldest requests, up to the first that its responder has not wholly served.
+Value DirectionCode::count_served_entries() const {
+  const Cell entries = code_.cell(0);
+  const Cell all_served = code_.cell(1);
+  code_.for_range(0, state_.requests.size(code_), [&](Value index) {
+    all_served.set(
+        all_served.get() && index < state_.accepted.get(code_) &&
+        (due_is(index, Due::kNothing) || due_is(index, Due::kReply) || due_is(index, Due::kResult)));
+    entries.set(select(all_served.get() && due(index, Part::kLast), index + 1, entries.get()));
+  });
+  return entries.get();
+}
+
+// Behind the first `untouched` entries, keeps only ids, and the results among the first `accepted` that can
+// still land.
+void DirectionCode::keep_results(Value accepted, Value untouched) const {
   const Queue& requests = state_.requests;
-  const Cell kept = code_.cell(0);
-  const Cell first = code_.cell(0);  // Of the request in hand, among those kept.
+  const Cell kept = code_.cell(untouched);
+  const Cell first = code_.cell(untouched);  // Of the request in hand, among those kept.
   const Cell falls_short = code_.cell(0);
   const Cell blocked = code_.cell(0);
-  code_.for_range(0, requests.size(code_), [&](Value index) {
+  code_.for_range(untouched, requests.size(code_), [&](Value index) {
     const Value id = due(index, Part::kId);
     const Value last = due(index, Part::kLast);
-    const Value is_held = due_is(index, Due::kResult) && index < served;
+    const Value is_held = due_is(index, Due::kResult) && index < accepted;
     const Value has_none =
         due_is(index, Due::kNothing) || due_is(index, Due::kReply) || due_is(index, Due::kFlush);
     falls_short.set(falls_short.get() || (!is_held && !has_none));
@@ -57,8 +73,8 @@ void DirectionCode::keep_results(Value served) const {
   requests.truncate(code_, kept.get());
 }
 
-// No acknowledgement will come to lift a fence, or to let an end that has answered fetch again. Gives how
-// many requests lose their packets, which are the newest.
+// Nothing lifts a fence any more, or lets an end that has answered fetch again. Gives how many
+// requests lose their packets, which are the newest.
 Value DirectionCode::drop_held_packets() const {
   if (!plan_.fences) {
     return 0;
@@ -78,6 +94,7 @@ void DirectionCode::fail_requests(Value gives_up) const {
     code_.for_range(0, state_.requests.size(code_), [&](Value index) {
       code_.when(due(index, Part::kLast), [&] { complete_with_error(due(index, Part::kId)); });
     });
+    state_.accepted.set(code_, 0);
     return state_.requests.truncate(code_, 0);
   }
   const Value held = drop_held_packets();
@@ -87,7 +104,16 @@ void DirectionCode::fail_requests(Value gives_up) const {
                  piece_is(index, PieceStage::kResult));
   });
   state_.sending.set(code_, select(has_work.get(), count_requests(state_.requests, 0) - held, 0));
-  keep_results(select(gives_up, 0, state_.accepted.get(code_)));
+  const Value entries = plan_.late_successes ? select(gives_up, 0, count_served_entries()) : 0;
+  keep_results(select(gives_up, 0, state_.accepted.get(code_)), entries);
+  state_.accepted.set(code_, entries);
+}
+
+void DirectionCode::fail_served_requests() const {
+  code_.when(served() != 0, [&] {
+    keep_results(state_.requests.size(code_));
+    state_.accepted.set(code_, 0);
+  });
 }
 
 void DirectionCode::post_in_error(Value id) const {
@@ -111,6 +137,7 @@ void DirectionCode::stop_failed_requests() const {
   if (plan_.late_errors) {
     drop_unsent_packets();
     keep_results(0);
+    state_.accepted.set(code_, 0);
     code_.when(!has_failed_requests() && !state_.failures.get(code_),
                [&] { state_.first_failure.set(code_, 0); });
   }
@@ -123,7 +150,14 @@ Value DirectionCode::oldest_is_sending() const {
   return sending() != 0 && count_requests(state_.items, first_untransmitted()) == sending();
 }
 
+// With `landing = ordered`, its acknowledgement is what lands a result, or lets a later one land.
+Value DirectionCode::oldest_is_spent() const {
+  return !oldest_is_sending() && !due_is(0, Due::kResult) &&
+         (queue_pair_.ordered_landing ? served() == 0 : 1);
+}
+
 void DirectionCode::complete_in_error() const {
+  fail_served_requests();
   code_.when(queue_pair_.is_srd() ? 0 : oldest_is_sending(), [&] { drop_unsent_packets(); });
   code_.when(queue_pair_.placement == Placement::kAny ? 0 : due_is(0, Due::kResult),
              [&] { keep_results(0); });

@@ -17,6 +17,7 @@ void DirectionCode::land(Value choice) const {
   const Cell first = code_.cell(0);  // Of the request in hand.
   const auto land_at = [&](Value index) {
     write_result(index);
+    const Value must_fail = has_failed_requests() && index >= served();
     const Value last = due(index, Part::kLast);
     code_.when(
         last && index == first.get(),
@@ -25,14 +26,14 @@ void DirectionCode::land(Value choice) const {
             state_.requests.set(code_, index, part, state_.requests.low(part));
           }
           code_.when(
-              has_failed_requests(),
+              must_fail,
               [&] { state_.requests.replace(code_, index, failed_request(due(index, Part::kId))); },
               [&] { finish_serving(index); });
         },
         [&] {
           state_.requests.remove(code_, index);
           code_.when(last, [&] { state_.requests.set(code_, index - 1, Part::kLast, 1); });
-          state_.accepted.add(code_, 0 - !has_failed_requests());
+          state_.accepted.add(code_, 0 - !must_fail);
         });
     code_.leave(wake_on_accept());
   };

@@ -333,12 +333,14 @@ void DirectionCode::acknowledge_oldest() const {
       [&] { queue_pair_.holds_places() ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, -1); });
   state_.requests.remove(code_, 0);
   state_.accepted.add(code_, -1);
+  if (plan_.late_successes) {
+    state_.sending.add(code_, 0 - (sending() != 0));
+  }
 }
 
 Value DirectionCode::try_acknowledge() {
   return call(Routine::kAcknowledge, 0, [&] {
-    code_.leave_if(!has_requests() || !due_is(0, Due::kNothing), 0);
-    code_.leave_if(state_.accepted.get(code_) == 0, 0);
+    code_.leave_if(state_.accepted.get(code_) == 0 || !due_is(0, Due::kNothing), 0);
     code_.leave_if(has_too_many_datagrams(), 0);
     see_earlier_doorbells(state_.requests, 0);
     acknowledge_oldest();
@@ -515,7 +517,8 @@ constexpr auto kRequestTable = std::to_array<NativeRule>({
      .is_pulled = true},
     {.kind = ActionKind::kAcknowledge,
      .exists = [](const Site& at) { return only_if(!at.planned().eager); },
-     .may_be_enabled = [](const Writing& at) { return at.direction().has_requests(); },
+     .may_be_enabled =
+         [](const Writing& at) { return at.direction().has_requests() || at.direction().served() != 0; },
      .fire = fire_acknowledge,
      .is_pulled = true},
     {.kind = ActionKind::kReturn,

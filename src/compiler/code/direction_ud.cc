@@ -12,7 +12,7 @@ void DirectionCode::send_datagram(Value value) const {
 
 Value DirectionCode::has_too_many_datagrams() const {
   const Value too_many =
-      queue_pair_.is_ud() ? pieces() >= state_.requests.size(code_) + queue_pair_.unplaced : 0;
+      queue_pair_.is_ud() ? !error() && pieces() >= state_.requests.size(code_) + queue_pair_.unplaced : 0;
   code_.reach_if(too_many, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
   return too_many;
 }

@@ -56,7 +56,7 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
     });
   }
   code.when(of_errors ? forgetting.directions[end].has_failed_requests() : 0, [&] {
-    code.for_range(0, state.requests.size(code),
+    code.for_range(forgetting.directions[end].served(), state.requests.size(code),
                    [&](Value index) { blank_id_if(code, state.requests, index, 1); });
   });
   if (of_errors && is_srd) {
@@ -82,6 +82,9 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
   code.when(rules.completions && (fails_alone(forgetting.codegen.program, end) || direction.error()), [&] {
     code.when(!forgetting.prospects.may_use(end, Use::kSendQueue), [&] {
       if (forgetting.codegen.plan.directions[end].late_errors) {
+        if (!forgetting.codegen.program.queue_pair_of(end).ordered_landing) {
+          direction.fail_served_requests();
+        }
         code.repeat_while([&] { return direction.has_failed_requests() && direction.oldest_is_spent(); },
                           [&] { direction.complete_in_error(); });
       }

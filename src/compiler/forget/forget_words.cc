@@ -128,7 +128,9 @@ class WordForgetter {
         change(landed, false, state.results, state.requests.get(code_, index, Part::kLocal));
       });
     });
-    const Value may_succeed = succeeded || (direction.has_requests() && !direction.buffered_places());
+    const Value is_served = direction.served() != 0 && direction.served() == state.requests.size(code_);
+    const Value may_succeed =
+        succeeded || ((direction.has_requests() || is_served) && !direction.buffered_places());
     for (const auto& [word, cell] : live) {
       cell.set(cell.get() | select(may_succeed, landed.at(word).get(), 0));
     }

@@ -53,18 +53,25 @@ void Events::list_results(EndId end, std::vector<EventId>& list) const {
   }
 }
 
-void Events::list_cut_off(EndId end, bool results_can_land, std::vector<EventId>& list) const {
+void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& list) const {
   const EventSpan returns = lanes(end).returns;
-  if (!results_can_land) {
+  if (!spares_served) {
     list_pending(returns, list);
   }
-  // They can only if they were served before.
+  const bool results_can_land = spares_served && table_.plan.directions[end].lands_early;
   for (EventId id = returns.first; results_can_land && id < returns.end; ++id) {
     list_pending(is_pending(id) ? at(id).needs[1] : EventSpan(), list);
   }
   const size_t first = list.size();
-  list_pending(lanes(end).acknowledgements, list);
-  // Acknowledgements run their atomics, so as above the last comes first.
+  if (!spares_served) {
+    list_pending(lanes(end).acknowledgements, list);
+  }
+  for (EventId id = lanes(end).services.first; spares_served && id < lanes(end).services.end; ++id) {
+    if (is_pending(id)) {
+      list.push_back(id);
+    }
+  }
+  // These run their atomics, so as above the last comes first.
   if (!lanes(end).atomics.empty()) {
     std::reverse(list.begin() + first, list.end());
   }
@@ -203,6 +210,7 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
     list_service(peer_of(event.actor), list);
   } else if (event.kind == ActionKind::kCompleteInError) {
     list_pending(event.results, list);
+    list_pending(event.success, list);
   } else if (event.kind == ActionKind::kTimeOut) {
     list_cut_off(event.actor, false, list);
   } else if (event.kind == ActionKind::kVanish || event.kind == ActionKind::kLoseStale) {

@@ -287,7 +287,7 @@ void DirectionReader::add_returns(const Request& request) {
 
 void DirectionReader::add_acknowledgement(const Request& request) {
   const EventId id = lanes_.acknowledgements.first + request.end - 1;
-  const EventSpan results = {lanes_.returns.first + request.first, lanes_.returns.first + request.end};
+  const EventSpan results = returns_of(request);
   const bool is_reply = plan_.fences && request.kind != Due::kNothing;
   if (plan_.lands_early && (has_local(request.kind) || request.kind == Due::kExecuteOnly)) {
     add_landings(request);
@@ -314,6 +314,29 @@ void DirectionReader::add_acknowledgement(const Request& request) {
   }
 }
 
+// An atomic comes first among its needs, as among those of its acknowledgement.
+void DirectionReader::add_service(const Request& request) {
+  const auto stages =
+      std::span(shapes_.stages).subspan(request.service.first, request.service.end - request.service.first);
+  if (request.packets.empty() && std::ranges::count(stages, Stage::kPending) == 0) {
+    return;
+  }
+  const EventId id = lanes_.services.first + request.first;
+  Event& served = add(id, ActionKind::kAcknowledge);
+  served.automatic = true;
+  served.follows = {lanes_.services.first, id};
+  served.needs = {served.follows, request.service, request.packets};
+  if (request.kind == Due::kExecuteOnly) {
+    std::swap(served.needs[0], served.needs[1]);
+  }
+}
+
+// The steps that end in its acknowledgement.
+EventSpan DirectionReader::success_of(const Request& request) const {
+  const EventId id = lanes_.acknowledgements.first + request.end - 1;
+  return shapes_.events[id].automatic ? returns_of(request) : EventSpan{id, id + 1};
+}
+
 DirectionReader::Request DirectionReader::request_after(uint32_t entry) const {
   Request request{.first = entry, .end = entry + 1, .kind = facts_.due_kinds[due(entry, Part::kKind)]};
   while (due(request.end - 1, Part::kLast) == 0) {
@@ -334,7 +357,7 @@ void DirectionReader::read_requests() {
     request.ahead = next_item;
     request.before = acknowledgement_before(request);
     if (request.first >= accepted) {
-      if (next_item == served) {
+      if (error_ || next_item == served) {
         return;
       }
       while (!ends_request(next_item++)) {
@@ -354,6 +377,9 @@ void DirectionReader::read_requests() {
       add_samples(request);
     }
     add_acknowledgement(request);
+    if (!lanes_.services.empty()) {
+      add_service(request);
+    }
   }
 }
 
@@ -384,13 +410,15 @@ void DirectionReader::read_failures() {
     failure.follows = {lanes_.failures.first, error_ ? id : lanes_.failures.first};
     failure.needs = {error_ ? failure.follows : acknowledgement_before(request),
                      index < fetches.size() ? fetches[index] : EventSpan()};
-    if (!lanes_.returns.empty()) {
-      failure.results = {lanes_.returns.first + request.first, lanes_.returns.first + request.end};
+    if (plan_.lands_early) {
+      failure.results = returns_of(request);
     }
     if (error_) {
       failure.counted = {id, static_cast<EventId>(lanes_.failures.first + requests.size())};
       lanes_.completion = std::min(lanes_.completion, id);
-      if (request.kind == Due::kResult) {
+      if (request.first < layout_.accepted.read(state_)) {
+        failure.success = success_of(request);
+      } else if (request.kind == Due::kResult) {
         add_landings(request);
       }
     } else if (shapes_.stages[lanes_.acknowledgements.first + request.end - 1] == Stage::kDone) {
@@ -443,6 +471,7 @@ void DirectionReader::read(std::span<const uint64_t> candidates) {
   lanes_.failures = shapes_.reserve(plan_.late_errors ? entries : 0);
   lanes_.returns = shapes_.reserve(facts_.results.empty() ? 0 : entries);
   lanes_.acknowledgements = shapes_.reserve(entries);
+  lanes_.services = shapes_.reserve(plan_.late_successes && !error_ ? entries : 0);
   next_atomic_ = lanes_.atomics.first;
   next_raise_ = lanes_.raises.first;
   for (uint32_t notice = 0; notice < delayed; ++notice) {
@@ -453,9 +482,7 @@ void DirectionReader::read(std::span<const uint64_t> candidates) {
                 layout_.unexecuted.bit_field(index, Part::kAddress));
   }
   read_items();
-  if (!error_) {
-    read_requests();
-  }
+  read_requests();
   add_errors(candidates);
 }
 

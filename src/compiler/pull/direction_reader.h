@@ -63,6 +63,11 @@ class DirectionReader {
   void add_landings(const Request& request);
   void add_returns(const Request& request);
   void add_acknowledgement(const Request& request);
+  void add_service(const Request& request);
+  EventSpan returns_of(const Request& request) const {
+    return {lanes_.returns.first + request.first, lanes_.returns.first + request.end};
+  }
+  EventSpan success_of(const Request& request) const;
   Request request_after(uint32_t entry) const;
   EventSpan acknowledgement_before(const Request& request) const {
     const EventId own = lanes_.acknowledgements.first + request.first;

@@ -44,6 +44,7 @@ struct Event {
   EventSpan counted;  // Its choice is how many of these have yet to happen.
   EventSpan follows;  // Events of its own kind that it needs, if only through others.
   EventSpan results;  // Of an error completion: the landings that it would drop.
+  EventSpan success;  // And those that acknowledge its request instead. It is then no step.
   EventMark mark;
   EventId update = kNone;  // Of an atomic.
   EventId atomic = kNone;  // Of an update, unless it has run.
@@ -64,6 +65,9 @@ struct Lanes {
   EventSpan samples;
   EventSpan returns;
   EventSpan acknowledgements;
+  // Under `late_successes`, one for each request that has yet to be served. It is no step, and only needs all
+  // that serves this request and those before.
+  EventSpan services;
   // Under `late_errors`, one for each request. In error it is its completion. Otherwise it is a time-out with
   // that request as the oldest, and then its completion.
   EventSpan failures;

@@ -248,7 +248,16 @@ bool Histories::attempt(EventId id, State state, Then then) {
   return enabled;
 }
 
-// Likewise, for an event that can happen in only one way.
+// Whether it is the error completion of a request that has been acknowledged instead.
+bool Histories::has_succeeded(const Event& event) const {
+  EventId id = event.success.first;
+  while (id < event.success.end && events_.is_done(id)) {
+    ++id;
+  }
+  return !event.success.empty() && id == event.success.end;
+}
+
+// As attempt(), for an event that can happen in only one way.
 bool Histories::advance(EventId id, State& state) {
   const Event& event = events_[id];
   if (event.kind == ActionKind::kCommitStore) {
@@ -257,7 +266,8 @@ bool Histories::advance(EventId id, State& state) {
   }
   const DirectionLayout& direction = table_.layout.directions[event.actor];
 
-  if (event.automatic || (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0)) {
+  if (event.automatic || has_succeeded(event) ||
+      (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0)) {
     if (event.kind == ActionKind::kAccept &&
         in_flight(event.actor, state) >= events_.lanes(event.actor).accepts.end - id) {
       return false;

@@ -80,6 +80,7 @@ class Histories {
   bool advance(EventId id, State& state);
   bool run(EventId id, SmallStep small, State& state);
   void mark_done(EventId id, State state);
+  bool has_succeeded(const Event& event) const;
   void drop_results(const Event& completion);
   Item first_item(EndId end, State state) const;
   uint32_t in_flight(EndId end, State state) const;

@@ -17,11 +17,12 @@ void Puller::list_time_out(EndId end) {
   }
 }
 
-// The time-outs that leave the end an error completion.
+// The time-outs that leave the end an error completion. In error, any request can be the first to get a
+// completion, if unsignaled ones before it can succeed.
 void Puller::list_failures(EndId end) {
   if (!table_.plan.directions[end].late_errors) {
     list_time_out(end);
-  } else if (events_.lanes(end).time_out != kNone) {
+  } else if (events_.lanes(end).time_out != kNone || table_.plan.directions[end].late_successes) {
     events_.list_pending(events_.lanes(end).failures, histories_.list);
   }
 }
@@ -94,7 +95,7 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
       if (!is_ready || tape_.read(table_.layout.directions[operand].error, state) != 0) {
         return Pull::kNothing;
       }
-      events_.list_cut_off(operand, table_.plan.directions[operand].lands_early, list);
+      events_.list_cut_off(operand, table_.plan.directions[operand].late_successes, list);
       list_time_out(operand);
       if (const Lanes& peer = events_.lanes(peer_of(operand));
           peer.can_time_out(ActionKind::kTimeOutByLinkFailure) ||

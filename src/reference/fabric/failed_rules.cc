@@ -1,5 +1,6 @@
 // Failed requests: those of an end in error that have yet to get their completions. They stay in `requests`,
 // where the usual steps fetch, transmit and land for them. What one can no longer do is marked as done.
+// After a `close` or a denied key, those that were `served` by then can still be acknowledged.
 #include <algorithm>
 #include <span>
 #include <utility>
@@ -34,7 +35,7 @@ bool results_keep_order(const Program& program, EndId id) {
 void drop_unserved_results(const Program& program, EndState& end, EndId id) {
   bool blocked = end.next_error != Status::kFlushed || program.queue_pair_of(id).ordered_landing ||
                  program.queue_pair_of(id).has_pieces();
-  for (Request& request : end.requests) {
+  for (Request& request : std::span(end.requests).subspan(end.served)) {
     request.ahead = request.device_ahead = 0;
     if (blocked || is_flush(request.verb)) {
       drop_result(request);
@@ -48,7 +49,7 @@ void drop_unserved_results(const Program& program, EndState& end, EndId id) {
   }
 }
 
-// No acknowledgement will come to lift a fence, or to let an end that has answered fetch again.
+// Nothing lifts a fence any more, or lets an end that has answered fetch again.
 void drop_held_packets(EndState& end) {
   bool replies_due = false;
   bool held = end.answered != 0;
@@ -66,6 +67,9 @@ void drop_held_packets(EndState& end) {
 void fail_requests(Move& move, EndId id, Status first) {
   EndState& end = move.state.ends[id];
   end.next_error = first;
+  if (first == Status::kFlushed && !move.program.queue_pair_of(id).is_srd()) {
+    end.served = std::ranges::find_if_not(end.requests, is_served) - end.requests.begin();
+  }
   drop_held_packets(end);
   drop_unserved_results(move.program, end, id);
   const auto is_at_requester = [](const SrdPiece& piece) {
@@ -97,6 +101,7 @@ void drop_unsent_packets(EndState& end) {
 }
 
 void stop_failed_requests(EndState& end) {
+  end.served = 0;
   drop_unsent_packets(end);
   std::ranges::for_each(end.requests, drop_result);
 }
@@ -105,6 +110,9 @@ bool can_complete_in_error(const EndState& end) { return end.error && !end.reque
 
 void complete_in_error(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
+  if (std::exchange(end.served, 0) != 0) {  // No `OK` follows an error completion.
+    drop_unserved_results(move.program, end, id);
+  }
   const Request request = take_oldest(end.requests);
   if (is_unsent(request)) {  // What follows it would be out of sequence.
     drop_unsent_packets(end);
@@ -129,7 +137,8 @@ constexpr auto kFailedTable = std::to_array<Rule>({
     {.kind = StepKind::kCompleteInError,
      .enabled = [](const Attempt& at) { return can_complete_in_error(at.end()); },
      .fire = [](Move& move, Step step) { complete_in_error(move, step.actor); },
-     .subject = oldest_and_its_status},
+     .subject = oldest_and_its_status,
+     .track = [](Tracking& taken) { taken.fail_all(taken.step.actor); }},
 });
 
 }  // namespace

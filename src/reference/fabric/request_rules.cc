@@ -476,10 +476,12 @@ void land(Move& move, EndId end, uint32_t index, uint32_t word) {
 
 // 7. Acknowledge.
 
+bool is_served(const Request& request) {
+  return request.accepted == packets_of(request) && !any_at(request, Datum::kAwaited);
+}
+
 bool ready_to_acknowledge(const EndState& end) {
-  return !end.error && !end.requests.empty() &&
-         end.requests.front().accepted == packets_of(end.requests.front()) &&
-         !any_at(end.requests.front(), Datum::kAwaited);
+  return end.error ? end.served != 0 : !end.requests.empty() && is_served(end.requests.front());
 }
 
 bool can_acknowledge(const EndState& end, uint32_t word) {
@@ -502,6 +504,7 @@ void acknowledge(Move& move, EndId end, uint32_t word) {
   }
   const Request request = take_oldest(requester.requests);
   requester.answered -= requester.answered > 0 && replies(request.verb) ? 1 : 0;
+  requester.served -= requester.error ? 1 : 0;
   if (request.signaled) {
     complete(requester, Status::kOk, request.id);
   } else if (move.program.queue_pair_of(end).holds_places()) {
@@ -545,6 +548,8 @@ Subject acknowledged_request(const Attempt& at) {
   Subject subject = written_word(at);
   if (at.queue_pair().is_ud()) {
     subject.told = "completes {request} on {qp}|, which says only that it was sent";
+  } else if (at.end().error) {
+    subject.remark += ", though its end is in error";
   }
   return subject;
 }

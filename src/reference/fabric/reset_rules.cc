@@ -77,7 +77,7 @@ void reset_requester(Move& move, EndId id) {
   end.in_flight.clear();
   end.requests.clear();
   end.completions.clear();
-  end.unsignaled = end.unanswered = end.answered = 0;
+  end.unsignaled = end.unanswered = end.answered = end.served = 0;
   end.next_error = Status::kFlushed;
   end.displaced |= reuses_sequence_numbers(move.program, id) && !move.state.ends[peer_of(id)].rejoining;
   end.severed = end.denied = end.fading = false;

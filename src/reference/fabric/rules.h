@@ -121,6 +121,7 @@ bool can_sample(const Program& program, const State& state, EndId requester, uin
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word);
 bool can_land(const Program& program, const State& state, EndId end, uint32_t index, uint32_t word);
 void land(Move& move, EndId end, uint32_t index, uint32_t word);
+bool is_served(const Request& request);  // Wholly accepted, and sampled or run.
 bool ready_to_acknowledge(const EndState& end);
 bool can_acknowledge(const EndState& end, uint32_t word);
 void acknowledge(Move& move, EndId end, uint32_t word);

@@ -182,6 +182,7 @@ struct EndAtRest {
   bool own_error = false;    // The protocol, and no fault, caused its error or its unanswered reset.
   Status next_error = Status::kFlushed;  // What the oldest failed request will get.
   uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
+  uint32_t served = 0;       // In error, so many of the oldest requests can still be acknowledged.
   bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
   uint32_t unanswered = 0;   // The places of those that get none.
   bool fading = false;       // Its adapter has died, and it can still fall silent.

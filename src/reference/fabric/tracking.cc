@@ -1,6 +1,7 @@
 #include "reference/fabric/tracking.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "reference/fabric/rules.h"
@@ -41,7 +42,7 @@ void Tracking::fail(uint32_t number) {
 }
 
 void Tracking::fail_all(EndId id) {
-  for (const uint32_t number : tracked.ends[id].requests) {
+  for (const uint32_t number : std::span(tracked.ends[id].requests).subspan(after.ends[id].served)) {
     if (tracked.stories[number - 1].failed == kNone) {
       fail(number);
     }

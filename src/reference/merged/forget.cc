@@ -36,12 +36,13 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
     }
   }
   auto piece = end.pieces.begin() + end.late_pieces;
-  for (Request& request : end.requests) {
+  for (uint32_t index = 0; Request & request : end.requests) {
+    const bool must_fail = end.error && index++ >= end.served;
     piece = std::find_if(piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
     const SrdPiece* last = piece == end.pieces.end() ? nullptr : &*piece++;
     if (std::ranges::all_of(std::array{Ending::kOk, Ending::kRefused, Ending::kError}, [&](Ending ending) {
           return dead.contains(ending) ||
-                 !(end.error ? ending == Ending::kError : can_end(ending, request, last));
+                 !(must_fail ? ending == Ending::kError : can_end(ending, request, last));
         })) {
       request.id = 0;
     }
@@ -50,7 +51,9 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
 
 void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId id) {
   EndState& end = state.ends[id];
+  end.served = plan.directions[id].late_successes ? end.served : 0;
   if (completions_are_dead(plan, fabric, state, id)) {
+    end.served = plan.program.queue_pair_of(id).ordered_landing ? end.served : 0;
     end.completions.clear();
     end.unsignaled = end.unanswered = 0;
     end.next_error = Status::kFlushed;

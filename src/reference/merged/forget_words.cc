@@ -25,7 +25,7 @@ bool has_landed(const EndState& end, uint32_t address) {
            request.data[word].stage != Datum::kPassed;
   };
   return std::ranges::count(end.completions, Status::kOk, &Completion::status) != 0 ||
-         (!end.error && !end.requests.empty() && end.buffered == 0 &&
+         ((!end.error || end.served == end.requests.size()) && !end.requests.empty() && end.buffered == 0 &&
           std::ranges::none_of(end.requests, will_write));
 }
 

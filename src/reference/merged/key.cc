@@ -108,8 +108,8 @@ class KeyWriter {
   void put_requests(EndId id) {
     enum Due : uint8_t { kEnd, kNothing, kReply, kFlush, kSample, kResult, kExecute };
     put(state_.ends[id].requests.size());
-    for (const Request& request : state_.ends[id].requests) {
-      if (state_.ends[id].error) {
+    for (uint32_t index = 0; const Request& request : state_.ends[id].requests) {
+      if (state_.ends[id].error && index++ >= state_.ends[id].served) {
         put_failed(id, request);
         continue;
       }

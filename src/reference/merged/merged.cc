@@ -86,7 +86,7 @@ class MergedSteps {
       case ActionKind::kPlace: return plan_.directions[actor].word_places == 0 && !plan_.program.queue_pair_of(actor).has_pieces() ? list_placements(actor) : list_unordered_placements(actor);
       case ActionKind::kSample: return list_samples(actor);
       case ActionKind::kAcknowledge:
-        return offer_if(!plan_.directions[actor].eager, [&](StepBuilder& run) { return run.acknowledge(actor); });
+        return offer_if(!plan_.directions[actor].eager && acknowledges(actor), [&](StepBuilder& run) { return run.acknowledge(actor); });
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
       case ActionKind::kKillAdapter: return list_kill(literal);
@@ -255,9 +255,13 @@ class MergedSteps {
     offer_each(ActionKind::kLand, end, from);
   }
 
+  bool acknowledges(EndId end) const {
+    return !state_.ends[end].error || plan_.directions[end].late_successes;
+  }
+
   void list_returns(EndId end) const {
     const std::vector<Request>& requests = state_.ends[end].requests;
-    if (requests.empty() || merged::is_plain(plan_, fabric_, end, requests.front())) {
+    if (requests.empty() || !acknowledges(end) || merged::is_plain(plan_, fabric_, end, requests.front())) {
       return;
     }
     const Request& oldest = requests.front();

@@ -161,7 +161,8 @@ void Summary::remember(const Event& event, uint32_t index) {
   const std::vector<Array>& arrays = fabric_.program().arrays;
   last_step_ = event.step;
   if (!event.failed.empty()) {
-    failing_.emplace(index, event);
+    Step& cause = failing_.emplace(index, event).first->second.step;
+    cause = cause.kind == StepKind::kCompleteInError ? failed_by_[cause.actor] : cause;
   }
   for (const Event::Write& write : event.writes) {
     const Array& array = arrays[fabric_.array_of(write.address)];

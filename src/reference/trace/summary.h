@@ -146,6 +146,7 @@ class Summary {
   std::vector<Reader> readers_;
   std::map<uint32_t, Event> failing_;     // By index, the events in which requests failed.
   std::map<uint32_t, Holding> holdings_;  // By the address of a lock, since it was last taken.
+  std::map<EndId, Step> failed_by_;  // The step that last put each end in error, unless that was a time-out.
   Step last_step_;
   Carriers carriers_;
   std::map<Hazard, Sentence> found_;

@@ -112,7 +112,10 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
   const Program& program = fabric_.program();
   const Step step = event.step;
   const auto blame = [&](EndId end, const std::string& why) {
-    why_in_error_[end] = before.ends[end].error ? why_in_error_[end] : why;
+    if (!before.ends[end].error) {
+      why_in_error_[end] = why;
+      failed_by_[end] = step;
+    }
   };
   if (step.kind == StepKind::kKillAdapter) {
     const std::string died = adapter_name(fabric_, step.actor) + " died";
@@ -276,7 +279,10 @@ void Summary::watch_landing(const State& before, const Event& event, uint32_t in
     found_[hazard] = {index, fmt::format("{} {}: {}.", named(event.request), did, because),
                       hazard == Hazard::kLandedEarly ? event.request : kNone};
   };
-  if (step.kind == StepKind::kLand) {
+  if (step.kind == StepKind::kAcknowledge && before.ends[id].error && !facts_[event.request].landed) {
+    tell(Hazard::kLandedEarly, "was acknowledged after its end had gone into error",
+         "what was served before can still succeed");
+  } else if (step.kind == StepKind::kLand) {
     facts_[event.request].landed = true;
     const std::span requests(before.ends[id].requests);
     if (before.ends[id].error) {
