@@ -36,14 +36,14 @@ bool can_be_stopped(const Plan& plan, EndId end) {
          plan.usage.ends[peer_of(end)].posts_keys();
 }
 
-// An acknowledgement after an error could as well come just before it, unless a test or a result can tell
-// that it has not. Under `ud`, a bound may hold it up until then.
+// An acknowledgement after an error could as well come just before it, unless a test or a result can tell, it
+// could overrun a queue there, or the bound of `ud` could hold it up. Under `srd`, `late_errors` is enough.
 bool has_late_successes(const Plan& plan, EndId end, const Direction& direction) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const Guards shown = of(Condition::kCompletion) | (queue_pair.holds_places() ? 0 : of(Condition::kRoom));
   return direction.used && plan.can_fail[end] && can_be_stopped(plan, end) && !queue_pair.is_srd() &&
          (!plan.usage.ends[end].threads(&EndUse::two_way, shown).empty() || has_live_results(plan, end) ||
-          queue_pair.is_ud());
+          can_overrun(plan.program, plan.program.completion_queue_of(end)) || queue_pair.is_ud());
 }
 
 // An error completion can come at once unless something could tell that it has not: a test, the end's falling

@@ -67,16 +67,6 @@ def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path)
     expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
 
 
-@known_bug("verdicts-ok-after-a-close")
-def test_a_request_can_still_succeed_after_a_close(tmp_path):
-    text = """fabric { } host a { } host b { mem x: bool; } qp q: a <-> b;
-        process p on a { write(q, b.x, true); close(q); if (%s) { assert(poll(q) != OK); } }"""
-    assert check(tmp_path, text % "true")["verdict"] == "violation"
-    result = check(tmp_path, text % "!has_completion(q)")
-    assert result["verdict"] != "safe" or any("no `OK` completion" in each for each in result["assumptions"])
-    expect(result["verdict"], right="violation", known="safe")
-
-
 @known_bug("verdicts-default-bounds-decide")
 def test_has_room_at_one_end_lets_the_default_depth_protect_no_source_at_the_other(tmp_path):
     text = """fabric { frees = ack; signaled = false; cpu = sc; }

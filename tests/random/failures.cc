@@ -101,7 +101,7 @@ FailureTheme failure_theme_of(uint64_t seed) {
                         "read(side, b.y, buf[0]); poll(side);", "note(buf[1]); note(buf[1]);"};
   const Texts targets = {"note(x);", "note(y); note(x);", "x = 2;", "close(q);",
                          "close(q); settle(q); note(x);"};
-  switch (seed % 15) {
+  switch (seed % 16) {
     case 0:
       return {orders, sources, reuses, targets};
     case 1:
@@ -154,7 +154,14 @@ FailureTheme failure_theme_of(uint64_t seed) {
     case 12:
     case 13:
     case 14:
-      return theme_of_successes(results, reuses, seed % 15 == 14);
+      return theme_of_successes(results, reuses, seed % 16 == 14);
+    case 15:
+      return {
+          {"transport = srd;", "transport = srd; rnr = fail; notices = 1;"},
+          {"send(q, 1, id = 1);", "read(q, b.y, buf[1], id = 2);", "write(q, b.y, 3, imm = 1, id = 3);"},
+          {"note(has_completion(q));", "note(poll(q, id)); note(id);", "if (poll(q, id) == OK) { note(id); }",
+           "buf[1] = 2; note(poll(q)); note(buf[1]);", "send(q, 0);"},
+          targets};
     default:
       return {{"", "placement = any;", "reuse = fresh;"},
               {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",

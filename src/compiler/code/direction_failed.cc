@@ -7,9 +7,14 @@
 
 namespace ringcheck::compiler {
 
+// Under `srd` an `OK` can follow, so each completion has its own status.
 void DirectionCode::complete_with_error(Value id) const {
   complete(id);
-  state_.failures.add(code_, 1);
+  if (queue_pair_.is_srd()) {
+    state_.completions.set(code_, state_.completions.size(code_) - 1, Part::kKind, kFlushed);
+  } else {
+    state_.failures.add(code_, 1);
+  }
 }
 
 Value DirectionCode::count_requests(const Queue& queue, Value first) const {
@@ -98,12 +103,8 @@ void DirectionCode::fail_requests(Value gives_up) const {
     return state_.requests.truncate(code_, 0);
   }
   const Value held = drop_held_packets();
-  const Cell has_work = code_.cell(has_unsent_packets());
-  code_.for_range(late_pieces(), queue_pair_.is_srd() ? pieces() : 0, [&](Value index) {
-    has_work.set(has_work.get() || piece_is(index, PieceStage::kUnfetched) ||
-                 piece_is(index, PieceStage::kResult));
-  });
-  state_.sending.set(code_, select(has_work.get(), count_requests(state_.requests, 0) - held, 0));
+  const Value has_work = queue_pair_.is_srd() ? 1 : has_unsent_packets();
+  state_.sending.set(code_, select(has_work, count_requests(state_.requests, 0) - held, 0));
   const Value entries = plan_.late_successes ? select(gives_up, 0, count_served_entries()) : 0;
   keep_results(select(gives_up, 0, state_.accepted.get(code_)), entries);
   state_.accepted.set(code_, entries);

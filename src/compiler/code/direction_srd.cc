@@ -58,7 +58,7 @@ Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived
     return is_owned(index) && (piece_is(index, kUnfetched) || piece_is(index, kResult));
   }
   if (kind == ActionKind::kCompleteAny) {
-    return !is_late(index) && piece(index, Part::kLast) && others_done &&
+    return is_owned(index) && piece(index, Part::kLast) && others_done &&
            (piece_is(index, kArrived) || piece(index, Part::kKind) >= code_of(kDone));
   }
   if (kind == ActionKind::kNoticeOutruns) {
@@ -216,7 +216,11 @@ void DirectionCode::fail_request(Value request) const {
 }
 
 void DirectionCode::complete_any(Value first, Value index, Value request) const {
-  complete_alone(request, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
+  const Value owner = plan_.late_errors
+                          ? select(error(), sending() - count_requests(state_.pieces, index), request)
+                          : request;
+  complete_alone(owner, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
+  state_.sending.add(code_, 0 - (sending() != 0));
   code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });
 }
 

@@ -46,9 +46,9 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
   const Value first_error = completions - state.failures.get(code);
   code.for_range(of_ok || is_srd ? 0 : first_error, of_errors ? completions : first_error, [&](Value index) {
     const Value status = state.completions.get(code, index, Part::kKind);
-    blank_id_if(code, state.completions, index,
-                index >= first_error ||
-                    select(status == kRetryExceeded, of_errors, select(status, of_refused, of_ok)));
+    blank_id_if(
+        code, state.completions, index,
+        index >= first_error || select(status == kRnrExceeded, of_refused, select(status, of_errors, of_ok)));
   });
   if (of_errors && !is_srd && (of_ok || state.requests.range(Part::kSignaled).low == 0)) {
     code.for_range(0, state.requests.size(code), [&](Value index) {
@@ -56,7 +56,9 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
     });
   }
   code.when(of_errors ? forgetting.directions[end].has_failed_requests() : 0, [&] {
-    code.for_range(forgetting.directions[end].served(), state.requests.size(code),
+    const DirectionCode& direction = forgetting.directions[end];
+    code.for_range(is_srd && !(of_ok && of_refused) ? direction.sending() : direction.served(),
+                   state.requests.size(code),
                    [&](Value index) { blank_id_if(code, state.requests, index, 1); });
   });
   if (of_errors && is_srd) {

@@ -149,7 +149,7 @@ void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLa
   place_counter(layout.timed_out, plan.directions[end].shows_time_outs ? 1 : 0, packer, component);
   place_counter(layout.late_pieces, int64_t{late} * longest, packer, component);
   layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? kRnrExceeded
-                                                   : plan.can_fail[end]                 ? kRetryExceeded
+                                                   : plan.can_fail[end]                 ? kFlushed
                                                                                         : 0);
 }
 
@@ -172,7 +172,7 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
                                 : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
                                 : can_fail && depth > 0               ? 1
                                                                       : 0);
-  const bool sends_late = usage.posts_any(has_source) || (queue_pair.is_srd() && usage.posts_any(is_read));
+  const bool sends_late = usage.posts_any(has_source) || queue_pair.is_srd();
   counter(layout.sending, plan.directions[end].late_errors && sends_late ? depth : 0);
   counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);

@@ -72,12 +72,7 @@ void fail_requests(Move& move, EndId id, Status first) {
   }
   drop_held_packets(end);
   drop_unserved_results(move.program, end, id);
-  const auto is_at_requester = [](const SrdPiece& piece) {
-    return piece.stage == PieceStage::kUnfetched || piece.stage == PieceStage::kResult;
-  };
-  const bool has_work = move.program.queue_pair_of(id).is_srd() &&
-                        std::ranges::any_of(std::span(end.pieces).subspan(end.late_pieces), is_at_requester);
-  end.with_pieces = has_work ? end.requests.size() : 0;
+  end.with_pieces = move.program.queue_pair_of(id).is_srd() ? end.requests.size() : 0;
 }
 
 void complete_at_once_in_old_fabrics(Move& move, EndId id) {

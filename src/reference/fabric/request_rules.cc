@@ -603,7 +603,7 @@ void track_acknowledge(Tracking& taken) {
   const EndState& after = taken.after.ends[taken.step.actor];
   if (after.requests.size() < taken.end().requests.size()) {
     take_oldest(taken.end().requests);
-    taken.story().fate = Fate::kAcknowledged;
+    taken.succeed();
     taken.end().completions.resize(after.completions.size(), taken.request);
   }
 }

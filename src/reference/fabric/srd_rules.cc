@@ -19,11 +19,14 @@ std::span<const SrdPiece> request_around(const EndState& end, uint32_t piece) {
 // Whether its request has failed.
 bool is_late(const EndState& end, uint32_t piece) { return end.error || piece < end.late_pieces; }
 
+// Its own, and those behind it.
+uint32_t requests_from(const EndState& end, uint32_t piece) {
+  return std::count_if(end.pieces.begin() + piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
+}
+
 // Whether its request has yet to get a completion.
 bool is_owned(const EndState& end, uint32_t piece) {
-  return end.error ? std::count_if(end.pieces.begin() + piece, end.pieces.end(),
-                                   std::mem_fn(&SrdPiece::last)) <= end.with_pieces
-                   : piece >= end.late_pieces;
+  return end.error ? requests_from(end, piece) <= end.with_pieces : piece >= end.late_pieces;
 }
 
 // Whether anything of the request could still arrive if it timed out.
@@ -88,9 +91,8 @@ void accept_notice(Move& move, EndId id, uint32_t index, Wait wait) {
 
 void complete_request(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
-  const auto request =
-      end.requests.begin() + std::count_if(end.pieces.begin() + end.late_pieces, end.pieces.begin() + index,
-                                           std::mem_fn(&SrdPiece::last));
+  const uint32_t owners = end.error ? end.with_pieces-- : end.requests.size();
+  const auto request = end.requests.begin() + (owners - requests_from(end, index));
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
   end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);
@@ -130,7 +132,7 @@ Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
     return only_if(is_owned(end, step.which) && (piece.stage == kUnfetched || piece.stage == kResult));
   }
   if (step.kind == StepKind::kCompleteAny) {
-    return only_if(!is_late(end, step.which) && piece.last &&
+    return only_if(is_owned(end, step.which) && piece.last &&
                    std::ranges::all_of(request_around(end, step.which), [](const SrdPiece& each) {
                      return each.stage == kArrived || each.stage >= kDone;
                    }));
@@ -301,7 +303,7 @@ void track_completion(Tracking& taken) {
   std::erase(taken.end().pieces, taken.request);
   std::erase(taken.end().requests, taken.request);
   taken.end().completions.push_back(taken.request);
-  taken.story().fate = Fate::kAcknowledged;
+  taken.succeed();
   if (taken.before.ends[taken.step.actor].pieces[taken.step.which].stage == kRefused) {
     taken.story().failed = taken.index;
     taken.failed.push_back(taken.request);

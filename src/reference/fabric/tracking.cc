@@ -49,6 +49,17 @@ void Tracking::fail_all(EndId id) {
   }
 }
 
+void Tracking::succeed() const {
+  story().fate = Fate::kAcknowledged;
+  if (std::exchange(story().failed, kNone) == kNone) {
+    return;
+  }
+  std::erase_if(tracked.not_repeated, [&](const auto& each) { return each.second == request; });
+  for (RequestStory& later : std::span(tracked.stories).subspan(request)) {
+    later.repeats = later.repeats == request ? kNone : later.repeats;
+  }
+}
+
 void Tracking::send_posts(size_t left) {
   for (std::vector<uint32_t>& posts = tracked.buffered[step.actor]; posts.size() > left;) {
     const uint32_t number = rules::take_oldest(posts);

@@ -87,7 +87,9 @@ struct Tracking {
   void lose_packets();
   // The request fails. It leaves the send queue only with its completion.
   void fail(uint32_t number);
-  void fail_all(EndId id);
+  void fail_all(EndId id);  // But for those that are `served`.
+  // `request` is acknowledged. Under `srd`, a `close` may have counted it as failed.
+  void succeed() const;
   // All but the last `left` of the thread's buffered posts join their send queues.
   void send_posts(size_t left);
 
