@@ -47,16 +47,16 @@ bool has_late_successes(const Plan& plan, EndId end, const Direction& direction)
 }
 
 // An error completion can come at once unless something could tell that it has not: a test, the end's falling
-// silent, or a word that the request can still read or write. Nor may it be the one to overrun a queue.
+// silent, a word that the request can still read or write, or its `OK`. Nor may it overrun a queue.
 bool has_late_errors(const Plan& plan, EndId end, const Direction& direction) {
   const Program& program = plan.program;
   const EndUsage& usage = plan.usage.ends[end];
-  const bool pieces_land =
-      can_be_stopped(plan, end) && program.queue_pair_of(end).is_srd() && usage.posts_any(is_read);
+  const bool succeeds =
+      direction.late_successes || (program.queue_pair_of(end).is_srd() && can_be_stopped(plan, end));
   return direction.used && plan.can_fail[end] &&
          (!usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty() ||
-          can_fall_silent(program, end) || usage.posts_any(has_source) || direction.late_successes ||
-          pieces_land || can_overrun(program, program.completion_queue_of(end)));
+          can_fall_silent(program, end) || usage.posts_any(has_source) || succeeds ||
+          can_overrun(program, program.completion_queue_of(end)));
 }
 
 Direction plan_direction(const Plan& plan, EndId end) {

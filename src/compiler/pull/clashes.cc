@@ -63,9 +63,7 @@ void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& l
     list_pending(is_pending(id) ? at(id).needs[1] : EventSpan(), list);
   }
   const size_t first = list.size();
-  if (!spares_served) {
-    list_pending(lanes(end).acknowledgements, list);
-  }
+  list_pending(spares_served ? EventSpan() : lanes(end).acknowledgements, list);
   for (EventId id = lanes(end).services.first; spares_served && id < lanes(end).services.end; ++id) {
     if (is_pending(id)) {
       list.push_back(id);
