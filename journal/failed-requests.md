@@ -43,7 +43,7 @@ No result said so. `Assumes` now names each of these where a variant can feel it
 | A copy of a refused `srd` notice | It takes `RNR_EXC` for proof that nothing arrived. | EFA's retransmission was not checked. |
 | An `srd` time-out that `failed` shows before its completion | `await (failed(q)); assert(has_completion(q));` | The verbs order no event with a completion. |
 
-The [late `OK`](bugs/verdicts-ok-after-a-close.md) is the one most worth a rule. It needs an acknowledgement on an end in error, in both engines and among the pulled events, and was not built.
+The [late `OK`](bugs/verdicts-ok-after-a-close.md) was the one most worth a rule, and [now has one](late-successes.md). That ends the second row, and the third but for a death.
 
 ## The wrong guess
 

@@ -1,0 +1,41 @@
+# Late successes
+
+An end in error acknowledged nothing, which was a [false `safe`](bugs/verdicts-ok-after-a-close.md). [failed-requests.md](failed-requests.md) has the sources. No adapter was tried.
+
+## The rule
+
+| option | outcome |
+|---|---|
+| Only the oldest request can succeed, as rxe has one response in hand. | Rejected. One acknowledgement covers all requests before it, and the verbs set no number. |
+| Any request can, even one that arrives after the error. | Rejected for RC. No source suggests it, and a result that is served after the error does not land either. |
+| The oldest requests that were wholly served before the error can, until the first error completion. | Kept. It is one count, and the ordinary step of acknowledging. |
+
+Under `landing = ordered` an acknowledgement lands the result, so that setting no longer keeps a result from landing on a closed end.
+
+`srd` has no order, and we have no source on how EFA closes an end. So its rule is the widest: a request can be acknowledged for as long as it can fetch and return.
+That ends when the end is `drained`, which is narrower than on RC.
+
+A dead adapter still makes no `OK`, and `Assumes` says so where a test could tell.
+
+## Making it cheap
+
+| option | outcome |
+|---|---|
+| Search the step on every end that is closed. | Not built. It would give each such end late errors. |
+| Search it only where it [cannot move ahead of the error](../docs/design/merging.md#failed-requests). | Kept. |
+| Let a queue pair be explicit while a late success is possible. | Not built. |
+| A `close` pulls each number of served requests, where it pulled each number of acknowledged ones. An error completion conflicts with its request's acknowledgement, and is no step after it. | Kept. |
+
+## What it costs
+
+The `expect` lines of the examples, field bugs and benchmarks that have a `close` or a region keep their verdicts, and so do such jobs of both `middling.json`. Only these safe ones have more states:
+
+| protocol | before | after |
+|---|---|---|
+| the example `cursor-rewind`, 3 messages, a death | 102,750 | 105,872 |
+| that of the wide night, likewise | 57,847 | 59,992 |
+
+## Wrong guesses
+
+- We took an acknowledgement to be movable ahead of the error unless a test or a result could tell. But it can overrun a shared queue there, and not after a `poll`. The comparison with literal steps found that in the first 300 variants.
+- We first gave a closed `srd` end late errors only if it reads, as before. But its send can find a receive that is posted after the `close`, so its `OK` cannot move ahead. Reading found that, and no random variant had.
