@@ -14,6 +14,7 @@
 #include "coordinator/gate/gatekeeper.h"
 #include "coordinator/store/bookmarks.h"
 #include "coordinator/store/scrubber.h"
+#include "coordinator/store/stored_history.h"
 #include "net/address.h"
 #include "net/endpoint.h"
 
@@ -64,8 +65,10 @@ void run_coordinator(const CoordinatorOptions& options) {
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
   Peers peers(options.index, port);
   HighWater high_water(folder.data());
-  Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port);
   const KeptDatabases kept(folder);
+  Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port,
+                  {[&](LogPosition vouched) { return read_history(kept, vouched); },
+                   [&](LogPosition entry) { return lacks_entry(etcd, entry); }});
   Replicas replicas(options.index, etcd, high_water,
                     {[&](int member) { return peers.status(member).running; },
                      [&](int member, const nlohmann::json& request, Duration timeout) {
@@ -87,7 +90,8 @@ void run_coordinator(const CoordinatorOptions& options) {
               },
               [&] { return peers.furthest_vouched(); },
               [] { ask_for_restart("the others have given up an entry of the job log"); }});
-  Bookmarks bookmarks(cluster.coordinator_key(), log, [&] { gate.note_outlived(); });
+  Bookmarks bookmarks(cluster.coordinator_key(), log,
+                      [&](LogPosition missed) { gate.note_outlived(missed); });
   Allowance allowance([&] {
     return log.read(
         [&](const JobIndex& index) { return allowance_beside(index, options.store_quota_bytes); });

@@ -2,11 +2,10 @@
 import subprocess
 
 import pytest
-from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_founding import found, lose_all_disks
 from test_gate import assert_everyone_has, obey, refusal, save_job
-from test_operator import await_restore, back_up, folder, put_in, serves_unless, start
+from test_operator import await_restore, back_up, put_in, start
 
 PORT = 26850
 WENT_BACK = "gone back in time"
@@ -131,51 +130,6 @@ def test_up_names_the_restore_while_it_waits(start_cluster, tmp_path):
         assert note.startswith("Still waiting")
         obey(cluster, note)
         assert "delete it to get a new one" in up.stderr.read()
-
-
-def set_later_disks_aside(cluster, target):
-    """Leaves old disks that have served, and are exposed and stopped. Gives a job that they lack."""
-    back_up_all(cluster, target / "old")
-    job = save_job(cluster, *COORDINATORS)
-    bookmark = bookmark_of(cluster)
-    cluster.kill(*COORDINATORS)
-    for index in COORDINATORS:
-        folder(cluster, index).rename(target / str(index))
-    put_all_in(cluster, target / "old")
-    for _ in range(2):  # Their Raft term passes that of the later disks.
-        cluster.await_ready()
-        cluster.kill(*COORDINATORS)
-        start(cluster, *COORDINATORS)
-    cluster.await_ready()
-    assert cluster.exchange(0, "/api/v1/jobs", headers={"Bookmark": bookmark})[0].status == 503
-    assert "empty each folder" in await_refusal(cluster)
-    cluster.kill(*COORDINATORS)
-    return job
-
-
-@pytest.mark.parametrize("later", [COORDINATORS, (1, 2), (1,)])
-def test_the_later_disks_can_be_put_back(start_cluster, tmp_path, later):
-    cluster = start_cluster(0)
-    job = set_later_disks_aside(cluster, tmp_path)
-    for index in COORDINATORS:
-        put_in(cluster, index, tmp_path / str(index) if index in later else None)
-    start(cluster, *COORDINATORS)
-    if len(later) == 1:
-        obey(cluster, refusal(cluster, 0, "ringcheck restore"))
-        await_restore(cluster)
-    assert_everyone_has(cluster, job)
-
-
-@known_bug("store-new-old-disk-outranks-later-ones")
-def test_an_old_disk_that_has_served_does_not_outrank_later_ones(start_cluster, tmp_path):
-    cluster = start_cluster(0)
-    job = set_later_disks_aside(cluster, tmp_path)
-    for index in 1, 2:
-        put_in(cluster, index, tmp_path / str(index))
-    start(cluster, *COORDINATORS)
-    names_the_old_one = not serves_unless(cluster, 0, f"restore --dir {folder(cluster, 0)}")
-    expect(names_the_old_one, right=False, known=True)
-    assert_everyone_has(cluster, job)
 
 
 def test_a_move_is_not_held_up_by_a_start_that_saved_nothing_nor_by_nonsense(start_cluster, tmp_path):

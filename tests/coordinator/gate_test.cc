@@ -1053,6 +1053,82 @@ TEST(GateRound, GivesEachOfTwoFailingPartnersAChance) {
   EXPECT_EQ(started(disks, GateObstacle::kNone, {0, 2}, 11), (std::vector{1, 2}));
 }
 
+// A job log with a letter for each entry, which is its id. Capitals have saved something for a user.
+struct Branch {
+  std::string log;
+  uint64_t term = 0;
+
+  LogPosition at(size_t length) const {
+    return {length, length == 0 ? 0 : static_cast<uint64_t>(log[length - 1])};
+  }
+  LogPosition saved() const { return at(log.find_last_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") + 1); }
+  bool holds(LogPosition entry) const { return entry.length <= log.size() && at(entry.length) == entry; }
+};
+
+// Runs rounds until one starts a member, which it gives, or is stuck. The operator has run `restore`
+// everywhere.
+std::optional<GateOrder> settle(std::array<Branch, 3>& disks, LogPosition missed_by_first = {}) {
+  GateRound round(1000);
+  while (const std::optional<GateOrder> order = round.order()) {
+    if (order->kind >= kStartFirst) return order;
+    Branch& disk = disks.at(order->member);
+    if (order->sets_aside) {
+      disk = {};
+      return settle(disks, order->member == 0 ? LogPosition() : missed_by_first);
+    }
+    GateReport report{.disk = {7, disk.term, disk.log.size()},
+                      .restore_ms = 900,
+                      .standing = {.round_ms = 1 + order->member}};
+    if (order->member == 0) report.standing.missed = missed_by_first;
+    report.standing.outlived = report.standing.missed.length != 0;
+    if (order->compares) {
+      report.end = disk.at(disk.log.size());
+      report.saved = disk.saved();
+      std::ranges::copy_if(order->wanted, std::back_inserter(report.lacked),
+                           [&](LogPosition entry) { return !disk.holds(entry); });
+    }
+    round.advance(report);
+  }
+  EXPECT_EQ(round.obstacle(), GateObstacle::kForked);
+  return std::nullopt;
+}
+
+TEST(GateRound, GoesOnWithAnyThreeDisksOfATreeOfHistoriesIfAndOnlyIfOneHoldsAllThatWasSaved) {
+  const std::vector<Branch> tree = {{"A", 2},     {"Ab", 2},   {"AbC", 2},  {"AbCd", 3},
+                                    {"AbCdE", 7}, {"Af", 3},   {"Afg", 5},  {"AfgH", 5},
+                                    {"Abi", 3},   {"Abij", 9}, {"AbCk", 4}, {"AbCkL", 4}};
+  const size_t size = tree.size();
+  for (size_t choice = 0; choice < size * size * size; ++choice) {
+    const std::array before = {tree[choice % size], tree[choice / size % size], tree[choice / size / size]};
+    SCOPED_TRACE(fmt::format("{} {} {}", before[0].log, before[1].log, before[2].log));
+    const auto holds_all = [&](const Branch& one) {
+      return std::ranges::all_of(before, [&](const Branch& other) { return one.holds(other.saved()); });
+    };
+    std::array disks = before;
+    const std::optional<GateOrder> start = settle(disks);
+    ASSERT_EQ(start.has_value(), std::ranges::any_of(before, holds_all));
+    for (int member = 0; member < 3; ++member) {
+      const bool stays = !start || disks.at(start->member).log.starts_with(before.at(member).log);
+      ASSERT_EQ(disks.at(member).log, stays ? before.at(member).log : "");
+    }
+    ASSERT_TRUE(!start || holds_all(disks.at(start->member)));
+  }
+}
+
+TEST(GateRound, SetsAsideAnOldDiskThatHasOnlyHadElections) {
+  std::array<Branch, 3> disks = {{{"A", 9}, {"AB", 2}, {"AB", 2}}};
+  EXPECT_EQ(settle(disks).value().kind, kStartCold);
+  EXPECT_EQ(disks[0].log, "");
+}
+
+TEST(GateRound, NeedsARestoreIfTheLaterDisksLackTheBookmarkToo) {
+  for (const auto& [missed, kind] : {std::pair(LogPosition{2, 'B'}, kStartCold), {{3, 'C'}, kStartRestore}}) {
+    std::array<Branch, 3> disks = {{{"Ax", 9}, {"AB", 2}, {"AB", 2}}};
+    const GateOrder start = settle(disks, missed).value();
+    EXPECT_EQ(std::pair(start.kind, start.member), std::pair(kind, 1));
+  }
+}
+
 TEST(GateRound, StartsNobodyOnDisksOfTwoClusters) {
   EXPECT_TRUE(started({DiskReport{7, 2, 5}, {}, {8, 3, 10}}, GateObstacle::kMixedClusters).empty());
 }

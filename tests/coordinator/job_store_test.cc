@@ -526,7 +526,7 @@ TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {
 TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCounts) {
   submit("first");
   int alarms = 0;
-  Bookmarks here("key", replicas_[0]->log, [&] { ++alarms; });
+  Bookmarks here("key", replicas_[0]->log, [&](LogPosition) { ++alarms; });
   const std::string first = here.exchange("", "ada");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
   EXPECT_EQ(here.exchange(first, "ada"), first);  // Nobody would miss a tenure.
@@ -552,7 +552,7 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
   for (const Bookmark& lacked : {Bookmark{now.first_id, 0, now.number + 1, 1},
                                  {now.first_id, 0, now.number, now.id + 1},
                                  {now.first_id, 5, 1, now.first_id}}) {
-    Bookmarks judge("key", replicas_[0]->log, [&] { ++alarms; });
+    Bookmarks judge("key", replicas_[0]->log, [&](LogPosition) { ++alarms; });
     EXPECT_EQ(judge.exchange(sign("key", lacked), "ada"), "");
     EXPECT_THROW(judge.sync(), Refusal);
   }
@@ -562,7 +562,7 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
 TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {
   submit("first");
   const std::string bookmark = Bookmarks("key", replicas_[0]->log, {}).exchange("", "ada");
-  Bookmarks lagging("key", replicas_[2]->log, [] { ADD_FAILURE(); });
+  Bookmarks lagging("key", replicas_[2]->log, [](LogPosition) { ADD_FAILURE(); });
   EXPECT_EQ(lagging.exchange(bookmark, "ada"), "");
   replicas_[2]->log.start();
   lagging.sync();

@@ -4,6 +4,8 @@
 #include <compare>
 #include <cstdint>
 
+#include "coordinator/common/history.h"
+
 namespace ringcheck::coordinator {
 
 inline constexpr int kNoMember = -1;
@@ -18,6 +20,7 @@ struct Standing {
   bool behind = false;     // It came empty, or as a copy or an old image, and has not caught up since.
   bool outlived = false;   // A worker or a client has seen more of the job log than any disk holds.
   int64_t moved_ms = 0;    // This very disk was started as one of three copies, in a move that began then.
+  LogPosition missed{};    // With `outlived`: the entry that was seen.
 
   // A disk without notes cannot show that it is no copy.
   bool is_in_doubt() const { return behind || round_ms == 0; }

@@ -1,8 +1,11 @@
 #include "coordinator/gate/gate.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 #include <utility>
+
+#include "coordinator/gate/forks.h"
 
 namespace ringcheck::coordinator {
 
@@ -16,6 +19,7 @@ std::optional<GateOrder> GateRound::order() const {
   order.ticket = members_.at(order.member).ticket;
   order.round_ms = now_ms_;
   order.went_back = order.kind >= kStartFirst && went_back(order.member);
+  if (order.stamp) order.wanted = wanted_by_returning_disk();
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
     if (one.disk.restored_ms <= order.restored_ms) continue;
@@ -41,9 +45,35 @@ void GateRound::advance(const GateReport& report) {
     plan_.clear();
   } else if (plan_.empty() && phase_ == Phase::kSurvey) {
     plan_after_survey();
+  } else if (plan_.empty() && phase_ == Phase::kStopAll) {
+    plan_after_stops();
+  } else if (plan_.empty() && phase_ == Phase::kReadEnds) {
+    plan_stops(Phase::kCompare);
   } else if (plan_.empty() && phase_ == Phase::kCompare) {
-    plan_cold_start();
+    plan_after_comparing();
+  } else if (std::ranges::count_if(
+                 members_, [](const GateReport& one) { return one.running && !one.lacked.empty(); }) == 2) {
+    plan_stops(Phase::kStopAll);
   }
+}
+
+// A history forks only at a cold round.
+std::vector<LogPosition> GateRound::wanted_by_returning_disk() const {
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const GateReport& one = members_.at(member);
+    if (one.end.length != 0 && !is_lost(member) &&
+        one.standing.cold_ms != members_.at((member + 1) % kCoordinatorCount).standing.cold_ms)
+      return {one.end};
+  }
+  return {};
+}
+
+bool GateRound::is_usable(int member) const {
+  return !members_.at(member).disk.damaged && !members_.at(member).disk.empty();
+}
+
+bool GateRound::is_lost(int member) const {
+  return !is_usable(member) || members_.at(member).disk.restored_ms < last_restore_ms();
 }
 
 int64_t GateRound::last_restore_ms() const {
@@ -104,11 +134,7 @@ int64_t GateRound::move_to_go_on_with() const {
 
 void GateRound::plan_after_survey() {
   const auto running = std::ranges::count_if(members_, &GateReport::running);
-  if (running < 2 || is_outlived()) {
-    phase_ = Phase::kCompare;
-    plan_ = {{kStop, 0}, {kStop, 1}, {kStop, 2}};
-    return;
-  }
+  if (running < 2 || is_outlived()) return plan_stops(Phase::kStopAll);
   phase_ = Phase::kLast;
   const auto stamp = [](int member) { return GateOrder{.member = member, .stamp = true}; };
   if (running == kCoordinatorCount) {
@@ -134,6 +160,40 @@ void GateRound::plan_after_survey() {
            {kStartWarm, absent}};
 }
 
+void GateRound::plan_stops(Phase phase) {
+  phase_ = phase;
+  plan_.clear();
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    plan_.push_back({.kind = kStop,
+                     .member = member,
+                     .compares = phase != Phase::kStopAll && !is_lost(member),
+                     .wanted = entries_to_compare(members_)});
+  }
+}
+
+void GateRound::plan_after_stops() {
+  std::set<int64_t> rounds;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (!is_lost(member)) rounds.insert(members_.at(member).standing.round_ms);
+  }
+  if (rounds.size() > 1) return plan_stops(Phase::kReadEnds);
+  plan_cold_start();
+}
+
+void GateRound::plan_after_comparing() {
+  const std::optional<Fork> fork = find_fork(members_);
+  if (!fork) return plan_cold_start();
+  phase_ = Phase::kLast;
+  if (fork->heir == kNoMember) {
+    source_ = fork->stray;
+    obstacle_ = GateObstacle::kForked;
+  } else if (fork->heir_is_outlived) {
+    plan_cold_start(fork->heir);
+  } else {
+    plan_ = {{.kind = kStop, .member = fork->stray, .sets_aside = true}};
+  }
+}
+
 // A member counts as failing until it is started again, though its last failure may have been by chance, as
 // when an empty member starts before its partner listens. So if both are failing, a ticket, which is random,
 // decides.
@@ -142,35 +202,31 @@ int GateRound::choose_partner(int preferred, int other) const {
   return members_.at(other).failing && members_[0].ticket % 2 == 0 ? preferred : other;
 }
 
-void GateRound::plan_cold_start() {
+void GateRound::plan_cold_start(int heir) {
   phase_ = Phase::kLast;
   const auto disk = [&](int member) { return members_.at(member).disk; };
-  const auto usable = [&](int member) { return !disk(member).damaged && !disk(member).empty(); };
-  const auto lost = [&](int member) {
-    return !usable(member) || disk(member).restored_ms < last_restore_ms();
-  };
   const bool asked = std::ranges::any_of(members_, [](const GateReport& one) { return one.restore_ms != 0; });
-  const auto is_bad = [&](int member) { return lost(member) || went_back(member); };
+  const auto is_bad = [&](int member) { return is_lost(member) || went_back(member); };
   const auto doubtful = [&](int member) {
     return is_bad(member) || members_.at(member).standing.is_in_doubt();
   };
   std::array<int, kCoordinatorCount> ranking = {0, 1, 2};
   std::ranges::sort(ranking, std::greater(), [&](int member) {
     const GateReport& one = members_.at(member);
-    return std::tuple(usable(member), one.disk.restored_ms, one.disk.term, one.disk.index,
+    return std::tuple(member == heir, is_usable(member), one.disk.restored_ms, one.disk.term, one.disk.index,
                       one.restore_ms != 0, !one.failing, -member);
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
   const bool nothing_is_missed = !is_outlived() && std::ranges::any_of(ranking, [&](int member) {
-    return usable(member) && reaches(member, furthest_seen());
+    return is_usable(member) && reaches(member, furthest_seen());
   });
   // Only the operator can tell three backups of one moment from a cluster that was copied to other machines.
   int64_t moved_ms = 0;
   if (doubts >= 2 && !asked && std::ranges::none_of(ranking, is_bad))
     moved_ms = doubts == kCoordinatorCount ? now_ms_ : move_to_go_on_with();
   // The first round was cut short for this disk. Two that are empty now may have gone on, and given out ids.
-  const bool unborn = !lost(best) && !disk(best).has_had_a_leader() && nothing_is_missed &&
+  const bool unborn = !is_lost(best) && !disk(best).has_had_a_leader() && nothing_is_missed &&
                       !disk(second).damaged && !disk(worst).damaged;
   const bool others_are_empty = disk(second).empty() && disk(worst).empty();
 
@@ -179,9 +235,9 @@ void GateRound::plan_cold_start() {
   } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0)) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
     plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved_ms = moved_ms},
-              partner, lost(partner));
+              partner, is_lost(partner));
   } else {
-    plan_restore(usable(best) && disk(best).has_had_a_leader() ? best : kNoMember);
+    plan_restore(is_usable(best) && disk(best).has_had_a_leader() ? best : kNoMember);
   }
 }
 

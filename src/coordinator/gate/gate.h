@@ -16,6 +16,9 @@
 //   restore  As cold, but two disks are lost or have gone back, or all were outlived (store/bookmarks.h).
 //            The best starts only on the operator's word. From then on, a disk from before it counts as lost.
 //
+// Old disks that have served have a history of their own, and Raft's terms say nothing between two of those.
+// So disks that were last started by different rounds first compare their job logs (forks.h).
+//
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
 // true when that member obeys, and a late order does nothing. Any failure ends a round. All that it
@@ -74,6 +77,10 @@ struct GateOrder {
   int64_t cold_ms = 0;
   int64_t moved_ms = 0;    // As in Standing.
   bool went_back = false;  // Its log was seen to go further.
+  // These three are no kinds of their own, since an older release takes an unknown kind for a start.
+  bool compares = false;              // For kStop: it reads its job log.
+  std::vector<LogPosition> wanted{};  // With that or `stamp`: it says which of these it lacks.
+  bool sets_aside = false;            // For kStop: it moves its data away, and so is empty.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -94,12 +101,17 @@ struct GateReport {
   Standing standing;
   uint64_t log_length = 0;  // After kStop. It is more than `disk` says, if it is failing.
   Sightings seen{};
+  // As in History, after a stop that compares. A warm stop gives an `end`, unless a cold round has seen the
+  // disk.
+  LogPosition end{};
+  LogPosition saved{};
+  std::vector<LogPosition> lacked{};
 
   auto operator<=>(const GateReport&) const = default;
 };
 
 // Why a round that reached everyone still started nobody.
-enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDisksLost, kNoCluster };
+enum class GateObstacle : uint8_t { kNone, kNoLeaderYet, kMixedClusters, kTwoDisksLost, kNoCluster, kForked };
 
 // One round. Send order() to its member and pass the answer to advance(), until there is no order. If an
 // order fails or its answer is late, drop the round.
@@ -110,15 +122,23 @@ class GateRound {
   std::optional<GateOrder> order() const;
   void advance(const GateReport& report);
   GateObstacle obstacle() const { return obstacle_; }
-  int source() const { return source_; }  // With the last two: the disk for the operator's word, if any.
+  int source() const {
+    return source_;
+  }  // The disk for the operator's word, if any, or the odd one of a fork.
 
   auto operator<=>(const GateRound&) const = default;
 
  private:
-  enum class Phase : uint8_t { kSurvey, kCompare, kLast };
+  enum class Phase : uint8_t { kSurvey, kStopAll, kReadEnds, kCompare, kLast };
 
   void plan_after_survey();
-  void plan_cold_start();
+  void plan_stops(Phase phase);
+  void plan_after_stops();
+  void plan_after_comparing();
+  std::vector<LogPosition> wanted_by_returning_disk() const;
+  bool is_usable(int member) const;
+  bool is_lost(int member) const;
+  void plan_cold_start(int heir = kNoMember);
   void plan_founding(const std::array<int, kCoordinatorCount>& ranking);
   void plan_restore(int source);
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);

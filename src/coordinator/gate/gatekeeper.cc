@@ -38,7 +38,8 @@ bool may_have_lost_its_end(const DiskReport& log, const HighWaterMark& mark, con
 }  // namespace
 
 Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credentials, EtcdProcess& process,
-                       const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port)
+                       const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port,
+                       JobLogReader job_log)
     : index_(index),
       folder_(folder),
       new_keys_file_(credentials / kNewKeysFile),
@@ -47,6 +48,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credenti
       high_water_(high_water),
       peers_(peers),
       port_(port),
+      job_log_(std::move(job_log)),
       witness_(index, folder, etcd, peers),
       self_{.ticket = net::random_id()},
       stop_timeout_(kFirstStopTimeout) {
@@ -275,11 +277,14 @@ void Gatekeeper::note_failed_sync() {
   process_.stop();
 }
 
-void Gatekeeper::note_outlived() {
+void Gatekeeper::note_outlived(LogPosition missed) {
   const std::lock_guard lock(mutex_);
   try {
     process_.stop();
-    amend([](Standing& standing) { standing.outlived = true; });
+    amend([&](Standing& standing) {
+      standing.outlived = true;
+      standing.missed = std::max(standing.missed, missed);
+    });
     stop_etcd(false);
   } catch (const std::system_error& error) {
     spdlog::error("{}", error.what());
@@ -289,18 +294,23 @@ void Gatekeeper::note_outlived() {
 GateReport Gatekeeper::obey(const GateOrder& order) {
   const std::unique_lock lock(mutex_, std::chrono::system_clock::now() + 200ms);
   if (!lock) throw std::runtime_error("an earlier order is still being carried out");
+  if (has_given_way_) throw std::runtime_error("this coordinator is starting afresh");
   look_after_etcd();
   if (!no_receipt_is_left_) throw std::runtime_error("a peer may still hold a receipt");
   if (!order.applies_to(self_.ticket)) throw std::runtime_error("the ticket is out of date");
 
+  self_.lacked.clear();
   if (order.kind == GateOrder::Kind::kStop) {
     stop_etcd(order.warm);
+    if (order.compares) compare(order.wanted);
+    if (order.sets_aside) give_way();
   } else if (order.kind == GateOrder::Kind::kBarrier) {
     change_leader_and_write(etcd_, order.partner);
   } else if (order.kind != GateOrder::Kind::kSurvey) {
     start_on_order(order);
   } else if (self_.running && order.stamp) {
     amend([&](Standing& standing) { standing.round_ms = order.round_ms; });
+    std::ranges::copy_if(order.wanted, std::back_inserter(self_.lacked), job_log_.running_lacks);
   } else if (self_.running) {
     survey_etcd();
   }
@@ -348,11 +358,45 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = status().failing};
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
+  const HighWaterMark mark = high_water_.on_disk();
+  if (!benched_) self_.end = {mark.entries, mark.last_id};
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
-  if (const HighWaterMark mark = high_water_.on_disk(); self_.failing && !disk_lost_ && mark.entries > 0) {
+  if (self_.failing && !disk_lost_ && mark.entries > 0) {
     std::tie(self_.disk.term, self_.disk.index) = std::pair(mark.raft_term, mark.raft_index);
   }
+}
+
+void Gatekeeper::compare(const std::vector<LogPosition>& wanted) {
+  const WalReport log = read_disk();
+  if (disk_lost_ || !unreadable_.empty()) return;
+  const HighWaterMark mark = high_water_.on_disk();
+  if (!history_ || history_->first != log)
+    history_.emplace(log, job_log_.read_stopped({mark.entries, mark.last_id}));
+  const History& history = history_->second;
+  self_.end = history.end;
+  self_.saved = history.saved;
+  std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
+                       [&](LogPosition entry) { return history.lacks(entry); });
+}
+
+// What this disk has seen of the others, and all that this process has read, are of the history that ends
+// here.
+void Gatekeeper::give_way() {
+  spdlog::warn("this disk has served apart from another, which holds all that it has saved");
+  witness_.retire();
+  move_data_to(folder_.damaged_data());
+  has_given_way_ = true;
+  ask_for_restart("its job store was set aside");
+}
+
+void Gatekeeper::move_data_to(const fs::path& aside) {
+  spdlog::warn("this disk's job store cannot be used; it moves to {}, and the others will refill it",
+               aside.string());
+  fs::remove_all(aside);
+  fs::rename(folder_.data(), aside);
+  process_.forget_failures();
+  condemned_ = false;
 }
 
 void Gatekeeper::read_words() {
@@ -388,15 +432,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   // etcd would take a log without entries for that of a member with no peers, so that goes too. So does the
   // log of a first round that is being repeated, since it has another cluster's id.
   const bool is_blank = self_.disk.empty() || (order.kind == kStartFirst && !self_.disk.has_had_a_leader());
-  if ((discard || is_blank) && fs::exists(folder_.data())) {
-    const fs::path aside = is_blank ? folder_.path() / "etcd.empty" : folder_.damaged_data();
-    spdlog::warn("this disk's job store cannot be used; it moves to {}, and the others will refill it",
-                 aside.string());
-    fs::remove_all(aside);
-    fs::rename(folder_.data(), aside);
-    process_.forget_failures();
-    condemned_ = false;
-  }
+  if ((discard || is_blank) && fs::exists(folder_.data()))
+    move_data_to(is_blank ? folder_.path() / "etcd.empty" : folder_.damaged_data());
   // The index in memory is ahead of a restored log, unless that log is this member's own.
   const HighWaterMark remembered = high_water_.mark();
   if (remembered.entries > 0 && remembered.restored_ms < order.restored_ms &&
@@ -444,6 +481,7 @@ void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<ui
            .disk = {.cluster = self_.disk.cluster, .restored_ms = mark.restored_ms}};
   proof_.reset();
   word_.reset();
+  history_.reset();
   disk_lost_ = false;
   process_.start(seed);
 }

@@ -27,8 +27,15 @@ namespace ringcheck::coordinator {
 
 class Gatekeeper {
  public:
+  // As in store/stored_history.h.
+  struct JobLogReader {
+    std::function<History(LogPosition vouched)> read_stopped;
+    std::function<bool(LogPosition)> running_lacks;
+  };
+
   Gatekeeper(int index, const Folder& folder, const std::filesystem::path& credentials, EtcdProcess& process,
-             const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port);
+             const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port,
+             JobLogReader job_log);
 
   void start();
 
@@ -41,7 +48,7 @@ class Gatekeeper {
 
   // A worker or a client has seen more of the job log than the disks hold. Stops etcd, and notes that on the
   // disk. No round starts it again, other than a restore.
-  void note_outlived();
+  void note_outlived(LogPosition missed);
 
   // The gate's part of this coordinator's status.
   PeerStatus status() const;
@@ -64,6 +71,9 @@ class Gatekeeper {
   void survey_etcd();
   void retry_if_shut_for_long();
   void stop_etcd(bool keeps_proof);
+  void compare(const std::vector<LogPosition>& wanted);
+  void give_way();
+  void move_data_to(const std::filesystem::path& aside);
   void read_words();
   bool has_new_keys() const;
   void spend_founding_words();
@@ -81,6 +91,7 @@ class Gatekeeper {
   HighWater& high_water_;
   const Peers& peers_;
   PeerPort& port_;
+  const JobLogReader job_log_;
   Witness witness_;
 
   std::timed_mutex mutex_;
@@ -91,6 +102,8 @@ class Gatekeeper {
   bool no_receipt_is_left_ = false;
   bool benched_ = false;  // As on the disk, which may have refused the note.
   bool condemned_ = false;
+  bool has_given_way_ = false;
+  std::optional<std::pair<WalReport, History>> history_;  // A gate that stays shut asks again and again.
   std::string unreadable_;  // Why the log could not be read the last time, if so.
   Clock::time_point started_at_;
   Clock::time_point shut_since_;

@@ -122,10 +122,8 @@ std::string Peers::command(const char* name, int member) const {
 }
 
 std::string Peers::advice_to_restore(int source) const {
-  // An old disk that has served since may outrank the later ones.
   if (source != kNoMember && is_outlived()) {
-    return "; put the later disks back and empty each folder that has none, or give up what only they held "
-           "with " +
+    return "; put back any later disk that is not here, or give up what only those held with " +
            command("restore", source);
   }
   if (source != kNoMember) {
@@ -141,6 +139,13 @@ std::string Peers::advice() const {
   const GateObstacle obstacle = rounds.obstacle;
   if (obstacle == GateObstacle::kMixedClusters) {
     return "; their folders come from different clusters, so empty the one that does not belong";
+  }
+  if (obstacle == GateObstacle::kForked) {
+    return fmt::format(
+        "; the disk of coordinator {} has served apart from another, and each has saved what the other "
+        "lacks. "
+        "Only one history can go on, so move either that folder or the other two to a safe place",
+        rounds.source);
   }
   if (obstacle == GateObstacle::kTwoDisksLost) return advice_to_restore(rounds.source);
   if (obstacle == GateObstacle::kNoCluster) {

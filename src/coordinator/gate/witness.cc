@@ -27,6 +27,11 @@ void Witness::start() {
   });
 }
 
+void Witness::retire() {
+  thread_ = {};
+  std::filesystem::remove(path_);
+}
+
 Sighting Witness::own() const {
   const std::lock_guard lock(mutex_);
   return own_;

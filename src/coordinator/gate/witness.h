@@ -19,6 +19,9 @@ class Witness {
 
   void start();
 
+  // Deletes the notes, and makes no more. Throws std::system_error.
+  void retire();
+
   Sighting own() const;  // By this process; empty until its etcd has answered.
   Sightings seen() const;
 

@@ -58,7 +58,7 @@ void Bookmarks::sync() {
     if (log_.lacks(bookmark)) {
       spdlog::error("the disks have gone back in time: {} has seen an entry {} that the job log lacks",
                     printable(holder), bookmark.number);
-      went_back_();
+      went_back_({bookmark.number, bookmark.id});
       throw Refusal(kUnavailable, "the coordinators' disks have gone back in time");
     }
     const std::lock_guard lock(mutex_);

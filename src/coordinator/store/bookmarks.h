@@ -23,7 +23,7 @@ namespace ringcheck::coordinator {
 class Bookmarks {
  public:
   // `went_back` is called, on any thread, whenever the log is found to lack a bookmark.
-  Bookmarks(std::string coordinator_key, JobLog& log, std::function<void()> went_back)
+  Bookmarks(std::string coordinator_key, JobLog& log, std::function<void(LogPosition)> went_back)
       : key_(std::move(coordinator_key)), log_(log), went_back_(std::move(went_back)) {}
 
   // From now on, bookmarks that are in doubt are judged without a call of sync().
@@ -43,7 +43,7 @@ class Bookmarks {
 
   const std::string key_;
   JobLog& log_;
-  const std::function<void()> went_back_;
+  const std::function<void(LogPosition)> went_back_;
   mutable std::mutex mutex_;
   std::map<Bookmark, std::string> in_doubt_;  // With who showed each.
   std::jthread judge_;

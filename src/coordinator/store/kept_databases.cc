@@ -12,7 +12,6 @@
 
 #include "base/durable_file.h"
 #include "coordinator/common/small_file.h"
-#include "coordinator/etcd/etcd_client.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -48,10 +47,9 @@ std::optional<KeyValue> message_at(std::string_view bytes) {
   return KeyValue{std::string(key), std::string(bytes.substr(0, *value_bytes))};
 }
 
-std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::Paths& files,
-                                                          const std::string& prefix) {
+void visit_values(const KeptDatabases::Paths& files, const std::string& prefix,
+                  const std::function<void(const KeyValue&)>& visit) {
   constexpr size_t kBeforeKey = 2;  // Its tag and its length.
-  std::map<std::string, std::vector<std::string>> found;
   std::string buffer;
   for (const fs::path& path : files) {
     const uint64_t file_bytes = fs::file_size(path);
@@ -64,12 +62,19 @@ std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::P
       const std::string_view block(buffer.data(), file.gcount());
       for (size_t at = block.find(prefix, kBeforeKey); at < kBlockBytes + kBeforeKey;
            at = block.find(prefix, at + 1)) {
-        std::optional<KeyValue> pair = message_at(block.substr(at - kBeforeKey));
-        if (pair && std::ranges::count(found[pair->key], pair->value) == 0)
-          found[pair->key].push_back(std::move(pair->value));
+        const std::optional<KeyValue> pair = message_at(block.substr(at - kBeforeKey));
+        if (pair && pair->key.starts_with(prefix)) visit(*pair);
       }
     }
   }
+}
+
+std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::Paths& files,
+                                                          const std::string& prefix) {
+  std::map<std::string, std::vector<std::string>> found;
+  visit_values(files, prefix, [&](const KeyValue& pair) {
+    if (std::ranges::count(found[pair.key], pair.value) == 0) found[pair.key].push_back(pair.value);
+  });
   return found;
 }
 
@@ -121,12 +126,25 @@ std::map<std::string, std::vector<std::string>> KeptDatabases::salvage(const std
   return values_in(replaced(), prefix);
 }
 
-std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) const {
-  Paths files = replaced();
+KeptDatabases::Paths KeptDatabases::log_files() const {
+  Paths files;
   for (const fs::path& file : fs::directory_iterator(wal_)) {
     if (file.extension() == ".wal") files.push_back(file);
   }
+  return files;
+}
+
+std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) const {
+  Paths files = replaced();
+  std::ranges::copy(log_files(), std::back_inserter(files));
   return values_in(files, key)[key];
+}
+
+void KeptDatabases::visit_present(const std::string& prefix,
+                                  const std::function<void(const KeyValue&, bool is_applied)>& visit) const {
+  if (fs::exists(database_))
+    visit_values({database_}, prefix, [&](const KeyValue& pair) { visit(pair, true); });
+  visit_values(log_files(), prefix, [&](const KeyValue& pair) { visit(pair, false); });
 }
 
 }  // namespace ringcheck::coordinator

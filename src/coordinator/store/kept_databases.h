@@ -9,11 +9,13 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "coordinator/common/folder.h"
+#include "coordinator/etcd/etcd_client.h"
 
 namespace ringcheck::coordinator {
 
@@ -43,7 +45,12 @@ class KeptDatabases {
   // be those of writes that failed.
   std::vector<std::string> salvage_entry(const std::string& key) const;
 
+  // Shows such values from the present database, which are applied, and from etcd's own log.
+  void visit_present(const std::string& prefix,
+                     const std::function<void(const KeyValue&, bool is_applied)>& visit) const;
+
  private:
+  Paths log_files() const;
   Paths names() const;
   bool is_present(const std::filesystem::path& name) const;
 

@@ -61,7 +61,7 @@ LogReading chain_after(LogPosition end, std::vector<KeyValue> pairs) {
 
 }  // namespace
 
-std::string entry_key(uint64_t number) { return fmt::format("log/{:012}", number); }
+std::string entry_key(uint64_t number) { return fmt::format("{}{:012}", kEntryPrefix, number); }
 
 Replicas::Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links)
     : index_(index),

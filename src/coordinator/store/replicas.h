@@ -17,6 +17,7 @@
 #include <optional>
 #include <vector>
 
+#include "coordinator/common/history.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/store/page_size.h"
@@ -24,13 +25,8 @@
 
 namespace ringcheck::coordinator {
 
+inline constexpr std::string_view kEntryPrefix = "log/";
 std::string entry_key(uint64_t number);
-
-// The end of the first `length` entries of the job log.
-struct LogPosition {
-  uint64_t length = 0;
-  uint64_t last_id = 0;
-};
 
 struct StoredEntry {
   KeyValue stored;

@@ -1,0 +1,60 @@
+#include "coordinator/gate/forks.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace ringcheck::coordinator {
+namespace {
+
+bool disk_lacks(const GateReport& one, LogPosition entry) {
+  return std::ranges::count(one.lacked, entry) > 0;
+}
+
+auto raft_rank(const GateReport& one) { return std::pair(one.disk.term, one.disk.index); }
+
+// Within one history, the better log holds what the other knows to be committed. A member that is failing
+// understates its log.
+bool outranks_without(const GateReport& one, const GateReport& other) {
+  return disk_lacks(one, other.end) && !other.failing && raft_rank(one) >= raft_rank(other);
+}
+
+bool are_apart(const GateReport& one, const GateReport& other) {
+  return one.end.length != 0 && other.end.length != 0 &&
+         ((disk_lacks(one, other.end) && disk_lacks(other, one.end)) || outranks_without(one, other) ||
+          outranks_without(other, one));
+}
+
+}  // namespace
+
+std::vector<LogPosition> entries_to_compare(const GateReports& disks) {
+  std::vector<LogPosition> entries;
+  for (const GateReport& one : disks) {
+    if (one.end.length != 0) entries.insert(entries.end(), {one.end, one.saved, one.standing.missed});
+  }
+  return entries;
+}
+
+std::optional<Fork> find_fork(const GateReports& disks) {
+  std::vector<std::pair<int, int>> pairs;
+  for (int stray = 0; stray < kCoordinatorCount; ++stray) {
+    for (int heir = 0; heir < kCoordinatorCount; ++heir) {
+      if (are_apart(disks.at(stray), disks.at(heir))) pairs.emplace_back(stray, heir);
+    }
+  }
+  if (pairs.empty()) return std::nullopt;
+  const auto holds_all = [&](int member) {
+    return std::ranges::none_of(
+        disks, [&](const GateReport& other) { return disk_lacks(disks.at(member), other.saved); });
+  };
+  // If either history would do, the one with two disks goes on, since that takes no restore.
+  const auto [stray, heir] = std::ranges::max(pairs, {}, [&](const std::pair<int, int>& pair) {
+    const GateReport& kept = disks.at(pair.second);
+    return std::tuple(holds_all(pair.second),
+                      std::ranges::count(pairs, pair.first, &std::pair<int, int>::first), raft_rank(kept),
+                      kept.restore_ms != 0);
+  });
+  if (!holds_all(heir)) return Fork{stray};
+  return Fork{stray, heir, disk_lacks(disks.at(heir), disks.at(stray).standing.missed)};
+}
+
+}  // namespace ringcheck::coordinator
