@@ -6,20 +6,20 @@
 #include <iomanip>
 #include <utility>
 
+#include "base/service_limits.h"
+
 namespace ringcheck {
 namespace {
 
-constexpr int kLongestBookmarkBytes = 200;
-
 bool may_be_bookmark(const std::string& text) {
-  return !text.empty() && text.size() < kLongestBookmarkBytes &&
+  return !text.empty() && text.size() < kMaxBookmarkBytes &&
          std::ranges::all_of(text, [](unsigned char c) { return std::isalnum(c) != 0 || c == '.'; });
 }
 
 }  // namespace
 
 BookmarkFile::BookmarkFile(std::filesystem::path path) : path_(std::move(path)) {
-  std::ifstream(path_) >> std::setw(kLongestBookmarkBytes) >> text_;
+  std::ifstream(path_) >> std::setw(kMaxBookmarkBytes) >> text_;
   if (!may_be_bookmark(text_)) text_.clear();
 }
 

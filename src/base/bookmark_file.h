@@ -14,7 +14,7 @@ class BookmarkFile {
   // With an empty path, the bookmark lasts as long as this object.
   explicit BookmarkFile(std::filesystem::path path);
 
-  // Empty if there is none. Otherwise a short line of letters, digits and dots.
+  // Empty if there is none. Otherwise a line of letters, digits and dots.
   const std::string& text() const { return text_; }
 
   // Ignores what cannot be a bookmark.

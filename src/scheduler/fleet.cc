@@ -6,6 +6,7 @@
 
 #include "base/build_id.h"
 #include "base/printable.h"
+#include "base/service_limits.h"
 
 namespace ringcheck {
 namespace {
@@ -72,8 +73,8 @@ void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
   auto& [stage, holder, bookmark, reader, orphan_until_ms] = links_.at(link);
-  const auto first_line = [&] {
-    const net::ByteView start = frame.first(std::min(frame.size(), kLongestNameBytes));
+  const auto first_line = [&](size_t most_bytes = kLongestNameBytes) {
+    const net::ByteView start = frame.first(std::min(frame.size(), most_bytes));
     return std::string(start.begin(), std::ranges::find(start, '\n'));
   };
   if (stage == Stage::kOtherBuild) {
@@ -84,7 +85,7 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
     holder = "the worker " + first_line();
   } else if (stage == Stage::kUnshown) {
     stage = Stage::kNamed;
-    bookmark = first_line();
+    bookmark = first_line(kMaxBookmarkBytes);
     beat_on(link, links_.at(link));
   } else if (const auto message = reader.take(frame); scheduler) {
     scheduler->receive(link, message ? fleet::decode_from_worker(*message) : fleet::Pulse{});

@@ -559,6 +559,28 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
   EXPECT_EQ(alarms, 3);
 }
 
+TEST_F(Store, ABookmarkCarriesTheLastRevocationsThatFitAndUndoesNoUndo) {
+  submit("first");
+  Bookmarks bookmarks("key", replicas_[0]->log, {});
+  std::vector<WorkerRevocation> orders;
+  for (int i = 0; i < 300; ++i)
+    orders.push_back(
+        {fmt::format("rack{}-w{}.example.org:7420", i % 7, i), {content_hash(std::to_string(i))}});
+  store(0).revoke(orders);
+  const std::string shown = bookmarks.exchange("", "ada");
+  EXPECT_LT(shown.size(), kMaxBookmarkBytes);
+  const auto carried = decode_entry(replicas_[0]->log.bookmark().bars).change.revoked_workers;
+  EXPECT_GE(carried.size(), 50);
+  EXPECT_EQ(carried.back().name, orders.back().name);
+
+  store(0).revoke(std::vector<WorkerRevocation>{{.name = orders.back().name, .undo = true}});
+  EXPECT_NE(bookmarks.exchange(shown, "ada"), "");
+  bookmarks.sync();
+  EXPECT_EQ(
+      replicas_[0]->log.read([](const JobIndex& index) { return index.revoked_workers().names.size(); }),
+      299);
+}
+
 TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {
   submit("first");
   const std::string bookmark = Bookmarks("key", replicas_[0]->log, {}).exchange("", "ada");

@@ -97,6 +97,21 @@ TEST_F(Voiding, AnyRevocationVoidsAReusedSafeWhoseSourceIsLost) {
   EXPECT_THAT(index.unfinished(), IsEmpty());
 }
 
+TEST_F(Voiding, NoSafeFromBeforeARestoreIsReused) {
+  end(add("a"), "safe", {bad});
+  end(add("b"), "violation", {bad});
+  index.apply({.restores = {{100}, {0}}});  // A cold round only moves the ids on.
+  EXPECT_NE(index.reusable("a", ""), nullptr);
+  index.apply({.restores = {{100}, {200}}});
+  revoke({.name = "another"});
+  EXPECT_EQ(index.reusable("a", ""), nullptr);
+  EXPECT_NE(index.reusable("b", ""), nullptr);
+  revoke({.name = bad.name});
+  end(1, "safe", {good});
+  index.apply({.restores = {{300}, {200}}});
+  EXPECT_NE(index.reusable("a", ""), nullptr);
+}
+
 TEST_F(Voiding, TheyRunThemselvesIfItGetsNone) {
   end(add("a"), "safe", {bad});
   const JobId second = reuse("a");

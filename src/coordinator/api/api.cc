@@ -101,7 +101,7 @@ Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& l
       store_(store),
       peers_(peers),
       leadership_(leadership),
-      revocations_(folder.path() / "revocations", log, peers, port),
+      revocations_(folder.path() / "revocations", log, bookmarks, peers, port),
       views_(log, store, leadership),
       reports_(log, store, views_, texts),
       allowance_(allowance) {}

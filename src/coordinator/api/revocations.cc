@@ -16,15 +16,19 @@ std::optional<std::string> revocations_text(const JobIndex& index) {
 
 }  // namespace
 
-Revocations::Revocations(std::filesystem::path file, JobLog& log, const Peers& peers, PeerPort& port)
-    : file_(std::move(file)), log_(log), peers_(peers), port_(port) {
+Revocations::Revocations(std::filesystem::path file, JobLog& log, Bookmarks& bookmarks, const Peers& peers,
+                         PeerPort& port)
+    : file_(std::move(file)), log_(log), bookmarks_(bookmarks), peers_(peers), port_(port) {
   port.handle("revoked", 2, [this, &log](const nlohmann::json& user) {
     log.sync();
     return nlohmann::json(before_ms(user));
   });
   std::ifstream input(file_, std::ios::binary);
   const std::string copy(std::istreambuf_iterator<char>(input), {});
-  if (head_of_entry(copy)) remembered_.apply(decode_entry(copy).change);
+  if (head_of_entry(copy)) {
+    remembered_.apply(decode_entry(copy).change);
+    bookmarks.recall(copy);
+  }
   keeper_ = std::jthread([this](const std::stop_token& stop) { keep_copy(stop); });
 }
 
@@ -50,7 +54,7 @@ void Revocations::keep_copy(const std::stop_token& stop) const {
   for (uint64_t length = 0; !stop.stop_requested(); log_.await_change(length, 1s)) {
     length = log_.length();
     const uint64_t count = log_.read([](const JobIndex& index) { return index.revocation_count(); });
-    if (!log_.caught_up() || count == copied_count) continue;
+    if (!log_.caught_up() || count == copied_count || (!copied_count && !bookmarks_.holds(copy))) continue;
     const std::string bytes = log_.read(revocations_text).value_or(copy);
     try {
       if (bytes != copy) write_durably(file_, bytes, 0600);

@@ -1,18 +1,20 @@
 // Which tokens are void. A coordinator that starts without a majority cannot read the job log, so it keeps a
-// copy of the revocations in a file, and goes by that too until it has caught up. Thread-safe.
+// copy of the revocations in a file, and goes by that too until it has caught up. The copy also has those of
+// workers, in case the log loses one. Thread-safe.
 #pragma once
 
 #include <filesystem>
 #include <thread>
 
 #include "coordinator/gate/peers.h"
-#include "coordinator/store/job_log.h"
+#include "coordinator/store/bookmarks.h"
 
 namespace ringcheck::coordinator {
 
 class Revocations {
  public:
-  Revocations(std::filesystem::path file, JobLog& log, const Peers& peers, PeerPort& port);
+  Revocations(std::filesystem::path file, JobLog& log, Bookmarks& bookmarks, const Peers& peers,
+              PeerPort& port);
 
   // The user's tokens that were issued before this time are void.
   int64_t before_ms(const std::string& user) const;
@@ -24,6 +26,7 @@ class Revocations {
 
   const std::filesystem::path file_;
   const JobLog& log_;
+  Bookmarks& bookmarks_;
   const Peers& peers_;
   PeerPort& port_;
   JobIndex remembered_;

@@ -6,13 +6,16 @@
 //
 // Bookmarks are signed with coordinator.key, so nonsense and those of other keys count as none. So do those
 // from before the last restore or founding. One restore therefore ends the hold of all bookmarks.
-// Thread-safe.
+//
+// A bookmark also carries the last revocations of workers, and those outlast any restore: what the log lacks
+// of them is saved again. An undo is not, since it might come after a newer revocation. Thread-safe.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <thread>
 
@@ -33,6 +36,12 @@ class Bookmarks {
   // yet; the next sync() then judges it. It does not wait.
   std::string exchange(const std::string& shown, const std::string& holder);
 
+  // The next sync() saves what the log lacks of the revocations of workers in this encoded entry.
+  void recall(const std::string& bars);
+
+  // Whether the log has them all.
+  bool holds(const std::string& bars);
+
   // As JobLog::sync(), but it also throws Refusal if the log lacks a bookmark that was shown before the call.
   void sync();
 
@@ -46,6 +55,7 @@ class Bookmarks {
   const std::function<void(LogPosition)> went_back_;
   mutable std::mutex mutex_;
   std::map<Bookmark, std::string> in_doubt_;  // With who showed each.
+  std::set<std::string> held_ = {""};         // Each worker shows the same ones every second.
   std::jthread judge_;
 };
 

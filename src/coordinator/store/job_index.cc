@@ -41,10 +41,11 @@ void JobIndex::apply(Change change) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
   }
-  revocation_count_ += change.revocations.size() + change.restores.size();
+  revocation_count_ += change.revocations.size() + change.restores.size() + change.revoked_workers.size();
   for (const Revocation& revocation : change.revocations) {
     revoked_[revocation.user] = std::max(revoked_[revocation.user], revocation.before_ms);
   }
+  if (!change.restores.empty() && change.restores.back().at_ms != last_restore_.at_ms) note_restore();
   for (const Restore& restore : change.restores) {
     last_restore_ = {restore.at_ms, restore.asked_ms};
     last_id_ = std::max<JobId>(last_id_, restore.at_ms);
@@ -103,20 +104,31 @@ void JobIndex::end(SavedResult ending) {
     job.searched_by = std::make_shared<const std::vector<const WorkerIdentity*>>(std::move(workers));
   }
   job.ending = std::move(ending);
+  job.may_be_void = source != nullptr && source->may_be_void;
   if (void_if_revoked(job)) return;
   offer_for_reuse(job);
   release_followers(job);
 }
 
 void JobIndex::offer_for_reuse(const Job& job) {
-  if (!job.ending || !is_decided(*job.ending) || job.ending->other_text) return;
+  if (!job.ending || !is_decided(*job.ending) || job.ending->other_text || job.may_be_void) return;
   for (const std::string& hash : {job.submission.identity, job.submission.meaning}) {
     if (!hash.empty()) by_identity_.emplace(paired(hash, job.ending->build), job.submission.job);
   }
 }
 
+void JobIndex::note_restore() {
+  by_identity_.clear();
+  for (Job& job : jobs_) {
+    job.may_be_void = job.ending && job.ending->verdict == "safe";
+    offer_for_reuse(job);
+  }
+}
+
 void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
-  for (const auto& [name, ids, undo] : revocations) {
+  for (const WorkerRevocation& revocation : revocations) {
+    const auto& [name, ids, undo, at_ms] = revocation;
+    if (!undo) bars_.push_back(revocation);
     revoked_workers_.ids.insert(ids.begin(), ids.end());
     if (undo) revoked_workers_.names.erase(name);
     if (!undo && !name.empty()) revoked_workers_.names.insert(name);
@@ -212,7 +224,7 @@ const SavedResult* JobIndex::reusable(const std::string& identity, std::string_v
 }
 
 Change JobIndex::revocations() const {
-  Change change{.restores = {last_restore_}};
+  Change change{.restores = {last_restore_}, .revoked_workers = bars_};
   for (const auto& [user, before_ms] : revoked_) change.revocations.push_back({user, before_ms});
   return change;
 }

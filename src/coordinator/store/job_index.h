@@ -30,6 +30,8 @@ struct Job {
   // Of its ending, or the one that it reuses; null if that names none. They last as long as the index.
   std::shared_ptr<const std::vector<const WorkerIdentity*>> searched_by;
   bool names_are_lost = false;  // With the entry of the ending that it reuses. Any revocation then voids it.
+  bool may_be_void =
+      false;  // A restore came after its `safe`, and may have lost a revocation. It is not reused.
   std::shared_ptr<const VoidedResult> voided;
 
   // Only an ending of this attempt or a later one counts.
@@ -86,6 +88,8 @@ class JobIndex {
   uint64_t add_record(RecordedRun& run, const RunRecord& record) const;
 
   const RevokedWorkers& revoked_workers() const { return revoked_workers_; }
+  // All that have barred a worker, oldest first, whether undone or not.
+  const std::vector<WorkerRevocation>& bars() const { return bars_; }
   // All that any ending has named.
   const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }
   // A job that had reused a `safe` which is now void does not run. It gets the new verdict of that job.
@@ -95,7 +99,7 @@ class JobIndex {
 
   const Tenure& tenure() const { return tenure_; }
   int64_t revoked_before_ms(const std::string& user) const;
-  Change revocations() const;                                      // All that revoked_before_ms() goes by.
+  Change revocations() const;                                      // Those of tokens, and bars().
   uint64_t revocation_count() const { return revocation_count_; }  // It rises whenever those change.
   const Restore& last_restore() const { return last_restore_; }
 
@@ -104,6 +108,7 @@ class JobIndex {
   void add(Submission submission);
   void end(SavedResult ending);
   void offer_for_reuse(const Job& job);
+  void note_restore();
   void revoke(const std::vector<WorkerRevocation>& revocations);
   bool void_if_revoked(Job& job);
   void void_if_run_again(JobId id, std::optional<uint32_t> attempt);
@@ -122,6 +127,7 @@ class JobIndex {
   std::map<std::string, int64_t> revoked_;
   std::map<RunName, RecordedRun> runs_;
   RevokedWorkers revoked_workers_;
+  std::vector<WorkerRevocation> bars_;
   std::set<WorkerIdentity> known_workers_;
   std::set<JobId> follows_;
   std::multimap<JobId, JobId> followers_;  // By the job that they follow, or did until they were cancelled.

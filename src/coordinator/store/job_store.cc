@@ -393,6 +393,7 @@ void JobStore::revoke(const std::vector<WorkerRevocation>& revocations) {
     const RevokedWorkers& revoked = index.revoked_workers();
     Change change;
     for (WorkerRevocation order : revocations) {
+      order.at_ms = unix_time_ms();
       const std::set<WorkerIdentity>& known = index.known_workers();
       for (auto next = known.lower_bound({order.name}); next != known.end() && next->name == order.name;
            ++next)

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
                                                 reused_from, finished_ms, weakened, cut_short, other_text,
                                                 weakenings, searched_by, attempt)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerRevocation, name, ids, undo)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerRevocation, name, ids, undo, at_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms, night)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)

@@ -101,6 +101,9 @@ struct WorkerRevocation {
   std::string name;
   std::vector<std::string> ids;
   bool undo = false;
+  int64_t at_ms = 0;
+
+  auto operator<=>(const WorkerRevocation&) const = default;
 };
 
 // The log may have lost its end. Job ids go on from the greatest `at_ms`, which is above any that the lost

@@ -1,0 +1,68 @@
+"""A worker stays revoked, and its `safe`s void, though the job log loses the entry that says so."""
+import shutil
+
+import pytest
+from local_cluster import COORDINATORS, eventually
+from test_bookmarks import await_workers_bookmark, back_up_all, bookmark_of, start_worker
+from test_lost_entries import await_databases, lose
+from test_operator import folder, put_in, start
+from test_revoking import finished, job, revoke, ring_job, state_of
+
+PORT = 27080
+
+
+def await_new_token(cluster):
+    """Unlike `await_restore`, it starts no worker."""
+    eventually(lambda: all(cluster.api(index, "/api/v1/jobs")[0] == 401 for index in COORDINATORS))
+    (cluster.dir / "credentials" / "token").unlink()
+    cluster.up("--workers", 0)
+
+
+def assert_still_void(cluster, first):
+    for one in first, *cluster.submit(0, ring_job(1)):
+        assert job(cluster, one["job"])["verdict"] is None
+    assert job(cluster, first["job"])["voided_by"] == "worker-0"
+
+
+@pytest.mark.parametrize("witness", ["the command", "the worker", "another disk", "nobody"])
+def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(start_cluster, tmp_path, witness):
+    cluster = start_cluster(1)
+    first = finished(cluster, *cluster.submit(0, ring_job(1)))
+    back_up_all(cluster, tmp_path)
+    eventually(lambda: state_of(cluster, "worker-0") == "idle")
+    copy = folder(cluster, 0) / "revocations"
+    before = copy.read_bytes() if copy.exists() else b""
+    revoke(cluster, "worker-0")
+    await_workers_bookmark(cluster)
+    eventually(lambda: copy.exists() and copy.read_bytes() != before)
+    cluster.down()
+    put_in(cluster, 1, tmp_path / "1")
+    put_in(cluster, 2)
+    shutil.rmtree(folder(cluster, 0) / ("etcd" if witness == "another disk" else ""))
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_new_token(cluster)
+    if witness == "nobody":
+        assert cluster.submit(0, ring_job(1))[0]["verdict"] is None
+        return
+    if witness == "the command":
+        assert cluster.jobs("status", first["job"])[0]["verdict"] is None
+    elif witness == "the worker":
+        cluster.children.append(start_worker(cluster))
+        eventually(lambda: job(cluster, first["job"])["verdict"] is None)
+    assert_still_void(cluster, first)
+
+
+def test_nor_does_the_loss_of_its_entry(start_cluster):
+    cluster = start_cluster(1)
+    first = finished(cluster, *cluster.submit(0, ring_job(1)))
+    cluster.call(0, "/revoke", {"workers": ["worker-0"]})
+    number = int(bookmark_of(cluster).split(".")[2])
+    await_databases(cluster, number)
+    eventually((folder(cluster, 0) / "revocations").exists)
+    cluster.down()
+    shutil.rmtree(cluster.dir / "worker-0")
+    lose(cluster, number, *COORDINATORS)
+    start(cluster, *COORDINATORS)
+    await_new_token(cluster)
+    assert_still_void(cluster, first)
