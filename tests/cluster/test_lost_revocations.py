@@ -8,7 +8,7 @@ from test_lost_entries import await_databases, lose
 from test_operator import folder, put_in, start
 from test_revoking import finished, job, revoke, ring_job, state_of
 
-PORT = 27080
+PORT = 24350
 
 
 def await_new_token(cluster):

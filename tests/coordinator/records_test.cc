@@ -29,6 +29,12 @@ TEST(Records, KeepTheirStoredForm) {
 }
 
 // No value is a default, so a field that is renamed or dropped shows.
+TEST(Records, AWorkersRevocationNeedsNoTime) {
+  const LogEntry entry = decode_entry(compress(R"({"format": 3, "id": 2, "previous": 1,
+      "change": {"revoked_workers": [{"name": "w", "ids": ["1"], "undo": false}]}})"));
+  EXPECT_EQ(entry.change.revoked_workers, (std::vector<WorkerRevocation>{{"w", {"1"}}}));
+}
+
 TEST(Records, KeepEveryFieldOfFormat3) {
   const auto change = nlohmann::json::parse(R"({
     "submissions": [{"job": 2, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "text_bytes": 3,
@@ -45,7 +51,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
     "early_traces": [{"job": 2, "depth": 15, "violation": "v", "trace": "t"}],
     "runs": [{"id": 16, "user": "ada", "run": "r/n", "origin": "o", "keys": {"e": "k"}, "at_ms": 17,
       "night": "n"}],
-    "revoked_workers": [{"name": "w", "ids": ["1"], "undo": true}]})");
+    "revoked_workers": [{"name": "w", "ids": ["1"], "undo": true, "at_ms": 18}]})");
   const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
   const LogEntry entry = decode_entry(compress(saved.dump()));
   EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())).at("change"), change);
