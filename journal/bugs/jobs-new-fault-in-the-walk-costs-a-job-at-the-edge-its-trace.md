@@ -45,6 +45,10 @@ A search that drops a share of its states: it can miss a violation that one hist
 A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
 `Tracing.KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain` is the expected failure. It takes memory away, and so rests on no seed.
 
+**Why that stays.** States have no parent pointers, so once a fault has destroyed every copy of a waypoint, only a search can make it again. Each case above is a fleet that could not hold that search, in 17 tries or for 48 hours.
+Shipping the kind and depth as a `violation` would give a verdict that nobody has replayed. A path for each state would cost every search memory, so that the same jobs would not fit in the first place.
+A note holds 1 MiB, which is too little for waypoints. So the job ends `incomplete`, which no report passes.
+
 **Cost.** During a walk, up to about 50 KB in each report of the leader, in each assignment and in the note. A job that never fits again now searches up to 17 times, where it searched twice.
 
 **Test.** `Simulator.AJobThatBarelyFitsShipsItsViolationWhateverStrikesTheWalk`, `Tracing.ANotedWalk*`, the scheduler's `Room.*`, and the planted bug `fit-forgotten`.
