@@ -28,13 +28,13 @@ TEST(Records, KeepTheirStoredForm) {
     EXPECT_TRUE(step.at("op") == "add" || step.at("path") == "/format") << step;
 }
 
-// No value is a default, so a field that is renamed or dropped shows.
 TEST(Records, AWorkersRevocationNeedsNoTime) {
   const LogEntry entry = decode_entry(compress(R"({"format": 3, "id": 2, "previous": 1,
       "change": {"revoked_workers": [{"name": "w", "ids": ["1"], "undo": false}]}})"));
   EXPECT_EQ(entry.change.revoked_workers, (std::vector<WorkerRevocation>{{"w", {"1"}}}));
 }
 
+// No value is a default, so a field that is renamed or dropped shows.
 TEST(Records, KeepEveryFieldOfFormat3) {
   const auto change = nlohmann::json::parse(R"({
     "submissions": [{"job": 2, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "text_bytes": 3,
