@@ -1,6 +1,6 @@
 # The trace of a hang was called minimal, and was not
 
-State: partly fixed
+State: fixed
 
 Found by a reading of the journal and the documents (a model). A hang that was there from the start was reported at depth 5.
 
@@ -9,7 +9,7 @@ That deletes the seven rules for leaving rests out, on which three false `safe`s
 Two planted bugs in that rule then survived, and have new litmus tests under `arm`. A third, that a guard which fails on a late word is no step, was caught by none of 2,250 variants. I took it out, and left the extra step in.
 I had thought of a second search after each violation, to spare safe jobs the cost, but it would have kept those rules.
 
-What stands: the depth is the least in pulled steps, and can still exceed that of small steps in two ways. A step that follows at once can set the fabric going, so that the quiet state before it is never stored: 5 of 1,200
+What stood after that: the depth is the least in pulled steps, and can still exceed that of small steps in two ways. A step that follows at once can set the fabric going, so that the quiet state before it is never stored: 5 of 1,200
 random variants were one or two steps deeper for that. And under `cpu = arm`, a pulled state can hold an old value, and be stuck only once a load has ended it.
 
 Cost, in seconds of CPU on one thread of a busy machine, one run each, `--exhaustive` and stopped at 500,000 states, for the first job of each file in the wide night and of the coupled night's middling jobs:
@@ -46,4 +46,28 @@ The tester's hang goes from depth 22 to 4, where literal steps take 7.
 
 **Tests.** tests/cli/test_shortest_hangs.py.
 
-**Still open.** A step that follows at once can make a hang one or two steps deeper than in small steps. No variant that shows it was kept, and a later tester could not find one.
+## A quiet state that a step passes
+
+This way has no bound either. A thread picks an arm in which it hangs, and posts three writes to a word that an `invariant` reads. The posts join the choice, and each write is a step, so the hang had depth 4 for 1, and an assertion at depth 2 took its place.
+I had blamed the steps that follow at once, but eager posts are enough.
+
+A state that comes of a stuck one has no way out either. So a state that events alone do not bring to rest now gets the walk too, and if need be a short search. If both fail, the search for a hidden hang follows any violation.
+
+| option | why not |
+|---|---|
+| Search again whenever some state was not quiet. | Safe jobs would pay nothing, but each large violation on `srd` would pay for a second search and lose `minimal`. |
+| Cut the trace at its first stuck state. | That finds no hang on another path. |
+| Let each thread pause before a post. | Every search would have more states. |
+
+**Cost**, in seconds of CPU on a busy machine, one run each. Variants with no `invariant`, no `cover` of memory and only pulled queue pairs have few such states, and nine small jobs of the nights stayed within 0.15 s.
+
+| job | before | after |
+|---|---|---|
+| srd-reorder, the middling `BUG=2` job of 2.4 million states, which stays `minimal` | 15.1 | 19.4 |
+| srd-reorder with 12 messages, to 300,000 states | 3.6 | 4.2 |
+| credit-ring with 3 rings and its `cover`, `--exhaustive`, to 300,000 states | 4.5 | 5.7 |
+| the same with `--small-steps` | 2.9 | 4.2 |
+
+`--small-steps` makes no second search, so its depth is still the least in its own steps.
+
+**Tests.** `test_a_shortest_hang_needs_no_writes_that_are_posted_after_it`. The comparisons of random variants now let pulled steps be deeper than small ones only if the search has noted that a hang may show late.

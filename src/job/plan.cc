@@ -28,8 +28,8 @@ bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, 
   return !reductions.is_off(Reduction::kEagerSteps) &&
          (needs_of(program, reductions) & Preserved::kFairRuns) == 0 &&
          ((has_avoidable_end(program) && outcome.undecided_depth.value_or(depth) < depth) ||
-          (Points::kWayByOldValue < outcome.coverage.size() &&
-           outcome.coverage[Points::kWayByOldValue] != 0));
+          (Points::kHangMayShowLate < outcome.coverage.size() &&
+           outcome.coverage[Points::kHangMayShowLate] != 0));
 }
 
 PlanNote note_of(const auto& progress) {

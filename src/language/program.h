@@ -338,8 +338,8 @@ struct Points {
   enum : uint32_t {
     kDone,
     kProgress,
-    kCountRaised,    // In the search for a way from a form, a count was raised for good.
-    kWayByOldValue,  // A quiet state may have no way out of a hang but to load an old value.
+    kCountRaised,      // In the search for a way from a form, a count was raised for good.
+    kHangMayShowLate,  // A state may have no way out, but is not quiet, or can load an old value.
     kAborted,
     kLoss,
     kLinkFailure,

@@ -55,3 +55,25 @@ def test_a_limit_in_the_search_for_a_hang_keeps_the_violation():
     found = violation(*WATCHDOG, "--exhaustive", "--max-states", whole["states"])
     assert (found["kind"], found["depth"]) == ("assertion", whole["violation"]["depth"])
     assert not found["minimal"] and found["doubt"] == "undecided_hang"
+
+
+# The sender is lost once it has picked its arm. The posts join that step, and each write then takes one to land.
+BUSY = """fabric { cpu = sc; %s } host tx { mem never: bool; } host rx { mem x: 0..3; }
+qp q: tx <-> rx;
+invariant rx.x < 3;
+process sender on tx {
+  var first: 0..1;
+  choose {
+    when (true) { %s }
+    when (true) { %s write(q, rx.x, first); write(q, rx.x, 2); write(q, rx.x, 1); await (never); }
+  }
+}"""
+
+
+@pytest.mark.parametrize("faults", ["", "loss = 1;"])
+@pytest.mark.parametrize("other_arm", ["", "choose { when (true) { } when (true) { assert(false); } }"])
+@pytest.mark.parametrize("follower", ["", "first = any(0, 1);"])
+def test_a_shortest_hang_needs_no_writes_that_are_posted_after_it(tmp_path, faults, other_arm, follower):
+    (tmp_path / "a.ring").write_text(BUSY % (faults, other_arm, follower))
+    found = violation(tmp_path / "a.ring")
+    assert (found["kind"], found["depth"], found["minimal"]) == ("stuck", 1, True)

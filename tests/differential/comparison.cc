@@ -217,8 +217,8 @@ std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, con
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
     // An old value can keep a hang from showing until a load has ended it, and a step that follows at once
-    // can leave a quiet state behind.
-    const bool may_be_deeper = program.cpu == Cpu::kArm || !native(model).pulls.followers.empty();
+    // can leave a quiet state behind. The search must then say so.
+    const bool may_be_deeper = pulled.coverage()[Points::kHangMayShowLate] != 0;
     expect(may_be_deeper || pulled.path.size() <= small_depth,
            "pulled steps meet a violation at depth {}, and small ones at {}", pulled.path.size(),
            small_depth);

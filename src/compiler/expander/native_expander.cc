@@ -76,7 +76,7 @@ class NativeExpander final : public SlicedExpander {
     if (plain_ && (flags & kDone) != 0) {
       endings_.push_back({record, 0});
     }
-    if (plain_ || (flags & kMayBeQuiet) == 0) {
+    if (plain_ || ((flags & kMayBeQuiet) == 0 && !judge_.heeds_busy_states())) {
       return false;
     }
     judge_.begin(*stepper_.kernel, state, (flags & kDone) != 0);

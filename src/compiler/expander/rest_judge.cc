@@ -30,6 +30,8 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
                                                           [&](const Action& action) {
                                                             return loads_old(plan.program, action);
                                                           })),
+      heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
+                         std::ranges::count(plan.usage.may_pause, false) != 0),
       short_search_(stepper_, actions_, plan),
       steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
@@ -247,12 +249,13 @@ bool RestJudge::take_phase(uint64_t stop_work) {
   }
   const Phase ended = std::exchange(phase_, Phase::kJudged);
   if (ended == Phase::kWalk && way != Way::kProgress) {
-    if (!is_quiet() || must_be_cut()) return true;
-    heeds_old_values_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
+    is_quiet_ = is_quiet();
+    if (is_quiet_ ? must_be_cut() : !heeds_busy_states_) return true;
+    heeds_old_values_ || !is_quiet_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
   } else if (ended == Phase::kWithoutOldValues) {
     short_search_.release();
-    needs_old_value_ |= way == Way::kUndecided;
-    if (way != Way::kProgress) begin_decisive_search();
+    may_show_late_ |= is_quiet_ ? way == Way::kUndecided : way != Way::kProgress;
+    if (is_quiet_ && way != Way::kProgress) begin_decisive_search();
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
     suspect_ = suspect_ ? std::min(*suspect_, found) : found;
@@ -317,7 +320,7 @@ bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
   }
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();
-  if (std::exchange(needs_old_value_, false)) caller.coverage()[Points::kWayByOldValue] = 1;
+  if (std::exchange(may_show_late_, false)) caller.coverage()[Points::kHangMayShowLate] = 1;
   return phase_ == Phase::kJudged;
 }
 

@@ -25,6 +25,9 @@ class RestJudge {
   void begin_levels(bool undecided);
   const std::optional<Suspect>& suspect() const { return suspect_; }
 
+  // Whether it must also be given the states that are not quiet, to tell if a hang may show late.
+  bool heeds_busy_states() const { return heeds_busy_states_; }
+
   // A suspect names `state`, or else `stored`, the state of the search that led to it. Both must last until
   // it is judged.
   void begin(const Kernel& kernel, const uint64_t* state, bool done, const uint64_t* stored = nullptr);
@@ -80,10 +83,12 @@ class RestJudge {
   std::vector<Deliverer> deliverers_;
   WayChain chain_;
   bool has_cuts_;  // Then a whole search by `short_search_` stands in for the chain.
-  // Merged and pulled steps leave threads more old values than some runs have, so a hang can show late. That
-  // is ruled out, or else Points::kWayByOldValue is reached.
+  // Merged and pulled steps leave threads more old values than some runs have, and can pass a quiet state and
+  // set the fabric going. So a hang can show late. That is ruled out, or else Points::kHangMayShowLate is
+  // reached.
   bool heeds_old_values_;
-  bool needs_old_value_ = false;
+  bool heeds_busy_states_;
+  bool may_show_late_ = false;
   WaySearch short_search_;
   AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
   uint64_t counted_work_ = 0;
@@ -95,6 +100,7 @@ class RestJudge {
   std::span<const uint64_t> state_;
   std::span<const uint64_t> stored_;
   Phase phase_ = Phase::kJudged;
+  bool is_quiet_ = false;  // Known once a walk has failed.
   std::optional<ViolationKind> violation_;
   uint32_t team_ = 0;
   Way way_of_teams_ = Way::kNone;  // Of those before it.

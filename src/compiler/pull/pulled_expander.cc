@@ -77,9 +77,12 @@ class PulledExpander final : public SlicedExpander {
   }
 
   bool judge_rests(const uint64_t* state) {
-    for (; at_.rest < puller_->rests().size(); ++at_.rest) {
+    const Runs& rests = puller_->rests();
+    const size_t count = rests.size() + (judge_.heeds_busy_states() && puller_->is_busy() ? 1 : 0);
+    for (; at_.rest < count; ++at_.rest) {
       if (!std::exchange(at_.judging, true)) {
-        judge_.begin(*stepper_.kernel, puller_->rests().state(at_.rest), (flags_ & kDone) != 0, state);
+        judge_.begin(*stepper_.kernel, at_.rest < rests.size() ? rests.state(at_.rest) : state,
+                     (flags_ & kDone) != 0, state);
       }
       if (!judge_.resume(stepper_, stop_work_)) {
         return false;

@@ -122,6 +122,7 @@ int64_t Puller::expand(const uint64_t* state) {
   const int64_t budget = (table_.program.sequences.empty() ? 1 : kBudgetsOfAForm) *
                          std::min<int64_t>(kMostEvents + kMostTriesOfAnEvent * backlog_.size(), most_events_);
   tape_.budget += budget;
+  is_busy_ = backlog_.is_busy() || !backlog_.visible().empty();
   take_steps(state);
   if ((tape_.flags & Tape::kNeverQuiet) == 0) {
     find_rests(budget);

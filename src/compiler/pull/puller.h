@@ -23,6 +23,8 @@ class Puller final : private Histories::Listener {
   std::span<const uint32_t> plain_actions() const { return plain_actions_; }
   // The states that events lead to, and of which `stuck` or `final` must be asked.
   const Runs& rests() const { return tape_.rests; }
+  // Whether it may take further steps for the fabric to come to rest.
+  bool is_busy() const { return is_busy_ || tape_.rests.size() == 0; }
 
  private:
   using State = Histories::State;
@@ -103,6 +105,7 @@ class Puller final : private Histories::Listener {
 
   int64_t most_events_;  // That the histories of a state may take, for their memory.
   ActionSet candidates_;
+  bool is_busy_ = false;
   std::vector<uint32_t> plain_actions_;
   std::vector<uint32_t> explicit_;  // The state's explicit queue pairs, while its starts are open.
 
