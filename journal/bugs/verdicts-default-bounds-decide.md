@@ -13,4 +13,15 @@ Found by testers who did not write the code (models). [The decision](../default-
 
 [False hangs](verdicts-new-false-hangs-without-late-receives.md) had the same cause.
 
-**What is left.** A hang in which an endless bound waits is confirmed only with 32 places or so and [by runs with 255](verdicts-endless-bound-makes-a-hang.md), and the result says that. A post that waits at the default `depth` can decide a `safe`, with a caveat, if any thread asks `has_room` of that queue pair. `stores` and a waiting send queue end at 255.
+**`has_room` froze the default `depth`**, so a source that only four places protected was `safe`. Under `overflow`, a `has_room` that said no at 4 hid all that needs a fifth post.
+
+| option | what it does |
+|---|---|
+| Freeze only the end that asks | Mends the first case, and leaves the sender that awaits `has_room` itself. |
+| Double it, like the others | Misses a batch that fails with exactly 5, 6 or 7 posts, since room takes the runs with a "no" away. Refused notices were doubled, and had that very hole: a sender that fails at its seventh refused send was `safe`. |
+| Every mix of sizes | 3 sizes on 8 queue pairs are 6,561 searches. Not built. |
+| **Each size from 4 up, all visible bounds in step** | One search a size. It covers each value of one line in `fabric { }`. |
+
+Tests: `tests/cli/test_visible_bounds.py`. An endless sender that polls only when it has no room is now `incomplete` until it states `depth`.
+
+**What is left.** Visible bounds of unlike sizes, or below 4, are tried only if they are stated. `stores` and a send queue end at 255.

@@ -1,6 +1,6 @@
 # A stated `depth` hid a violation behind endless stale requests
 
-State: partly fixed
+State: fixed
 
 Found by a tester (a model).
 
@@ -10,10 +10,12 @@ once the runs called `stale` endless, it went back to twice `depth` and was neve
 | option | `resets-for-ever.ring`, 441 states, on a busy machine |
 |---|---|
 | As it was | `safe` in 1.4 s |
-| `incomplete`, like any endless bound | Each reconnect loop that states `depth` loses its verdict. |
+| **`incomplete`, like any endless bound** | A reconnect loop whose stale requests pile up must state `stale` too. |
 | Raise it up to 255 under the budget, then repeat the safe round | `safe` in 11 s |
-| **Likewise, but only to 16, and at least once** | `safe` in 3 s |
+| Likewise, but only to 16, and at least once | `safe` in 3 s |
 
-Test: `test_a_stated_depth_hides_no_violation_behind_endless_stale_requests` in `tests/cli/test_first_wait.py`.
+The last was chosen first, to keep those verdicts. That was wrong: a violation that needs 20 such requests was still `safe`. It is now `incomplete`, since the budget ends at 16 places, and the special case is gone from the plan.
 
-**What is left.** A violation that needs more such requests, or more states than the budget, still gives a `safe` whose caveat names the stale queue.
+Letting like stale requests saturate could give a true `safe`. It was not built: it needs a new rule in both engines, and under `reuse = fresh` stale requests keep their order, so a count is not enough.
+
+Tests: `test_a_stated_depth_hides_no_violation_behind_endless_stale_requests` and the two after it, in `tests/cli/test_first_wait.py`.

@@ -44,7 +44,6 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
 }
 
-// A thread that asks `has_room` relies on the real size of the send queue.
 bool tests_room(const Program& program, uint32_t pair) {
   return std::ranges::any_of(program.threads, [&](const Thread& thread) {
     return std::ranges::any_of(thread.code, [&](const Instruction& at) {
@@ -93,9 +92,9 @@ void add_notice_bounds(const QueuePair& stated, const Program& searched, const U
     if (stated.states_notices || (!is_pooled && stated.states_depth) || !usage.ends[sender].posts_notices())
       continue;
     const auto& row = searched.has_own_receives(peer_of(sender)) ? kReceivesOfPair : kNoticesOfPair;
+    const bool refuses = !is_pooled && (stated.rnr_fails || stated.is_ud());
     bounds.push_back({bound_of(row, stated), searched.notice_places(peer_of(sender)), index, queue,
-                      searched.points.full(index, queue),
-                      !is_pooled && (stated.rnr_fails || stated.is_ud())});
+                      searched.points.full(index, queue), refuses, refuses});
   }
 }
 
@@ -147,15 +146,22 @@ std::vector<DefaultBound> default_bounds(const Program& written, const Program& 
     };
     if (!stated.states_unplaced && !is_unwatched(written, usage, index))
       add(kUnplacedOfPair, pair.unplaced, Points::kPlacementQueue);
-    if (!stated.states_stale && usage.resets_either_end(2 * index)) {
+    if (!stated.states_stale && usage.resets_either_end(2 * index))
       add(kStaleOfPair, pair.most_stale(), Points::kStaleRequests);
-      bounds.back().yields_to_depth = stated.states_depth;
-    }
-    if (!stated.states_depth && !stated.overflows && !tests_room(written, index))
+    if (const bool is_tested = tests_room(written, index);
+        !stated.states_depth && (is_tested || !stated.overflows)) {
       add(kPostsOfPair, pair.depth, Points::kSendQueue);
+      bounds.back().refuses = stated.overflows;
+      bounds.back().is_visible = is_tested;
+    }
     add_notice_bounds(stated, searched, usage, index, bounds);
   }
   return bounds;
+}
+
+bool is_visible(const Program& written, const std::string& bound) {
+  return std::ranges::any_of(default_bounds(written, written),
+                             [&](const DefaultBound& each) { return each.name == bound && each.is_visible; });
 }
 
 void Needs::add(const Needs& more) {
@@ -236,9 +242,11 @@ std::string how_to_state(const Program& written, const Bounds& waiting) {
 
 std::string undecided_by(const Program& written, const Bounds& waiting) {
   const auto& [name, value] = *waiting.begin();
-  return fmt::format(
-      "a default bound leaves it undecided: a step still waits with `{} = {}`{}; {}", setting_of(name), value,
-      name == kStoresName ? "" : fmt::format(" on {}", pair_name_of(name)), how_to_state(written, waiting));
+  return fmt::format("a default bound leaves it undecided: {} with `{} = {}`{}; {}",
+                     is_visible(written, name) ? "a thread still finds a queue full" : "a step still waits",
+                     setting_of(name), value,
+                     name == kStoresName ? "" : fmt::format(" on {}", pair_name_of(name)),
+                     how_to_state(written, waiting));
 }
 
 }  // namespace ringcheck

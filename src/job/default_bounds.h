@@ -11,9 +11,6 @@
 
 namespace ringcheck {
 
-// A bound at which a step waits however large it is gets no further raise once it has this much room.
-inline constexpr uint32_t kEnoughForEndless = 255;
-
 inline std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
 
 // The setting by which a variant states it.
@@ -38,15 +35,17 @@ struct DefaultBound {
   uint32_t point = 0;  // That a step reaches if it finds the queue full.
   // A step that finds the queue full fails, and does not wait. So a violation there stands, but no `safe`.
   bool refuses = false;
-  // If no room is enough for it, and more room shows no violation, the `depth` that the variant states sets
-  // it.
-  bool yields_to_depth = false;
+  // A thread can find the queue full, by a refusal or by `has_room`. More room then takes runs away too, so
+  // no size speaks for another.
+  bool is_visible = false;
 
   bool holds_notices() const { return queue == Points::kNoticeQueue || queue == Points::kPooledNotices; }
 };
 
 // Those of `searched`, which is `written` with raised bounds, or a part of that.
 std::vector<DefaultBound> default_bounds(const Program& written, const Program& searched);
+
+bool is_visible(const Program& written, const std::string& bound);
 
 // What a search leaves open.
 struct Needs {

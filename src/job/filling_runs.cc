@@ -7,13 +7,11 @@
 #include <random>
 #include <span>
 #include <tuple>
-#include <unordered_map>
 #include <utility>
 
 #include "language/length/length.h"
 #include "merge/hang_graph.h"
 #include "reference/fabric/sample_steps.h"
-#include "reference/stuck/fault_free.h"
 
 namespace ringcheck {
 namespace {
@@ -27,8 +25,6 @@ constexpr uint32_t kMostRuns = 120;
 constexpr uint64_t kStepsOfAllRuns = 16'000;
 // A run ends once its state has not grown for so many steps of each thread.
 constexpr uint32_t kFillingPatience = 100;
-// One that seeks progress may have to drain the queue and fill it again.
-constexpr uint32_t kPatienceForProgress = 3000;
 constexpr uint32_t kStepsBetweenLooks = 7;
 // Where a long queue can be drained in any order, each step is slow. A queue that is still growing after this
 // much work is too long for any search, and counts as full.
@@ -52,15 +48,6 @@ bool drains(const Fabric& fabric, const State& state, Step step, const DefaultBo
   return step.kind == kPlace || is_of_datagram(step.kind);
 }
 
-size_t hash_of_threads(const State& state) {
-  size_t hash = 0;
-  for (const ThreadState& thread : state.threads) {
-    boost::hash_combine(hash, thread.pc);
-    boost::hash_range(hash, thread.variables.begin(), thread.variables.end());
-  }
-  return hash;
-}
-
 // A loop that may end in each round soon does, unless its thread chooses the same way each time.
 Step habit_of(const State& state, Step drawn, std::span<const Step> steps, uint32_t seed) {
   if (drawn.kind != StepKind::kThread) return drawn;
@@ -74,33 +61,25 @@ Step habit_of(const State& state, Step drawn, std::span<const Step> steps, uint3
   return drawn;
 }
 
-struct FillingRun {
-  Filling filling = Filling::kNever;
-  bool makes_progress = false;
-};
-
-// Adds the steps that it takes to `spent`. With a goal, it has no faults, and ends at its first progress.
-FillingRun run_fills(const Fabric& fabric, State state, const DefaultBound& bound,
-                     std::optional<uint32_t> goal, uint32_t seed, uint64_t& spent) {
+// Adds the steps that it takes to `spent`.
+bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uint32_t seed, uint64_t& spent) {
   std::mt19937_64 random(seed);
   Coverage reached(fabric.program());
   const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
-  const uint64_t patience = kFillingPatience * (state.threads.size() + 2) + (goal ? kPatienceForProgress : 0);
+  const uint64_t patience = kFillingPatience * (state.threads.size() + 2);
   // By thread: its guard was false, and nothing has happened since.
   std::vector<bool> spinning(state.threads.size());
-  std::unordered_map<size_t, uint64_t> first_seen;
   std::string bytes;
   encode(state, bytes);
   const size_t least = bytes.size();
   size_t largest = least;
   uint64_t grew_at = free_steps;
   uint64_t work = 0;
-  uint64_t taken = 0;
-  for (; taken < grew_at + patience && work < kMostWork && !reached.flags[bound.point]; ++taken, ++spent) {
-    first_seen.emplace(hash_of_threads(state), taken);
+  for (uint64_t taken = 0; taken < grew_at + patience && work < kMostWork && !reached.flags[bound.point];
+       ++taken, ++spent) {
     std::vector<Step> steps = sample_steps(fabric, state, random);
     const bool is_free = taken < free_steps;
-    if (goal || !is_free || random() % free_steps >= kFaultsWhileFree)
+    if (!is_free || random() % free_steps >= kFaultsWhileFree)
       std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
     const auto draining = std::ranges::partition(steps, [&](Step step) {
       const bool spins = step.kind == StepKind::kThread && spinning[step.actor];
@@ -118,7 +97,6 @@ FillingRun run_fills(const Fabric& fabric, State state, const DefaultBound& boun
     const Step drawn = steps[random() % steps.size()];
     const Step step = is_free || seed % 2 == 0 ? drawn : habit_of(state, drawn, steps, seed);
     const Outcome outcome = fabric.apply(state, step, &reached);
-    if (goal && is_progress(outcome, *goal)) return {.makes_progress = true};
     if (!outcome.ok()) break;
     if (step.kind != StepKind::kThread || outcome.moved) {
       spinning.assign(spinning.size(), false);
@@ -126,31 +104,18 @@ FillingRun run_fills(const Fabric& fabric, State state, const DefaultBound& boun
       spinning[step.actor] = true;
     }
   }
-  if (!reached.flags[bound.point] && work < kMostWork) return {};
-  const auto seen = first_seen.find(hash_of_threads(state));
-  return {seen != first_seen.end() && seen->second < taken / 2 ? Filling::kInACycle : Filling::kOnce};
+  return reached.flags[bound.point] || work >= kMostWork;
 }
 
-// The first run that fills the queue, or with a goal, that makes progress.
-FillingRun first_run(const Fabric& fabric, const State& start, const DefaultBound& bound,
-                     std::optional<uint32_t> goal) {
+bool some_run_fills(const Fabric& fabric, const State& start, const DefaultBound& bound) {
   uint64_t spent = 0;
   for (uint32_t seed = 0; seed < kMostRuns && (seed < kLeastRuns || spent < kStepsOfAllRuns); ++seed) {
-    const FillingRun run = run_fills(fabric, start, bound, goal, seed, spent);
-    if (goal ? run.makes_progress : run.filling != Filling::kNever) return run;
+    if (run_fills(fabric, start, bound, seed, spent)) return true;
   }
-  return {};
+  return false;
 }
 
 }  // namespace
-
-Filling filling_of(const Fabric& fabric, const State& start, const DefaultBound& bound) {
-  return first_run(fabric, start, bound, {}).filling;
-}
-
-bool fills_a_way(const Fabric& fabric, const State& start, const DefaultBound& bound, uint32_t goal) {
-  return first_run(fabric, start, bound, goal).makes_progress;
-}
 
 bool is_endless(const Program& written, const std::string& name) {
   if (has_any_length(written)) {
@@ -165,7 +130,7 @@ bool is_endless(const Program& written, const std::string& name) {
   State start;
   return fabric.start(start).ok() &&
          std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
-           return bound.name == name && filling_of(fabric, start, bound) != Filling::kNever;
+           return bound.name == name && some_run_fills(fabric, start, bound);
          });
 }
 

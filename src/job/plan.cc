@@ -158,12 +158,8 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
 
 JobPlan::Step JobPlan::next(const ReferenceResult& found) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
-  bool may_be_false = false;
-  for (size_t index = 0; index < found.traces.size(); ++index) {
-    Footing footing = footing_of(*job_, *due_.program, found.traces[index]);
-    may_be_false |= !footing.needs.empty();
-    verdict.violations[index].confirmed_up_to = std::move(footing.confirmed_up_to);
-  }
+  bool may_be_false = std::ranges::any_of(
+      found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
@@ -188,20 +184,10 @@ NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early)
           .early = std::move(early)};
 }
 
-// More room for these has shown no violation. If they yield to `depth`, the round that was safe is made
-// again.
-std::optional<JobPlan::Progress> JobPlan::after_yielding(const Progress& now, const Bounds& waiting) const {
-  Room room = now.room;
-  if (now.phase != Phase::kUsual || now.kept || !room.yield(due_, waiting)) return {};
-  return Progress{
-      .build = now.build, .phase = Phase::kUsual, .room = std::move(room), .every_step = now.every_step};
-}
-
 // A round at the defaults may meet a violation long before one with more room would.
 std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
                                                       const SearchOutcome& too_large) const {
-  if (!now.waiting.empty()) return after_yielding(now, now.waiting);
-  if (now.phase != Phase::kUsual || now.kept || now.room.raised.empty()) return {};
+  if (!now.waiting.empty() || now.phase != Phase::kUsual || now.kept || now.room.raised.empty()) return {};
   const bool has_late = std::ranges::any_of(
       now.room.raised, [](const auto& bound) { return kind_of(bound.first) == kLateReceivesOfPair.name; });
   if (has_late) return {};  // The round without them was safe, or had a hang that they may end.
@@ -228,7 +214,11 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
-  if (next.phase != Phase::kLastResort && next.room.raise(due_, replayed.needs, errands)) {
+  // This search has not seen all, and none with more room could make up for that at a visible bound.
+  const bool skips_a_size = !next.kept && std::ranges::any_of(replayed.needs.waiting, [&](const auto& bound) {
+    return is_visible(*due_.written, bound.first);
+  });
+  if (next.phase != Phase::kLastResort && !skips_a_size && next.room.raise(due_, replayed.needs, errands)) {
     // Late receives make another program, of which the round's proofs say nothing.
     if (!replayed.needs.late_receives.empty() && !next.kept) next.round.clear();
     if (!replayed.needs.waiting.empty() && next.room.endless_raises > 0)
@@ -306,10 +296,8 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
     return go_on(next);
   }
-  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
-    if (const std::optional<Progress> again = after_yielding(next, next.waiting)) return go_on(*again);
+  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states)
     return undecided(cut_short(outcome), next.waiting);
-  }
   if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
   Round::Step step = round_->next(outcome, errands);
   if (auto* ends = std::get_if<Round::Ends>(&step))
@@ -336,13 +324,12 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
   }
   if (cause == Cause::kStateLimit || cause == Cause::kNoRoom) {
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
+    if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
   }
   if (!open.empty() && (verdict.is(Verdict::kSafe) || cause == Cause::kNoProof)) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
-    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands)) {
-      if (const std::optional<Progress> again = after_yielding(next, open.waiting)) return go_on(*again);
+    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands))
       return undecided(std::move(verdict), open.waiting);
-    }
     if (open.late_receives.empty()) next.waiting = open.waiting;
     return go_on(next);
   }
@@ -387,10 +374,6 @@ JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std:
 Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
   std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
   reached.resize(due_.program->points.count);
-  for (const DefaultBound& bound : default_bounds(*due_.written, *due_.program)) {
-    if (bound.yields_to_depth && progress_.room.has_yielded && progress_.room.is_endless(due_, bound.name))
-      reached[bound.point] = false;
-  }
   return needs_of(*due_.written, *due_.program, reached, claim);
 }
 

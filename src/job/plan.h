@@ -112,7 +112,6 @@ class JobPlan {
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   Step after_round(Round::Ends ends, Progress next, const Errands& errands) const;
   Step after_chosen(JobVerdict verdict, bool may_be_false) const;
-  std::optional<Progress> after_yielding(const Progress& now, const Bounds& waiting) const;
   std::optional<Progress> last_resort(const Progress& now, const SearchOutcome& too_large) const;
 
   Needs needs_after(const SearchOutcome& outcome, Claimed claim) const;

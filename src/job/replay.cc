@@ -9,11 +9,12 @@
 #include <deque>
 
 #include "compiler/pull/spell_out.h"
-#include "job/filling_runs.h"
+#include "job/loose_runs.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
+#include "reference/stuck/merged_closure.h"
 #include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
 #include "reference/trace/trace.h"
@@ -23,10 +24,8 @@ namespace {
 
 constexpr size_t kMostHangBytes = size_t{16} << 20;
 constexpr uint64_t kMostHangStates = 100'000;
-// A hang is confirmed until each bound that still makes a step wait has this much room,
+// A way out of a hang is sought until each bound that still makes a step wait has this much room.
 constexpr uint32_t kEnoughForAHang = 32;
-// and then stands if a run fills this much too.
-constexpr uint32_t kRoomOfEndlessHang = 1024;
 
 // Nothing, if a step of the trace is not enabled.
 std::optional<State> last_state(const Program& program, const Trace& trace) {
@@ -50,16 +49,25 @@ bool replays_on(const Program& program, const Trace& trace) {
   }
 }
 
-Bounds notices_it_rests_on(const Program& written, const Program& searched, const Trace& trace) {
-  Bounds now;
-  Bounds most;
+// The default bounds at which a notice can wait.
+Bounds waiting_notices(const Program& written, const Program& searched) {
+  Bounds bounds;
   for (const DefaultBound& bound : default_bounds(written, searched)) {
-    if (bound.refuses || !bound.holds_notices()) continue;
-    now[bound.name] = std::max(now[bound.name], bound.value);
-    most[bound.name] = most_of(bound.name);
+    if (!bound.refuses && bound.holds_notices())
+      bounds[bound.name] = std::max(bounds[bound.name], bound.value);
   }
+  return bounds;
+}
+
+Program with_most_of(const Program& searched, Bounds bounds) {
+  for (auto& [name, value] : bounds) value = most_of(name);
+  return with_bounds(searched, bounds);
+}
+
+Bounds notices_it_rests_on(const Program& written, const Program& searched, const Trace& trace) {
+  Bounds now = waiting_notices(written, searched);
   if (now.empty()) return now;
-  const Program roomy = with_bounds(searched, most);
+  const Program roomy = with_most_of(searched, now);
   const bool stands = trace.violation.kind == ViolationKind::kStuck ? last_state(roomy, trace).has_value()
                                                                     : replays_on(roomy, trace);
   return stands ? Bounds() : now;
@@ -112,25 +120,13 @@ class HangSight {
     return worst;
   }
 
-  // If there are too many states to see them all, runs that aim at each bound stand in for the rest.
-  std::vector<bool> points(const Program& written) const {
-    Coverage coverage(program_);
-    bool is_sample = false;
-    for (const auto& team : teams_) is_sample |= !observe_all_from(*team, start_.value(), coverage);
-    for (const DefaultBound& bound : default_bounds(written, program_)) {
-      if (is_sample && !coverage.flags[bound.point])
-        coverage.flags[bound.point] = filling(bound) != Filling::kNever;
-    }
-    return std::move(coverage.flags);
+  // False if there are too many states to see them all at little cost.
+  bool observe_briefly(Observer& observer) const {
+    return std::ranges::all_of(
+        teams_, [&](const auto& team) { return observe_all_from(*team, start_.value(), observer); });
   }
 
-  Filling filling(const DefaultBound& bound) const {
-    return start_ ? filling_of(fabric_, *start_, bound) : Filling::kNever;
-  }
-
-  bool has_way_when_full(const DefaultBound& bound) const {
-    return start_ && fills_a_way(fabric_, *start_, bound, goal_);
-  }
+  void observe_all(Observer& observer) const { confirm_stuck(program_, start_.value(), goal_, &observer); }
 
  private:
   const Program program_;
@@ -140,68 +136,110 @@ class HangSight {
   std::vector<std::unique_ptr<Semantics>> teams_;
 };
 
-// Those of the bounds at which the hang would stop waiting, given enough room.
-Bounds with_an_end(const Program& written, const Program& searched, const Trace& trace, Bounds waiting) {
-  Bounds most;
-  for (const auto& [name, value] : waiting) most[name] = std::min(most_of(name), kRoomOfEndlessHang);
-  const HangSight roomy(with_bounds(searched, most), trace);
-  for (const DefaultBound& bound : default_bounds(written, roomy.program())) {
-    // A thread that counts may get to its end, if a queue that only threads drain does not stop it first.
-    const bool can_block = bound.holds_notices() || bound.queue == Points::kSendQueue;
-    if (waiting.contains(bound.name) &&
-        roomy.filling(bound) >= (can_block ? Filling::kInACycle : Filling::kOnce))
-      waiting.erase(bound.name);
+// The quiet state that the trace and its continuation lead to, if no default holds notices back. Nothing, if
+// they then lead elsewhere.
+std::optional<State> state_of_hang(const Fabric& roomy, const Program& searched, const Trace& trace) {
+  const std::optional<State> last = last_state(roomy.program(), trace);
+  if (!last) return {};
+  std::vector<Step> steps = trace.continuation.value_or(std::vector<Step>());
+  if (!trace.continuation) replay(searched, trace, &steps);
+  State state = without_faults(roomy.program(), *last);
+  const auto take = [&](Step step) {
+    if (!roomy.enabled(state, step)) return false;
+    const Outcome outcome = roomy.apply(state, step);
+    return outcome.ok() && !is_progress(outcome, trace.violation.goal);
+  };
+  if (!std::ranges::all_of(steps, take)) return {};
+  for (uint64_t taken = 0; !roomy.quiet(state); ++taken) {
+    steps.clear();
+    roomy.list_all(state, steps);
+    std::erase_if(steps,
+                  [](Step step) { return step.kind == StepKind::kThread || is_never_a_way(step.kind); });
+    if (taken == kMostHangStates || steps.empty() || !take(steps.front())) return {};
   }
-  return waiting;
+  return state;
 }
 
-// Whether a run gets out of the hang, with as much room as a job would give these bounds.
-bool has_way_with_most_room(const Program& written, const Program& searched, const Trace& trace,
-                            Bounds raised, const Bounds& waiting) {
-  for (const auto& [name, value] : waiting) raised[name] = std::max({raised[name], value, kEnoughForEndless});
-  const HangSight roomy(with_bounds(searched, raised), trace);
-  return std::ranges::any_of(default_bounds(written, roomy.program()), [&](const DefaultBound& bound) {
-    return waiting.contains(bound.name) && roomy.has_way_when_full(bound);
+Outlook outlook_of_hang(const Program& written, const Program& searched, const Trace& trace) {
+  const Program roomy = with_most_of(searched, waiting_notices(written, searched));
+  const Fabric fabric(roomy);
+  const std::optional<State> hang = state_of_hang(fabric, searched, trace);
+  if (!hang) return Outlook::kProgress;
+  std::vector<uint32_t> threads;
+  for (const Team& team : find_teams(Plan(searched, {}), trace.violation.goal)) {
+    for (uint32_t thread = 0; team.has_work && thread < team.has_thread.size(); ++thread) {
+      if (team.has_thread[thread]) threads.push_back(thread);
+    }
+  }
+  return outlook_with_any_room(fabric, *hang, threads, trace.violation.goal);
+}
+
+// Those that make a step wait in a hang, from which these points can be reached. The default depth is one
+// that a send queue may have, so a hang stands in which `has_room` says no, but no post is left waiting.
+std::vector<DefaultBound> waiting_in_hang(const Program& written, const Program& searched,
+                                          const Program& raised, const Trace& trace,
+                                          const std::vector<bool>& reached) {
+  const auto holds_up_a_post = [&](const DefaultBound& bound) {
+    const Fabric fabric(searched);
+    Coverage waits(searched);
+    const std::optional<State> hang = state_of_hang(fabric, searched, trace);
+    if (hang) fabric.observe(*hang, waits);
+    return !hang || waits.flags[bound.point];
+  };
+  std::vector<DefaultBound> bounds = default_bounds(written, raised);
+  std::erase_if(bounds, [&](const DefaultBound& bound) {
+    return !reached[bound.point] || bound.refuses || (bound.is_visible && !holds_up_a_post(bound));
   });
+  return bounds;
 }
 
 // Gives the hang more room for as long as a step waits in it. That is far cheaper than to search again.
-Footing footing_of_hang(const Program& written, const Program& searched, const Trace& trace) {
+Needs needs_of_hang(const Program& written, const Program& searched, const Trace& trace) {
+  std::optional<Outlook> known;
+  const auto outlook = [&] {
+    return known ? *known : known.emplace(outlook_of_hang(written, searched, trace));
+  };
+  // A run that avoids an end stays fair with more room, unless a bound can keep a thread from moving while
+  // the fabric is quiet.
+  Outlook harmless = Outlook::kAvoidableEnd;
   Bounds raised;
-  Bounds waiting;
-  for (bool is_first = true;; is_first = false) {
+  Needs needs;
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
     const HangSight sight(with_bounds(searched, raised), trace);
-    const ProgressSearch::Answer way = is_first ? ProgressSearch::kImpossible : sight.way_out();
-    if (way == ProgressSearch::kPossible) return {{waiting}};
+    const ProgressSearch::Answer way = raised.empty() ? ProgressSearch::kImpossible : sight.way_out();
+    if (way == ProgressSearch::kPossible) return needs;
     if (way == ProgressSearch::kUndecided) break;
-    const std::vector<bool> reached = sight.points(written);
-    Bounds late = late_receives_for_hang(sight.program(), reached, trace.violation.awaits_stores);
-    if (!late.empty()) return {{.late_receives = std::move(late)}};
-    waiting = needs_of(written, sight.program(), reached, Claimed::kShortest).waiting;
-    if (waiting.empty()) return {};
-    bool has_grown = false;
-    for (const auto& [name, value] : waiting) {
+    Coverage reached(sight.program());
+    if (!sight.observe_briefly(reached)) {
+      if (outlook() == Outlook::kNothing) return {};
+      sight.observe_all(reached);
+    }
+    Bounds late = late_receives_for_hang(sight.program(), reached.flags, trace.violation.awaits_stores);
+    if (!late.empty()) return {.late_receives = std::move(late)};
+    needs = {};
+    for (const DefaultBound& bound :
+         waiting_in_hang(written, searched, sight.program(), trace, reached.flags)) {
+      needs.add({.waiting = {{bound.name, bound.value}}});
+      if (bound.holds_notices() || bound.queue == Points::kSendQueue) harmless = Outlook::kNothing;
+    }
+    if (needs.empty()) return {};
+    for (const auto& [name, value] : needs.waiting) {
       if (raised.contains(name) && value >= kEnoughForAHang) continue;
       const std::optional<uint32_t> larger = larger_value(name, value);
-      if (!larger) return {{{{name, value}}}};
+      if (!larger) return {.waiting = {{name, value}}};
       raised[name] = *larger;
       has_grown = true;
     }
-    if (!has_grown) break;
   }
-  const Bounds finite = with_an_end(written, searched, trace, waiting);
-  if (!finite.empty()) return {{finite}};
-  if (has_way_with_most_room(written, searched, trace, raised, waiting)) return {{waiting}};
-  return {.confirmed_up_to = waiting};
+  return outlook() <= harmless ? Needs() : needs;
 }
 
 }  // namespace
 
-Footing footing_of(const Program& written, const Program& searched, const Trace& trace) {
+Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
   if (Bounds notices = notices_it_rests_on(written, searched, trace); !notices.empty())
-    return {{std::move(notices)}};
-  return trace.violation.kind == ViolationKind::kStuck ? footing_of_hang(written, searched, trace)
-                                                       : Footing();
+    return {.waiting = std::move(notices)};
+  return trace.violation.kind == ViolationKind::kStuck ? needs_of_hang(written, searched, trace) : Needs();
 }
 
 Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
@@ -212,15 +250,14 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
     spell_out(searched, reductions, found.path, found.kind, std::ref(maker));
     const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
-    Footing footing = footing_of(written, searched, trace);
-    if (!footing.needs.empty()) return {.needs = std::move(footing.needs)};
+    if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
+      return {.needs = std::move(needs)};
     std::string file = write_trace(trace);
     if (file.size() > kMaxTraceBytes)
       return {.cause = Cause::kNoTrace,
               .obstacle = fmt::format("its trace is larger than {} MiB", kMaxTraceBytes >> 20)};
     Violated violation =
         violated_in(searched, trace, found.minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
-    violation.confirmed_up_to = std::move(footing.confirmed_up_to);
     return {std::move(violation), std::move(file)};
   } catch (const ReplayError& error) {
     return {.cause = Cause::kRejected,

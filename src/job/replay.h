@@ -20,11 +20,7 @@ struct Replayed {
 Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
                       const FoundViolation& found);
 
-// What a trace of `searched` rests on.
-struct Footing {
-  Needs needs;             // As in Replayed.
-  Bounds confirmed_up_to;  // As in Violated.
-};
-Footing footing_of(const Program& written, const Program& searched, const Trace& trace);
+// What may have caused the violation in a trace of `searched`. It stands if that is nothing.
+Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace);
 
 }  // namespace ringcheck

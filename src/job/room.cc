@@ -10,8 +10,8 @@ namespace {
 constexpr uint64_t kStatesWhenRaised = 1'000'000;
 constexpr uint64_t kGrowthWhenRaised = 16;
 constexpr uint64_t kLeastGrowthWhenRaised = 8;
-// One that yields to `depth` can end in a `safe`, which should not have to wait long.
-constexpr uint32_t kEnoughToYield = 16;
+// A bound at which a step waits however large it is gets no further raise once it has this much room.
+constexpr uint32_t kEnoughForEndless = 255;
 
 auto& answers_for(auto& room, const Search& search) {
   return has_any_length(*search.written) ? room.endless_in_forms : room.endless;
@@ -23,10 +23,12 @@ void ask_if_endless(Room& room, const Search& search, const std::string& bound, 
     answers[bound] = errands.is_endless(search.written->variant, bound);
 }
 
-bool yields_to_depth(const Search& search, const std::string& name) {
-  return std::ranges::any_of(
-      default_bounds(*search.written, *search.program),
-      [&](const DefaultBound& bound) { return bound.name == name && bound.yields_to_depth; });
+// They keep in step, so that each size is tried that one line in `fabric { }` could give them.
+std::optional<Bounds> with_visible_at(const Search& search, Bounds raised, uint32_t size) {
+  for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
+    if (bound.is_visible && bound.value < size) raised[bound.name] = std::max(raised[bound.name], size);
+  }
+  return can_be_searched(*search.written, raised) ? std::optional(raised) : std::nullopt;
 }
 
 }  // namespace
@@ -36,11 +38,10 @@ bool Room::is_endless(const Search& search, const std::string& bound) const {
   return says_so(endless) || says_so(answers_for(*this, search));
 }
 
-std::vector<uint32_t> Room::stop_points(const Search& search, bool of_endless) const {
+std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) const {
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
-    if (!bound.refuses &&
-        ((of_endless && !(has_yielded && bound.yields_to_depth)) || !is_endless(search, bound.name)))
+    if (shortens ? !bound.refuses : !bound.is_visible && !is_endless(search, bound.name))
       points.push_back(bound.point);
   }
   return points;
@@ -56,7 +57,7 @@ uint64_t Room::budget() const {
 
 void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands) {
   for (const auto& [name, value] : waiting) {
-    if (is_endless(search, name)) continue;
+    if (is_endless(search, name) || is_visible(*search.written, name)) continue;
     ask_if_endless(*this, search, name, errands);
     if (const auto larger =
             is_endless(search, name) ? std::nullopt : with_larger(*search.written, raised, name, value)) {
@@ -68,17 +69,6 @@ void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Erra
   }
 }
 
-bool Room::yield(const Search& search, const Bounds& waiting) {
-  const auto yields = [&](const auto& bound) {
-    return is_endless(search, bound.first) && yields_to_depth(search, bound.first);
-  };
-  if (has_yielded || waiting.empty() || !std::ranges::all_of(waiting, yields)) return false;
-  std::erase_if(raised, [&](const auto& bound) { return is_endless(search, bound.first); });
-  endless_raises = 0;
-  has_yielded = true;
-  return true;
-}
-
 bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   if (!needs.late_receives.empty()) {
     raised.insert(needs.late_receives.begin(), needs.late_receives.end());
@@ -88,11 +78,12 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   for (const auto& [name, value] : needs.waiting) {
     ask_if_endless(*this, search, name, errands);
     raises_endless |= is_endless(search, name);
-    const bool has_enough =
-        is_endless(search, name) &&
-        (value >= kEnoughForEndless ||
-         (yields_to_depth(search, name) && raised.contains(name) && value >= kEnoughToYield));
-    const auto larger = has_enough ? std::nullopt : with_larger(*search.written, raised, name, value);
+    std::optional<Bounds> larger;
+    if (!is_endless(search, name) && is_visible(*search.written, name)) {
+      larger = with_visible_at(search, raised, value + 1);
+    } else if (!is_endless(search, name) || value < kEnoughForEndless) {
+      larger = with_larger(*search.written, raised, name, value);
+    }
     if (!larger) {
       needs.waiting = Bounds{{name, value}};
       return false;

@@ -20,12 +20,11 @@ struct Room {
   std::map<std::string, bool> endless_in_forms;
   uint32_t endless_raises = 0;  // How often endless ones were raised, only to look for a violation.
   uint64_t first_states = 0;    // Of the largest search before that.
-  bool has_yielded = false;     // The endless ones that yield to a stated `depth` now count as stated.
 
   bool is_endless(const Search& search, const std::string& bound) const;
 
   // The points at which a search should end, since it would have to be repeated with more room.
-  std::vector<uint32_t> stop_points(const Search& search, bool of_endless) const;
+  std::vector<uint32_t> stop_points(const Search& search, bool shortens) const;
 
   // The states that a search may have. Only the raising of an endless bound has a budget.
   uint64_t budget() const;
@@ -33,9 +32,6 @@ struct Room {
   // For a search that ended at its first wait. A bound that proves endless goes back to its default, and ends
   // no more searches.
   void raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands);
-
-  // Gives up on these bounds, which go back to their defaults. False, unless each yields to a stated `depth`.
-  bool yield(const Search& search, const Bounds& waiting);
 
   // False if one of them cannot be raised, or is endless and has been raised enough. It is then all that is
   // left in `needs`.

@@ -176,7 +176,6 @@ json violation_json(const Violated& violation) {
                  {"line", violation.line == 0 ? json() : json(violation.line)},
                  {"summary", violation.summary}};
   if (violation.doubt != Violated::kNoDoubt) object["doubt"] = name_in(kDoubtNames, violation.doubt);
-  if (!violation.confirmed_up_to.empty()) object["confirmed_up_to"] = violation.confirmed_up_to;
   return object;
 }
 

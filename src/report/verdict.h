@@ -50,9 +50,6 @@ struct Violated {
   std::vector<std::string> summary;
   std::optional<int64_t> length;  // Of its trace, if a parameter is `any`.
   Bounds raised;                  // Likewise, the defaults that have larger values there.
-  // Of a hang in which these defaults make a step wait however large they are: the most room that it was
-  // confirmed with.
-  Bounds confirmed_up_to;
 };
 
 // Replays the trace.

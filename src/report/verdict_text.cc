@@ -233,14 +233,6 @@ std::string verdict_text(const json& job, const TextStyle& style) {
                            fmt::format("This may not be the shortest violation: {}.", why_not_minimal(job)),
                            TextStyle::kYellow);
   }
-  if (const json& room = field(violation, "confirmed_up_to"); !room.is_null()) {
-    out +=
-        style.paragraph("  ! ",
-                        fmt::format("A step of this hang waits for room, however much there is. It is a hang "
-                                    "with {} too; more was not tried.",
-                                    options_of_larger({{"settings", room}})),
-                        TextStyle::kYellow);
-  }
   if (!violation.is_null()) {
     out += '\n';
     for (const json& sentence : violation.at("summary")) out += style.paragraph("  ", plain(sentence));

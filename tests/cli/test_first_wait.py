@@ -43,7 +43,7 @@ def test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothi
         "recv(link); deliver(messages, slot[at]); at += 1;",
         "assert(ahead < at + 5); recv(link); deliver(messages, at + 1); at += 1;").replace(
         "mod SLOTS", "0..MESSAGES")
-    assert check(tmp_path, retried, status=1)["raised"]["notices.link"] == 8
+    assert check(tmp_path, retried, status=1)["raised"]["notices.link"] == 6
     check(tmp_path, retried, "-Dfabric.depth=4", status=0)
 
 
@@ -115,7 +115,7 @@ def test_a_default_bound_makes_no_hang(tmp_path, text, stated, option):
 def test_a_hang_gets_as_much_room_as_it_can_use(tmp_path, text, later):
     check(tmp_path, text % "", f"-DLATER={later}", status=0)
     hang = check(tmp_path, (text % "").replace("return;", ""), f"-DLATER={later}", status=1)["violation"]
-    assert (hang["kind"], "confirmed_up_to" in hang) == ("stuck", False)
+    assert hang["kind"] == "stuck"
 
 
 def test_a_hang_that_more_room_ends_is_no_violation_beside_a_heartbeat(tmp_path):
@@ -128,20 +128,16 @@ WAITS_IN_VAIN = """fabric { } host tx { } host rx { mem beat: mod 2; mem never: 
     process listener on rx { await (%s); }""" + BEATS % ("link", "link")
 
 
-def test_a_hang_beside_a_heartbeat_stays_and_says_how_much_room_it_had(tmp_path):
-    apart = check(tmp_path, WAITS_IN_VAIN % "never", status=1)["violation"]
-    assert (apart["kind"], "confirmed_up_to" in apart) == ("stuck", False)
-    hang = check(tmp_path, WAITS_IN_VAIN % "beat == 1 && never", status=1)["violation"]
-    assert (hang["kind"], hang["confirmed_up_to"]) == ("stuck", {"unplaced.link": 40})
-    text = one_line(run("check", tmp_path / "a.ring", status=1).stdout)
-    assert "a hang with `-D fabric.unplaced.link=40` too" in text
+@pytest.mark.parametrize("awaited", ["never", "beat == 1 && never"])
+def test_a_hang_beside_a_heartbeat_stays(tmp_path, awaited):
+    assert check(tmp_path, WAITS_IN_VAIN % awaited, status=1)["violation"]["kind"] == "stuck"
 
 
 def test_a_hang_stays_beside_notices_that_nobody_receives_any_more(tmp_path):
     text = """fabric { } host tx { } host rx { mem never: bool; } qp link: tx <-> rx;
         service heart on tx { loop { send(link, 0); poll(link); } }
         process listener on rx { recv(link); await (never); }"""
-    assert check(tmp_path, text, status=1)["violation"]["confirmed_up_to"] == {"notices.link": 32}
+    assert check(tmp_path, text, status=1)["violation"]["kind"] == "stuck"
 
 
 COUNTS_BEATS = """param LAST = 9; fabric { } host tx { } host rx { mem beat: 0..3; mem count: 0..LAST; }
@@ -328,10 +324,23 @@ def test_a_stated_depth_hides_no_violation_behind_endless_stale_requests(tmp_pat
     check(tmp_path, RECONNECTS, "-Dfabric.stale=2", status=0)
 
 
-@pytest.mark.parametrize("options", [[], ["--max-states=1000"], ["--reference"]])
-def test_it_still_bounds_them_if_more_room_shows_nothing(options):
-    [result] = run_json("check", ROOT / "tests/litmus/resets-for-ever.ring", *options, status=0)
-    assert "raised" not in result and "stale queue" in " ".join(result["caveats"])
+def test_nor_one_that_needs_many_of_them(tmp_path):
+    text = """fabric { cpu = sc; } host tx { } host rx { mem x: bool; mem go: bool; }
+        qp q: tx <-> rx { unplaced = 1; depth = 1; } qp side: tx <-> rx { unplaced = 1; }
+        service sender on tx {
+          for (n in 1..20) { write(q, rx.x, true); reset(q); }
+          write(side, rx.go, true); loop { write(q, rx.x, false); reset(q); }
+        }
+        service receiver on rx { await (go); for (n in 1..20) { x = false; await (x); } assert(false); }
+        process idle on rx { }"""
+    assert check(tmp_path, text, "-Dfabric.stale=24", status=1)["violation"]["kind"] == "assertion"
+    assert "`stale = 2;`" in check(tmp_path, text, status=3)["reason"]
+
+
+@pytest.mark.parametrize("options", [[], ["--reference"]])
+def test_endless_stale_requests_are_undecided_until_their_bound_is_stated(tmp_path, options):
+    text = (ROOT / "tests/litmus/resets-for-ever.ring").read_text().replace("stale = 2;", "")
+    assert "`stale = 2;`" in check(tmp_path, text, "--max-states=1000", *options, status=3)["reason"]
 
 
 @pytest.mark.parametrize("later", [45, 200])

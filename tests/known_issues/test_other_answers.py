@@ -65,30 +65,3 @@ def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path)
         process receiver on b { var i: 0..1 = lane; %s assert(i == 0 || has_notice(q[i])); }"""
     assert check(tmp_path, text % "load_fence;")["verdict"] == "safe"
     expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
-
-
-@known_bug("verdicts-default-bounds-decide")
-def test_has_room_at_one_end_lets_the_default_depth_protect_no_source_at_the_other(tmp_path):
-    text = """fabric { frees = ack; signaled = false; cpu = sc; }
-        host tx { mem source[5]: 0..6; mem back: bool; } host rx { mem got[6]: 0..6; } qp link: tx <-> rx;
-        process p on tx {
-          for (n in 1..6) { source[n %% 5] = n; write_from(link, rx.got[n - 1], source[n %% 5]); }
-        }
-        process c on rx { if (%s) { write(link, tx.back, true); } }
-        invariant rx.got[0] < 2;"""
-    assert check(tmp_path, text % "true")["verdict"] == "violation"
-    expect(check(tmp_path, text % "has_room(link)")["verdict"], right="violation", known="safe")
-
-
-@known_bug("verdicts-stated-depth-hides-stale-requests")
-def test_a_stated_depth_hides_no_violation_that_needs_many_endless_stale_requests(tmp_path):
-    text = """fabric { cpu = sc; } host tx { } host rx { mem x: bool; mem go: bool; }
-        qp q: tx <-> rx { unplaced = 1; depth = 1; } qp side: tx <-> rx { unplaced = 1; }
-        service sender on tx {
-          for (n in 1..20) { write(q, rx.x, true); reset(q); }
-          write(side, rx.go, true); loop { write(q, rx.x, false); reset(q); }
-        }
-        service receiver on rx { await (go); for (n in 1..20) { x = false; await (x); } assert(false); }
-        process idle on rx { }"""
-    assert check(tmp_path, text, "-Dfabric.stale=24")["verdict"] == "violation"
-    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")

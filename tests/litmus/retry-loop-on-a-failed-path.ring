@@ -1,6 +1,6 @@
 // Each quiet state of this hang lies between a time-out and the `poll` that sees it, or before the `reset`.
 // expect: violation stuck
-// expect with LASTS=0: safe
+// expect with LASTS=0 fabric.stale=8: safe
 // expect with LASTS=0 FRESH=true: violation stuck
 param LASTS: 0..1 = 1;
 param FRESH = false;  // The peer never resets, so the queue pair then stays disconnected.

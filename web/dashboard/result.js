@@ -63,12 +63,6 @@ export function whyNotShortest({ violation, state, reason }) {
     (reason ?? "an earlier state may or may not be stuck"));
 }
 
-function roomOfHang(violation) {
-  const room = Object.entries(violation.confirmed_up_to).map(([name, value]) => `fabric.${name}=${value}`);
-  return "A step of this hang waits for room, however much there is. " +
-    `It is a hang with ${room.join(" ")} too; more was not tried.`;
-}
-
 function violationFindings(job) {
   const { violation } = job;
   const place = (violation.with ? `, with ${violation.with}` : "") +
@@ -77,7 +71,6 @@ function violationFindings(job) {
   return section(`What happened (depth ${violation.depth}${place})`,
     html("div", { class: "story" }, violation.summary.map((text) => html("p", {}, prose(text)))),
     violation.minimal === false ? list("caveats", [whyNotShortest(job)]) : null,
-    violation.confirmed_up_to ? list("caveats", [roomOfHang(violation)]) : null,
     job.has_trace ? html("p", {}, html("a", { class: "button primary", href }, "Step through the trace"))
       : null);
 }

@@ -75,7 +75,7 @@ TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Pr
     SearchedOn found = search_on(other, attempt.tried);
     Needs needs;
     if (const std::optional<Trace>& broken = attempt.tried.trace) {
-      needs = footing_of(changed, other, *broken).needs;
+      needs = needs_of_trace(changed, other, *broken);
       attempt.decided = needs.empty();
       if (attempt.decided) return attempt;
       attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};

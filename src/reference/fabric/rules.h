@@ -52,6 +52,7 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);
 uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread);
 void run_thread(Move& move, uint32_t thread, uint32_t which);
 void run_locals(Move& move, uint32_t thread);
+Request request_to_post(Move& move, uint32_t thread);  // The thread rests at a post, which is not taken.
 bool can_commit(const Fabric& fabric, const ThreadState& thread, uint32_t store);
 void commit_store(Move& move, uint32_t thread, uint32_t store);
 

@@ -96,6 +96,8 @@ class ThreadRun {
     }
   }
 
+  Request request_to_post() { return make_request(thread_.code[self_.pc]); }
+
  private:
   void come_nearer_to_done() {
     move_.outcome.progress |= !move_.program.has_progress || !move_.program.old.progress_is_all;
@@ -502,6 +504,8 @@ uint64_t last_choice(const Fabric& fabric, const State& state, uint32_t thread) 
 void run_thread(Move& move, uint32_t thread, uint32_t which) { ThreadRun(move, thread).take_step(which); }
 
 void run_locals(Move& move, uint32_t thread) { ThreadRun(move, thread).run_locals(); }
+
+Request request_to_post(Move& move, uint32_t thread) { return ThreadRun(move, thread).request_to_post(); }
 
 bool can_commit(const Fabric& fabric, const ThreadState& thread, uint32_t store) {
   const Program& program = fabric.program();

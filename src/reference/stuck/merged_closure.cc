@@ -29,12 +29,13 @@ class MergedClosure {
   MergedClosure(const Semantics& merged, const State& start)
       : merged_(&merged), start_(start), has_cuts_(has_avoidable_end(merged.fabric().program())) {}
 
-  std::optional<Hopelessness> search(uint32_t goal) {
+  std::optional<Hopelessness> search(uint32_t goal, Observer* observer) {
     add(kNone, {}, start_);
     HangGraph graph;
     State state;
     for (uint32_t node = 0; node < nodes_.size(); ++node) {
       take(node, state);
+      if (observer != nullptr) merged_->expand(state, observer, [](const Transition&) {});
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
         if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals);
@@ -109,13 +110,14 @@ class MergedClosure {
 
 }  // namespace
 
-std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal) {
+std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal,
+                                          Observer* observer) {
   Hopelessness all;
   for (const Team& team : find_teams(Plan(program, {}), goal)) {
     if (!team.has_work) continue;
     std::vector<bool> others = team.has_thread;
     others.flip();
-    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search(goal);
+    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search(goal, observer);
     if (!own) return std::nullopt;
     all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut};
   }

@@ -17,6 +17,7 @@ struct Hopelessness {
 
 // Nothing if the state is not cut off from the goal. `start` has no faults left. Throws InputError past
 // kMaxHangStates. Thread-safe.
-std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal);
+std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal,
+                                          Observer* observer = nullptr);
 
 }  // namespace ringcheck

@@ -1,0 +1,77 @@
+"""A default size that a thread can see hides no violation at any larger size."""
+import pytest
+from cli_support import run_json
+
+
+def check(folder, text, *arguments, status):
+    (folder / "a.ring").write_text(text)
+    [result] = run_json("check", folder / "a.ring", *arguments, status=status)
+    return result
+
+
+REUSES_ITS_SOURCE = """fabric { frees = ack; signaled = false; cpu = sc; }
+    host tx { mem source[5]: 0..6; mem back: bool; } host rx { mem got[6]: 0..6; } qp link: tx <-> rx;
+    process p on tx {
+      for (n in 1..6) { %s source[n %% 5] = n; write_from(link, rx.got[n - 1], source[n %% 5]); }
+    }
+    process c on rx { if (%s) { write(link, tx.back, true); } }
+    invariant rx.got[0] < 2;"""
+
+
+@pytest.mark.parametrize("asks", [("", "has_room(link)"), ("await (has_room(link));", "true")])
+def test_has_room_lets_the_default_depth_protect_no_source(tmp_path, asks):
+    assert check(tmp_path, REUSES_ITS_SOURCE % asks, status=1)["violation"]["kind"] == "invariant"
+    check(tmp_path, REUSES_ITS_SOURCE % asks, "-Dfabric.depth=4", status=0)
+
+
+BATCH = """param BAD = 6; fabric { } host tx { } host rx { mem x: bool; } qp link[2]: tx <-> rx;
+    process p on tx {
+      var posted: 0..10;
+      while (posted < 10 && has_room(link[0])) { write(link[0], rx.x, true); posted += 1; }
+      %s
+    }"""
+
+
+@pytest.mark.parametrize("option", ["--exhaustive", "--reference", "-Dfabric.when_full=wait"])
+@pytest.mark.parametrize("bad", [4, 5, 7, 9])
+def test_each_depth_is_tried(tmp_path, bad, option):
+    result = check(tmp_path, BATCH % "assert(posted != BAD);", f"-DBAD={bad}", option, status=1)
+    assert result.get("raised", {}).get("posts.link[0]", 4) == bad
+
+
+def test_it_is_safe_once_has_room_never_says_no(tmp_path):
+    result = check(tmp_path, BATCH % "assert(posted >= 4);", status=0)
+    assert (result["raised"], result["bounds"]["waited"]) == ({"posts.link[0]": 10}, [])
+
+
+def test_the_queue_pairs_keep_in_step(tmp_path):
+    second = """if (posted == 7) {
+        for (n in 1..7) { if (has_room(link[1])) { write(link[1], rx.x, true); posted -= 1; } }
+        assert(posted != 0); }"""
+    assert check(tmp_path, BATCH % second, status=1)["raised"]["posts.link[1]"] == 7
+
+
+def test_a_sender_that_fills_any_queue_must_state_its_depth(tmp_path):
+    text = """fabric { } host tx { } host rx { mem x: bool; } qp link: tx <-> rx;
+        service p on tx {
+          loop { if (!has_room(link)) { poll(link); } write(link, rx.x, true); progress; }
+        }"""
+    assert "state it, as with `depth = 4;`" in check(tmp_path, text, status=3)["reason"]
+    check(tmp_path, text, "-Dfabric.depth=4", status=0)
+
+
+def test_a_hang_at_has_room_stands_but_none_at_a_waiting_post(tmp_path):
+    text = """fabric { when_full = wait; } host tx { } host rx { mem x: bool; } qp link: tx <-> rx;
+        process p on tx {
+          for (n in 1..5) { if (n == %d) { await (has_room(link)); } write(link, rx.x, true); }
+        }"""
+    assert check(tmp_path, text % 5, status=1)["violation"]["kind"] == "stuck"
+    assert "`depth = 4;`" in check(tmp_path, text % 1, status=3)["reason"]
+
+
+def test_each_number_of_receives_is_tried_where_a_notice_is_refused(tmp_path):
+    text = """fabric { rnr = fail; } host tx { } host rx { } qp link: tx <-> rx;
+        process p on tx {
+          for (n in 0..8) { send(link, 0); if (poll(link) != OK) { assert(n != 6); break; } }
+        }"""
+    assert check(tmp_path, text, status=1)["raised"]["notices.link"] == 6
