@@ -25,6 +25,7 @@ enum class Cause : uint8_t {
   kMaxTime,       // These three are as in base/time_limits.h.
   kFinishBy,
   kFirstTrace,
+  kNotReached,  // It is a rung of a ladder, and the one below is not safe.
 };
 
 inline bool is_time_limit(Cause cause) { return cause == Cause::kMaxTime || cause == Cause::kFinishBy; }

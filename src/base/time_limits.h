@@ -16,11 +16,12 @@ struct TimeLimits {
   int64_t max_ms = 0;        // Of the time in which it has workers; 0 for no limit.
   int64_t finish_by_ms = 0;  // In Unix time; likewise.
   bool first_trace = false;  // Any trace will do.
+  int64_t spent_ms = 0;      // Of `max_ms`, by the rungs below it.
 
   // The limit that a job has reached, or kNone.
   Cause reached(int64_t elapsed_ms, int64_t unix_ms, bool has_trace) const {
     if (first_trace && has_trace) return Cause::kFirstTrace;
-    if (max_ms > 0 && elapsed_ms >= max_ms) return Cause::kMaxTime;
+    if (max_ms > 0 && spent_ms + elapsed_ms >= max_ms) return Cause::kMaxTime;
     return finish_by_ms > 0 && unix_ms >= finish_by_ms ? Cause::kFinishBy : Cause::kNone;
   }
 };

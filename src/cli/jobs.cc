@@ -15,7 +15,9 @@
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
 #include "language/frontend.h"
+#include "report/ladders.h"
 #include "report/result.h"
+#include "report/stored_result.h"
 #include "report/verdict_text.h"
 #include "report/weakenings.h"
 
@@ -72,6 +74,20 @@ std::string waiting_progress(const Jobs& jobs) {
   if (running == 0) return "queued" + early;
   return fmt::format("{}, depth {}, on {}{}", states_text(jobs[0]), jobs[0].at("depth").dump(),
                      counted(jobs[0].at("workers"), "worker"), early);
+}
+
+// The ladder stands for the rungs that it did not reach.
+std::string table_with_ladders(const Jobs& jobs) {
+  Jobs reached;
+  std::vector<NightRow> rungs;
+  for (const json& job : jobs) {
+    const StoredResult result(job);
+    if (result.rung) rungs.push_back(judge_job(job, false));
+    if (result.cause != Cause::kNotReached) reached.push_back(job);
+  }
+  fold_ladders(rungs);
+  return job_table(reached.empty() ? jobs : reached, output_style(), true) +
+         ladders_text(rungs, output_style());
 }
 
 }  // namespace
@@ -189,7 +205,7 @@ ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options) {
         has_trace ? client.get_bytes(fmt::format("/jobs/{}/trace", job.at("job").get<std::string>())) : "",
         options);
   }
-  if (!options.json && !jobs.empty()) print_output(job_table(jobs, output_style(), true));
+  if (!options.json && !jobs.empty()) print_output(table_with_ladders(jobs));
   ExitStatus status = ExitStatus::kOk;
   for (const json& job : jobs)
     status = worse(status, options.json ? show_result(job, "", options) : status_of(job, options));

@@ -12,6 +12,7 @@
 #include "cli/side_by_side.h"
 #include "cli/terminal.h"
 #include "language/frontend.h"
+#include "report/ladders.h"
 #include "report/result.h"
 #include "report/stored_result.h"
 #include "report/verdict_text.h"
@@ -60,23 +61,30 @@ class LocalRun {
   ExitStatus run() {
     std::string last_error;
     for (const LoadedEntry& entry : loaded_) {
-      if (!entry.error.empty() && std::exchange(last_error, entry.error) != entry.error)
+      if (!entry.rung && !entry.error.empty() && std::exchange(last_error, entry.error) != entry.error)
         print_note(entry.error);
     }
     const uint64_t lanes = std::min<uint64_t>(lanes_for(options_), loaded_.size());
-    while (night_.rows.size() < loaded_.size() && !catch_interrupts()) check_batch(lanes);
+    while (!reported_ && night_.rows.size() < loaded_.size() && !catch_interrupts()) check_batch(lanes);
     return reported_ ? *reported_ : report();
   }
 
  private:
+  struct Climb {
+    int64_t spent_ms = 0;
+    bool has_ended = false;
+  };
+
   const ManifestEntry& next_listed() const { return *loaded_[night_.rows.size()].listed; }
+
+  bool is_out_of_reach() { return next_listed().rung && climbs_[next_listed().sweep].has_ended; }
 
   void check_batch(uint64_t lanes) {
     std::vector<Attempt> attempts;
     for (const LoadedEntry& entry :
          loaded_ | std::views::drop(night_.rows.size()) | std::views::take(lanes * kAttemptsPerLane)) {
-      attempts.push_back(
-          {entry.error.empty() ? &entry.variant : nullptr, options_of_entry(*entry.listed, options_)});
+      attempts.push_back({entry.error.empty() && !entry.rung ? &entry.variant : nullptr,
+                          options_of_entry(*entry.listed, options_)});
     }
     if (lanes > 1) {
       const InterruptDeadline deadline([&] { return report(); });
@@ -90,8 +98,10 @@ class LocalRun {
 
   void check_next(const Attempt& attempt) {
     const LoadedEntry& entry = loaded_[night_.rows.size()];
+    if (is_out_of_reach()) return add_unsearched(reason_at(Cause::kNotReached, {}), false);
     if (!entry.error.empty()) return add_unsearched(entry.error, true);
-    const CheckOptions& own = attempt.options;
+    CheckOptions own = attempt.options;
+    if (entry.rung) own.time.spent_ms = climbs_[entry.listed->sweep].spent_ms;
     const auto keep = [&](const json& job, const std::string& trace) {
       add(job);
       if (!trace.empty()) save_trace(trace, own.show);
@@ -121,6 +131,7 @@ class LocalRun {
 
   void add(json job) {
     const ManifestEntry& listed = next_listed();
+    if (listed.rung) job["rung"] = rung_json(loaded_[night_.rows.size()].rung);
     job["tags"] = {{kExpectTag, listed.expect}};
     NightRow row = judge_job(job, listed.require_covers || options_.show.require_covers);
     job.erase("tags");
@@ -132,6 +143,12 @@ class LocalRun {
       row.standing = NightRow::kUndecided;  // Even if an `incomplete` was expected.
       row.problem = kInterruptedReason;
       row.findings.clear();
+    }
+    if (is_out_of_reach()) return night_.rows.push_back(std::move(row));
+    if (listed.rung) {
+      Climb& climb = climbs_[listed.sweep];
+      climb.spent_ms += static_cast<int64_t>(row.seconds * 1000);
+      climb.has_ended = row.standing != NightRow::kNotSubmitted && verdict_in(job) != Verdict::kSafe;
     }
     if (options_.show.json) {
       job.update({{"expected", row.expected}, {"standing", name_of(row.standing)}});
@@ -154,8 +171,9 @@ class LocalRun {
       const std::string& error = loaded_[night_.rows.size()].error;
       add_unsearched(error.empty() ? kInterruptedReason : error, !error.empty());
     }
+    fold_ladders(night_.rows);
     if (options_.show.json) {
-      print_note(night_.tally());
+      print_note(ladders_text(night_.rows, {}) + night_.tally());
     } else if (junit_ != "-") {
       print_output(night_text(night_, output_style(), options_.show.full));
     }
@@ -166,7 +184,8 @@ class LocalRun {
   const CheckOptions& options_;
   const std::string& junit_;
   const std::vector<LoadedEntry> loaded_;
-  Night night_;  // A row for each of `loaded_` that is done.
+  Night night_;                     // A row for each of `loaded_` that is done.
+  std::map<size_t, Climb> climbs_;  // Of each ladder, by its sweep.
   std::optional<ExitStatus> reported_;
 };
 

@@ -8,6 +8,8 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/wire.h"
+#include "cli/night_entries.h"
 #include "cli/terminal.h"
 #include "cli/times.h"
 #include "coordinator/common/clock.h"
@@ -101,9 +103,32 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
     entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);
   } else {
     demand(key == "workers", place,
-           "is not a key of a manifest. A job has file, params, expect, require_covers, assumptions, "
+           "is not a key of a manifest. A job has file, params, grow, expect, require_covers, assumptions, "
            "exhaustive, max_states, max_depth, max_time, finish_by, trace and workers");
     entry.limits.workers = manifest_count(value, place, UINT32_MAX);
+  }
+}
+
+Growth manifest_growth(const json& grow, const std::string& place) {
+  std::string text = grow.is_string() ? grow.get<std::string>() : "";
+  if (grow.is_object() && grow.size() == 1 && grow.front().is_object() && grow.front().size() == 2) {
+    text = fmt::format("{}={}..{}", grow.begin().key(), grow.front().value("from", json()).dump(),
+                       grow.front().value("to", json()).dump());
+  }
+  const std::optional<Growth> growth = parse_growth(text);
+  demand(growth.has_value(), place,
+         R"(must be one rising range, as "SLOTS=1..512" or {"SLOTS": {"from": 1, "to": 512}})");
+  return growth.value_or(Growth());
+}
+
+void add_ladder(Manifest& manifest, ManifestEntry entry, const Defines& defines, const Growth& growth) {
+  entry.sweep = manifest.entries.size();
+  const std::string ladder = fmt::format("{} {}={}..{}", variant_label(entry.file, defines), growth.parameter,
+                                         growth.from, growth.to);
+  for (const uint64_t size : growth.sizes()) {
+    entry.defines = growth.defines_at(size, defines);
+    entry.rung = {ladder, growth.parameter, size, growth.to};
+    manifest.entries.push_back(entry);
   }
 }
 
@@ -112,9 +137,13 @@ void add_manifest_job(Manifest& manifest, ManifestEntry entry, const json& job, 
          "must be an object with a `file`");
   entry.file = job.at("file");
   for (const auto& [key, value] : job.items()) {
-    if (key != "file" && key != "params") apply_setting(entry, key, value, fmt::format("{}.{}", place, key));
+    if (key != "file" && key != "params" && key != "grow")
+      apply_setting(entry, key, value, fmt::format("{}.{}", place, key));
   }
-  add_sweep(manifest, entry, manifest_sweep(job.value("params", json::object()), place + ".params"));
+  std::optional<Growth> growth;
+  if (job.contains("grow")) growth = manifest_growth(job.at("grow"), place + ".grow");
+  demand(!growth || entry.expect == "safe", place + ".expect", R"(must be "safe" beside `grow`)");
+  add_sweep(manifest, entry, manifest_sweep(job.value("params", json::object()), place + ".params"), growth);
 }
 
 Manifest manifest_from(const json& root, const std::filesystem::path& path) {
@@ -136,13 +165,17 @@ Manifest manifest_from(const json& root, const std::filesystem::path& path) {
     add_manifest_job(manifest, defaults, root.at("jobs")[i], fmt::format("jobs[{}]", i));
   std::set<std::string> labels;
   for (const ManifestEntry& entry : manifest.entries) {
-    const std::string label = variant_label(entry.file, entry.defines);
+    const std::string label = entry.label();
     demand(labels.insert(label).second, label, "is listed twice");
   }
   return manifest;
 }
 
 }  // namespace
+
+std::string ManifestEntry::label() const {
+  return rung ? fmt::format("{} at {}", rung.ladder, rung.size) : variant_label(file, defines);
+}
 
 Manifest read_manifest(const std::string& path) {
   const std::string text = read_input_file(path, kMaxManifestBytes);
@@ -156,22 +189,28 @@ Manifest read_manifest(const std::string& path) {
   }
 }
 
-void add_sweep(Manifest& manifest, ManifestEntry entry, const Sweep& sweep) {
+void add_sweep(Manifest& manifest, ManifestEntry entry, const Sweep& sweep,
+               const std::optional<Growth>& growth) {
   entry.sweep = manifest.entries.size();
-  for (Defines& defines : expand_sweep(sweep))
-    manifest.entries.emplace_back(entry).defines = std::move(defines);
-  if (manifest.entries.size() > kMaxSweptVariants)
-    throw InputError("the sweeps make more than " + counted(kMaxSweptVariants, "variant"));
+  for (Defines& defines : expand_sweep(sweep)) {
+    if (growth) {
+      add_ladder(manifest, entry, defines, *growth);
+    } else {
+      manifest.entries.emplace_back(entry).defines = std::move(defines);
+    }
+    if (manifest.entries.size() > kMaxSweptVariants)
+      throw InputError("the sweeps make more than " + counted(kMaxSweptVariants, "variant"));
+  }
 }
 
 Manifest sweep_manifest(const std::vector<std::string>& files, const std::vector<std::string>& defines,
-                        const JobLimits& limits) {
+                        const JobLimits& limits, const std::optional<Growth>& growth) {
   Manifest manifest;
   const Sweep sweep = parse_sweep(defines);
   for (const std::string& file : files) {
     if (file.find('=') != std::string::npos && !file.ends_with(".ring") && !std::filesystem::exists(file))
       throw InputError(fmt::format("There is no file {0}. Did you mean `-D {0}`?", file));
-    add_sweep(manifest, {.file = file, .limits = limits}, sweep);
+    add_sweep(manifest, {.file = file, .limits = limits}, sweep, growth);
   }
   return manifest;
 }
@@ -195,6 +234,15 @@ std::vector<LoadedEntry> load_entries(const Manifest& manifest) {
   std::erase_if(loaded, [&](const LoadedEntry& entry) {
     return excluded.contains(entry.listed) && sweeps_with_others.contains(entry.listed->sweep);
   });
+  std::map<size_t, std::string> texts;  // By sweep, as a hash.
+  for (const LoadedEntry& entry : loaded) {
+    if (entry.listed->rung && entry.error.empty())
+      texts[entry.listed->sweep] = content_hash(wire::encode(entry.variant.files));
+  }
+  for (LoadedEntry& entry : loaded) {
+    entry.rung = entry.listed->rung;
+    if (entry.rung) entry.rung.ladder = content_hash(entry.rung.ladder + texts[entry.listed->sweep]);
+  }
   return loaded;
 }
 

@@ -9,7 +9,7 @@
 #include "cli/jobs.h"
 #include "report/night.h"
 #include "report/result.h"
-#include "report/verdict_text.h"
+#include "report/stored_result.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -40,30 +40,39 @@ std::string content_hash(const std::string& text) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-std::string entry_tag(const ManifestEntry& entry) {
-  return content_hash(variant_label(entry.file, entry.defines));
+std::string entry_tag(const ManifestEntry& entry) { return content_hash(entry.label()); }
+
+void add_rung(json& entry, Rung rung, const std::string& occasion) {
+  if (!rung) return;
+  rung.ladder = content_hash(rung.ladder + occasion);
+  entry["rung"] = rung_json(rung);
 }
 
-json error_entry(const std::string& file, const Defines& defines, const json& tags, const std::string& why,
+json error_entry(const std::string& file, const Defines& defines, const json& marks, const std::string& why,
                  const std::filesystem::path& folder) {
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
-  entry.update({{"tags", tags}, {"error", without_folder(why, folder).substr(0, kMostErrorBytes)}});
+  if (marks.contains("rung")) entry["rung"] = marks.at("rung");
+  entry.update(
+      {{"tags", marks.at("tags")}, {"error", without_folder(why, folder).substr(0, kMostErrorBytes)}});
   return with_key(entry);
 }
 
 json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,
                    bool reuse) {
   const ManifestEntry& listed = *loaded.listed;
+  const std::string run = fmt::format("{}/{}", manifest.name, night);
   json tags = {{kManifestTag, manifest.name},
-               {kRunTag, fmt::format("{}/{}", manifest.name, night)},
+               {kRunTag, run},
                {kEntryTag, entry_tag(listed)},
                {kExpectTag, listed.expect}};
   if (listed.require_covers) tags[kCoversTag] = "required";
+  json marks = {{"tags", tags}};
+  add_rung(marks, loaded.rung, run);
   if (!loaded.error.empty())
-    return error_entry(listed.file, listed.defines, tags, loaded.error, manifest.folder);
+    return error_entry(listed.file, listed.defines, marks, loaded.error, manifest.folder);
   json entry = job_entry(listed.file, loaded.variant, listed.limits, reuse);
-  entry["tags"] = tags;
+  entry.update(marks);
   if (listed.finish_by.empty()) return with_key(entry);
   // A run that resumes after that hour has the same jobs.
   const json time = std::exchange(entry["finish_by"], listed.finish_by);

@@ -14,10 +14,13 @@ std::string content_hash(const std::string& text);
 // The value of kEntryTag.
 std::string entry_tag(const ManifestEntry& entry);
 
+// Gives the job its rung, if it has one, on a ladder that belongs to that one submission or night.
+void add_rung(nlohmann::json& entry, Rung rung, const std::string& occasion);
+
 // Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
-// it. It prints why.
+// it. It prints why, and keeps the `tags` and `rung` of `marks`.
 // Its paths are saved as seen from `folder`, so that every checkout gives the same key.
-nlohmann::json error_entry(const std::string& file, const Defines& defines, const nlohmann::json& tags,
+nlohmann::json error_entry(const std::string& file, const Defines& defines, const nlohmann::json& marks,
                            const std::string& why, const std::filesystem::path& folder = {});
 
 nlohmann::json nightly_entry(const Manifest& manifest, const LoadedEntry& loaded, const std::string& night,

@@ -88,8 +88,7 @@ class NightSubmission {
     for (json& entry : night_.entries) {
       const auto refusal = refusals.find(entry.at("key"));
       if (refusal == refusals.end()) continue;
-      entry =
-          error_entry(entry.at("file"), entry.at("variant").at("defines"), entry.at("tags"), refusal->second);
+      entry = error_entry(entry.at("file"), entry.at("variant").at("defines"), entry, refusal->second);
       pass_over_other_builds(entry);
     }
     return refusals.empty();

@@ -57,6 +57,17 @@ CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& 
   return app.add_option_function<std::string>(name, parse, help)->type_name("N");
 }
 
+void add_grow_option(CLI::App& app, std::optional<Growth>& growth) {
+  const auto parse = [&growth](const std::string& given) {
+    growth = parse_growth(given);
+    if (!growth)
+      throw CLI::ValidationError("--grow", fmt::format("`{}` is not a rising range, as SLOTS=1..512", given));
+  };
+  app.add_option_function<std::string>("--grow", parse,
+                                       "Check ever larger sizes; -D 'M=2*NAME+1' ties another to it")
+      ->type_name("NAME=FROM..TO");
+}
+
 void add_time_options(CLI::App& app, TimeLimits& limits) {
   const auto parse = [&limits](const std::string& given) {
     const std::optional<int64_t> ms = parse_duration(given);

@@ -8,6 +8,7 @@
 #include "base/time_limits.h"
 #include "cli/client.h"
 #include "cli/command.h"
+#include "cli/growth.h"
 #include "cli/show.h"
 
 namespace ringcheck::cli {
@@ -28,6 +29,8 @@ void add_define_option(CLI::App& app, std::vector<std::string>& defines, bool sw
 // A whole number from 1 to `most`, written as 5000000, 5,000,000 or 5e6.
 CLI::Option* add_count_option(CLI::App& app, const std::string& name, uint64_t& count, uint64_t most,
                               const std::string& help);
+
+void add_grow_option(CLI::App& app, std::optional<Growth>& growth);
 
 // --max-time and --trace.
 void add_time_options(CLI::App& app, TimeLimits& limits);

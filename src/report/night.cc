@@ -12,6 +12,7 @@
 
 #include "base/violation.h"
 #include "report/caveats.h"
+#include "report/ladders.h"
 #include "report/length_text.h"
 #include "report/result.h"
 #include "report/stored_result.h"
@@ -76,6 +77,18 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
     row.standing = NightRow::kUndecided;
     row.problem = "safe, but a required cover was never reached: " + listed(missed);
   }
+  row.finished = verdict.has_value();
+  row.rung = result.rung;
+  if (!row.rung) return;
+  row.params = result.params;
+  const bool is_proved = verdict == Verdict::kSafe && row.standing == NightRow::kAsExpected;
+  row.sizes = {{.size = row.rung.size,
+                .outcome = is_proved                        ? SizeRow::kProved
+                           : verdict == Verdict::kViolation ? SizeRow::kViolation
+                           : row.states > 0                 ? SizeRow::kUndecided
+                                                            : SizeRow::kNotSearched,
+                .states = row.states,
+                .job = row.job}};
 }
 
 // The last job of each variant: of any user, and of each.
@@ -246,6 +259,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
     present.insert(identity_of(*pair.first));
     night.rows.push_back(judge_pair(pair, require_covers, statements_of));
   }
+  fold_ladders(night.rows);
   const LastJobs earlier(before, labelled_runs_too);
   for (const auto& [identity, job] : earlier.of_anyone) {
     if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));
@@ -271,21 +285,23 @@ std::string_view name_of(NightRow::Standing standing) {
 
 json row_json(const Night& night, const NightRow& row) {
   const auto or_null = [](const std::string& text) { return text.empty() ? json() : json(text); };
-  return {{"night", night.date},
-          {"job", or_null(row.job)},
-          {"user", or_null(row.user)},
-          {"file", row.file},
-          {"variant", row.label},
-          {"outcome", row.verdict},
-          {"expected", or_null(row.expected)},
-          {"standing", name_of(row.standing)},
-          {"problem", or_null(row.problem)},
-          {"findings", row.findings},
-          {"weakenings", row.weakenings},
-          {"job_before", or_null(row.job_before)},
-          {"outcome_before", or_null(row.verdict_before)},
-          {"changed", row.changed},
-          {"no_longer_reached", row.no_longer_reached}};
+  json object = {{"night", night.date},
+                 {"job", or_null(row.job)},
+                 {"user", or_null(row.user)},
+                 {"file", row.file},
+                 {"variant", row.label},
+                 {"outcome", row.verdict},
+                 {"expected", or_null(row.expected)},
+                 {"standing", name_of(row.standing)},
+                 {"problem", or_null(row.problem)},
+                 {"findings", row.findings},
+                 {"weakenings", row.weakenings},
+                 {"job_before", or_null(row.job_before)},
+                 {"outcome_before", or_null(row.verdict_before)},
+                 {"changed", row.changed},
+                 {"no_longer_reached", row.no_longer_reached}};
+  if (row.rung) object["ladder"] = ladder_json(row);
+  return object;
 }
 
 std::string night_json_lines(const Night& night) {

@@ -4,11 +4,13 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/rung.h"
 #include "report/lost_coverage.h"
 #include "report/run_state.h"
 #include "report/words.h"
@@ -47,6 +49,15 @@ uint64_t id_of(const nlohmann::json& job);
 // Takes out the jobs that one of the runs has replaced.
 void drop_replaced(std::vector<nlohmann::json>& jobs, const std::vector<RunState>& runs);
 
+// What a night has shown of one size on a ladder.
+struct SizeRow {
+  enum Outcome : uint8_t { kProved, kViolation, kUndecided, kNotSearched };
+  uint64_t size = 0;
+  Outcome outcome = kNotSearched;
+  uint64_t states = 0;
+  std::string job;
+};
+
 struct NightRow {
   // Most pressing first.
   enum Standing : uint8_t { kNotSubmitted, kUnexpected, kUndecided, kAsExpected };
@@ -66,6 +77,10 @@ struct NightRow {
   std::string verdict_before;
   bool changed = false;
   std::vector<std::string> no_longer_reached;  // Covers and statements that the night before did reach.
+  bool finished = true;
+  Rung rung;
+  std::map<std::string, std::string> params;  // Only if it has a rung.
+  std::vector<SizeRow> sizes;  // If it has a rung: its own, or after fold_ladders() all, from the smallest.
 };
 
 std::string_view name_of(NightRow::Standing standing);

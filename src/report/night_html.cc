@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "report/ladders.h"
 #include "report/night.h"
 #include "report/page.h"
 
@@ -53,6 +54,7 @@ std::string night_html(const Night& night) {
   std::string body =
       html_section(night, "Changed since the night of " + night.date_before, &NightRow::changed);
   if (body.empty()) body = fmt::format("<p>{}</p>\n", markup_escaped(night.no_change()));
+  body += ladders_html(night.rows);
   body += html_section(night, "Reaches less than on the night of " + night.date_before,
                        [](const NightRow& row) { return !row.no_longer_reached.empty(); });
   for (const auto& [standing, heading] :

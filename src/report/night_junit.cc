@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/printable.h"
+#include "report/ladders.h"
 #include "report/night.h"
 
 namespace ringcheck {
@@ -15,6 +16,7 @@ std::string junit_attribute(std::string_view text) { return markup_escaped(print
 
 std::string junit_case(const Night& night, const NightRow& row, bool has_namesake = false) {
   std::vector<std::string> lines;
+  if (row.rung) lines.push_back(ladder_summary(row));
   if (!row.job.empty())
     lines.push_back(fmt::format("Job {}: {}, {}.", row.job, row.verdict, counted(row.states, "state")));
   if (row.changed)

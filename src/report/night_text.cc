@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "base/printable.h"
+#include "report/ladders.h"
 #include "report/night.h"
 
 namespace ringcheck {
@@ -45,6 +46,7 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
   };
   if (!local && std::ranges::none_of(night.rows, &NightRow::changed))
     out += printable(night.no_change()) + '\n';
+  out += ladders_text(night.rows, style);
   section(fmt::format("Changed since the night of {}:", night.date_before), [&](const NightRow& row) {
     return row.changed
                ? row_lines(row, fmt::format("{} -> {}", row.verdict_before, row.verdict), false, style)

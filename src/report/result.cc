@@ -187,8 +187,10 @@ std::string with_values_of(std::string text, const Bounds& bounds) {
 
 std::string reason_at(Cause limit, const TimeLimits& limits) {
   if (limit == Cause::kFirstTrace) return "its first trace was all that was asked for";
+  if (limit == Cause::kNotReached) return "it was not searched, since a smaller size was not proved";
   if (limit == Cause::kFinishBy) return "the clock reached its `finish_by`";
-  return "it reached its time limit of " + duration_text(static_cast<double>(limits.max_ms) / 1000);
+  return fmt::format("{} reached its time limit of {}", limits.spent_ms > 0 ? "its ladder" : "it",
+                     duration_text(static_cast<double>(limits.max_ms) / 1000));
 }
 
 json param_json(const std::string& text) {

@@ -27,8 +27,9 @@ constexpr std::array kCauseNames = {"",
                                     "missed",
                                     "max_time",
                                     "finish_by",
-                                    "first_trace"};
-static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kFirstTrace) + 1);
+                                    "first_trace",
+                                    "not_reached"};
+static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kNotReached) + 1);
 
 // Results before 0.5.0 have only a sentence.
 Cause cause_in_old(const json& result) {
@@ -69,6 +70,10 @@ std::string_view vacuity_of(const json& safe) {
 
 std::string_view name_of(Cause cause) { return kCauseNames.at(static_cast<size_t>(cause)); }
 
+json rung_json(const Rung& rung) {
+  return {{"ladder", rung.ladder}, {"parameter", rung.parameter}, {"size", rung.size}, {"asked", rung.asked}};
+}
+
 std::optional<Verdict> verdict_in(const json& result) {
   for (const Verdict each : {Verdict::kSafe, Verdict::kViolation, Verdict::kIncomplete}) {
     if (result.value("verdict", json()) == verdict_name(each)) return each;
@@ -77,6 +82,11 @@ std::optional<Verdict> verdict_in(const json& result) {
 }
 
 StoredResult::StoredResult(const json& result) : verdict(verdict_in(result)), cause(cause_in(result)) {
+  if (const auto place = result.find("rung"); place != result.end()) {
+    rung = {place->at("ladder"), place->at("parameter"), place->at("size"), place->at("asked")};
+    for (const auto& [name, value] : result.at("params").items())
+      params[name] = value.is_string() ? value.get<std::string>() : value.dump();
+  }
   if (verdict == Verdict::kViolation) {
     kind = result.at("violation").at("kind");
   }

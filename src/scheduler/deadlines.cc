@@ -35,6 +35,7 @@ void stop_to_explain(State& state, JobEntry& job, Cause limit) {
 
 void check_deadlines(State& state, JobEntry& job) {
   if (job.result) return;
+  if (job.spec->not_reached) return state.give_up(job, reason_at(Cause::kNotReached, {}), Cause::kNotReached);
   note_elapsed_time(state, job);
   const Cause limit = job.spec->time.reached(state.elapsed_ms(job), state.unix_ms, job.has_trace());
   if (limit == Cause::kNone || !state.has_heard_of(job)) return;

@@ -27,7 +27,8 @@ struct JobSpec {
   std::vector<uint8_t> stage;  // Which of its searches is due, as a PlanNote of job/plan.h.
   uint32_t attempt = 0;        // How often it has begun again because one of its workers was revoked.
   TimeLimits time{};
-  bool has_trace = false;  // The store had an early one when it handed the job over.
+  bool has_trace = false;    // The store had an early one when it handed the job over.
+  bool not_reached = false;  // As Cause::kNotReached.
 };
 
 // How a job ended.
@@ -42,6 +43,7 @@ struct JobResult {
   // The scheduler fills these in.
   std::vector<WorkerIdentity> searched_by;  // Every worker that has had a part in any of its searches.
   uint32_t attempt = 0;
+  int64_t elapsed_ms = 0;
 };
 
 }  // namespace ringcheck

@@ -392,6 +392,7 @@ void State::end(JobEntry& job, JobResult result) {
   if (job.result) return;
   result.searched_by.assign(job.note.searched_by.begin(), job.note.searched_by.end());
   result.attempt = job.note.attempt;
+  result.elapsed_ms = elapsed_ms(job);
   job.result = std::move(result);
   unsaved.insert({Record::kResult, job.id(), unsaved_results[job.spec->user]++});
   remove_members(job);

@@ -350,3 +350,18 @@ def test_an_open_page_stops_showing_a_safe_whose_worker_is_revoked(browser, star
     page.go("workers")
     page.expect("#advice", "1 revoked")
     assert page.errors() == []
+
+
+def test_the_list_shows_a_long_id_on_one_line_and_all_of_an_estimate(page, cluster):
+    finished(cluster, {"variant": variant_of()})
+    running = {"job": "1799427600123", "state": "running", "verdict": None, "states_per_second": 123456789,
+               "workers": 1000, "depth": 12345, "expected_states": [1230000000, 4560000000]}
+    intercept(page, "limit=50", f"""const list = await response.json();
+        Object.assign(list.jobs[0], {json.dumps(running)});
+        response = Response.json(list);""")
+    page.expect("#jobs .note", "likely 1.23B to 4.56B")
+    page.screenshot("long-id")
+    assert page.browser.execute_script("""
+        const [id, note] = ["#jobs td.id", "#jobs .note"].map((name) => document.querySelector(name));
+        return [id.firstChild.getClientRects().length, id.scrollWidth > id.clientWidth,
+                note.scrollWidth > note.clientWidth]""") == [1, False, False]

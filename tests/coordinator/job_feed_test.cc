@@ -51,6 +51,22 @@ TEST_F(Feed, HoldsBackNoSubmittedJobNorOtherUserNorCancel) {
   EXPECT_THAT(feed.next(index), IsEmpty());
 }
 
+TEST_F(Feed, HoldsARungBackUntilTheOneBelowEndsOrItIsCancelled) {
+  for (JobId id = 1; id <= 5; ++id) {
+    index.apply({.submissions = {{.job = id,
+                                  .user = id == 5 ? "bob" : "ada",
+                                  .key = std::to_string(id),
+                                  .meaning = "it compiles",
+                                  .rung = {"ladder", "N", id, 5}}}});
+  }
+  EXPECT_THAT(feed.next(index), ElementsAre(1, 5));
+  end(1);
+  EXPECT_THAT(feed.next(index), ElementsAre(2));
+  EXPECT_THAT(JobFeed().next(index), ElementsAre(2, 5));
+  index.apply({.cancellations = {{4, "ada"}}});
+  EXPECT_THAT(feed.next(index), ElementsAre(4));
+}
+
 TEST(Queue, TakesAsManyJobsWithAssumptionsAsWithoutButNotEndlessWeakenedOnes) {
   Submission job{.text_bytes = 20'000, .defines = {{"SLOTS", "4"}}};
   for (int i = 0; i < 18; ++i) job.weakenings[std::to_string(i)] = "1";

@@ -19,7 +19,8 @@ function note(job) {
 }
 
 function noteCell(job) {
-  const kind = job.caveats?.length > 0 ? "clipped weak" : "clipped faint";
+  const kind = job.state === "running" ? "note faint"
+    : job.caveats?.length > 0 ? "clipped weak" : "clipped faint";
   return html("div", { class: kind, title: note(job) }, prose(note(job)));
 }
 

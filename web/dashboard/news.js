@@ -1,5 +1,6 @@
 // What a night opens with: the variants that are not as expected, and those that have changed.
 import { html, prose } from "../trace/dom.js";
+import { ladderTable } from "./ladders.js";
 import { badge, faint, jobLink, table } from "./parts.js";
 import { linkTo } from "./route.js";
 import { commas, counted, sentence } from "./words.js";
@@ -50,15 +51,18 @@ const newsTable = (rows) => table([
 export function news(report) {
   if (!report || Object.values(report.counts).every((count) => count === 0)) return [];
   const rank = (row) => 2 * STANDINGS.indexOf(row.standing) + (row.changed ? 0 : 1);
-  const rows = report.rows.toSorted((a, b) => rank(a) - rank(b) || b.job - a.job);
+  const all = report.rows.toSorted((a, b) => rank(a) - rank(b) || b.job - a.job);
+  const rows = all.filter((row) => !row.ladder || row.no_longer_reached.length > 0);
   const rest = rows.slice(ROWS_AT_FIRST);
-  const passes = rows.length + report.unread + report.counts.unfinished === 0;
-  const tone = passes ? "safe" : rows[0]?.standing === "unexpected" ? "violation" : "incomplete";
+  const passes = rows.length + report.unread + report.counts.unfinished === 0 &&
+    all.every((row) => row.standing === "as_expected");
+  const tone = passes ? "safe" : all[0]?.standing === "unexpected" ? "violation" : "incomplete";
   return [
     html("p", { class: `tally ${tone}` }, tally(report)),
     rows.length > 0 ? newsTable(rows.slice(0, ROWS_AT_FIRST)) : null,
     rest.length === 0 ? null : html("details", {}, html("summary", {}, `${commas(rest.length)} more`),
       newsTable(rest.slice(0, MOST_ROWS)),
       rest.length > MOST_ROWS ? html("p", {}, faint(prose("`ringcheck report` lists the rest."))) : null),
+    ladderTable(all.filter((row) => row.ladder), outcome),
   ];
 }

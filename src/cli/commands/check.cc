@@ -20,6 +20,7 @@ namespace {
 struct CheckCommand {
   std::vector<std::string> files;
   std::vector<std::string> defines;
+  std::optional<Growth> growth;
   std::string junit;
   bool profile = false;
   CheckOptions options;
@@ -46,9 +47,10 @@ bool is_manifest(const std::string& file) { return file.ends_with(".json"); }
 
 Manifest variants_to_check(const CheckCommand& command) {
   if (std::ranges::none_of(command.files, is_manifest))
-    return sweep_manifest(command.files, command.defines, {});
-  if (command.files.size() > 1 || !command.defines.empty())
-    throw InputError("error: a manifest lists its own files and parameters, so give it alone and without -D");
+    return sweep_manifest(command.files, command.defines, {}, command.growth);
+  if (command.files.size() > 1 || !command.defines.empty() || command.growth)
+    throw InputError(
+        "error: a manifest lists its own files and parameters, so give it alone and without -D or --grow");
   return read_manifest(command.files[0]);
 }
 
@@ -88,7 +90,8 @@ ExitStatus run_check(const CheckCommand& command) {
     if (manifest.entries.size() != 1) throw InputError("error: --profile takes one variant");
     return show_profile(manifest.entries[0], options.show);
   }
-  if (manifest.entries.size() > 1 || is_manifest(command.files[0]) || !command.junit.empty()) {
+  if (manifest.entries.size() > 1 || is_manifest(command.files[0]) || !command.junit.empty() ||
+      command.growth) {
     if (options.all_kinds) throw InputError("error: --all-kinds takes one variant, and no --junit");
     return check_manifest(manifest, options, command.junit);
   }
@@ -109,6 +112,7 @@ Action define_check(CLI::App& app) {
   CheckOptions* options = &command->options;
   app.add_option("FILE", command->files, "The variants, or one manifest")->required()->type_name("");
   add_define_option(app, command->defines, true);
+  add_grow_option(app, command->growth);
   add_search_options(app, *options);
   add_time_options(app, options->time);
   add_assumptions_option(app, options->assumptions);

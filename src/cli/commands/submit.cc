@@ -7,6 +7,7 @@
 #include "base/printable.h"
 #include "cli/jobs.h"
 #include "cli/manifest.h"
+#include "cli/night_entries.h"
 #include "cli/options.h"
 #include "cli/submitter.h"
 #include "cli/terminal.h"
@@ -24,6 +25,7 @@ struct SubmitOptions {
   ClientOptions client;
   std::vector<std::string> files;
   std::vector<std::string> defines;
+  std::optional<Growth> growth;
   std::string user;
   std::string key;
   JobLimits limits;
@@ -37,22 +39,33 @@ std::string random_key() {
   return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
 }
 
+// A ladder may well reach past the sizes that compile.
+ExitStatus status_of_refusal(bool is_rung) {
+  return is_rung ? ExitStatus::kIncomplete : ExitStatus::kBadInput;
+}
+
 // A job's key holds its place among the variants, counting those that are left out, so the same command
 // gives the same jobs even after such a file is mended.
 std::vector<json> submission_entries(const SubmitOptions& options, const std::string& key,
                                      ExitStatus& status) {
-  const Manifest manifest = sweep_manifest(options.files, options.defines, options.limits);
+  const Manifest manifest = sweep_manifest(options.files, options.defines, options.limits, options.growth);
   const std::vector<LoadedEntry> loaded = load_entries(manifest);
   std::vector<json> entries;
-  for (const auto& [listed, variant, error] : loaded) {
+  for (const auto& [listed, variant, error, rung] : loaded) {
     if (!error.empty()) {
-      status = ExitStatus::kBadInput;
+      status = worse(status, status_of_refusal(static_cast<bool>(rung)));
       print_not_submitted(listed->file, listed->defines, error);
       continue;
     }
     const auto place = listed - manifest.entries.data() + 1;
     entries.push_back(job_entry(listed->file, variant, options.limits, !options.no_reuse));
+    add_rung(entries.back(), rung, key);
     entries.back()["key"] = place == 1 ? key : fmt::format("{}#{}", key, place);
+  }
+  std::map<size_t, Rung> tops;  // By sweep. A `require` may exclude the size that was asked for.
+  for (const LoadedEntry& entry : loaded) tops[entry.listed->sweep] = entry.rung;
+  for (const auto& [sweep, top] : tops) {
+    if (top.size < top.asked) status = worse(status, ExitStatus::kIncomplete);
   }
   if (const size_t skipped = manifest.entries.size() - loaded.size()) print_note(skipped_sentence(skipped));
   return entries;
@@ -80,7 +93,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
   ExitStatus status = ExitStatus::kOk;
   const std::string key = options.key.empty() ? random_key() : options.key;
   std::vector<json> unsaved = submission_entries(options, key, status);
-  if (unsaved.empty()) return status;
+  if (unsaved.empty()) return ExitStatus::kBadInput;
   outlive_standard_output();
   Client client(options.client);
   Jobs jobs;
@@ -94,7 +107,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
       fmt::format("Run the same command with --key {} to retry it without making any job twice.", key);
   try {
     for (size_t dropped = 0; const auto refused = submitter.submit(unsaved, saved); dropped = jobs.size()) {
-      status = ExitStatus::kBadInput;
+      status = worse(status, status_of_refusal(refused->entry.contains("rung")));
       print_not_submitted(refused->entry.at("file"), refused->entry.at("variant").at("defines"),
                           refused->why);
       unsaved.erase(unsaved.begin(), unsaved.begin() + static_cast<ptrdiff_t>(jobs.size() - dropped));
@@ -122,6 +135,7 @@ Action define_submit(CLI::App& app) {
   auto options = std::make_shared<SubmitOptions>();
   app.add_option("FILE", options->files, "The variants")->required()->type_name("");
   add_define_option(app, options->defines, true);
+  add_grow_option(app, options->growth);
   app.add_option("--user", options->user, "Whose jobs these are (default: the token's user, or $USER)")
       ->type_name("NAME");
   add_count_option(app, "--max-states", options->limits.max_states, UINT64_MAX,

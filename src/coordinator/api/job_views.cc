@@ -9,6 +9,7 @@
 #include "coordinator/api/http.h"
 #include "coordinator/common/refusal.h"
 #include "coordinator/store/results.h"
+#include "report/stored_result.h"
 #include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
@@ -93,6 +94,7 @@ void add_record(json& object, const Job& job) {
   if (job.ending && job.ending->other_text) object["other_text"] = true;
   object["has_trace"] = !job.trace().empty();
   object["weakens"] = id_or_null(submission.weakens);
+  if (submission.rung) object["rung"] = rung_json(submission.rung);
   if (job.voided) object["voided_by"] = job.voided->worker;
   if (!job.ending || object.at("verdict").is_null()) return;
   if (submission.assumptions && object.at("verdict") == "safe") object["weakenings"] = weakenings_json(job);
@@ -184,6 +186,8 @@ void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool lis
       json violation = std::move(object);
       object = unfinished_object(live->value(std::to_string(job.submission.job), json()));
       object["violation"] = std::move(violation);
+      if (job.below != 0 && !live->contains(std::to_string(job.submission.job)))
+        object["waiting"] = fmt::format("job {}, the rung below it", job.below);
       if (job.ending) object["waiting"] = kResultUnreadable;
     }
     if (listed) object.erase("levels");

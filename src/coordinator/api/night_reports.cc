@@ -11,6 +11,7 @@
 #include "base/service_limits.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
+#include "report/ladders.h"
 #include "report/night.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
@@ -82,6 +83,15 @@ void abridge(json& value) {
   if (value.is_structured()) std::ranges::for_each(value, abridge);
 }
 
+// A job that goes on is news only if it has already met a violation that was not expected.
+void judge_early_violation(NightRow& row, const json& violation) {
+  if (row.finished || violation.is_null() || row.expected.starts_with("violation")) return;
+  row.verdict = fmt::format("violation ({})", violation.at("kind").get<std::string>());
+  row.standing = NightRow::kUnexpected;
+  row.problem = fmt::format("expected {}, but it has met a violation; the search goes on", row.expected);
+  for (SizeRow& size : row.sizes) size.outcome = SizeRow::kViolation;
+}
+
 // The answer so far.
 struct Judged {
   void add(const Night& night, const NightRow& row) {
@@ -95,20 +105,12 @@ struct Judged {
     rows += (rows.empty() ? "" : ",") + text;
   }
 
-  // A job that goes on is news only if it has already met a violation that was not expected.
-  void add_unfinished(const Night& night, NightRow row, const json& violation) {
-    ++counts["unfinished"];
-    if (violation.is_null() || row.expected.starts_with("violation")) return;
-    row.verdict = fmt::format("violation ({})", violation.at("kind").get<std::string>());
-    row.standing = NightRow::kUnexpected;
-    row.problem = fmt::format("expected {}, but it has met a violation; the search goes on", row.expected);
-    add(night, row);
-  }
-
-  void add_finished(const Night& night, const NightRow& row) {
-    ++counts[name_of(row.standing)];
-    if (row.standing != NightRow::kAsExpected || row.changed || !row.no_longer_reached.empty())
-      add(night, row);
+  void count(const Night& night, const NightRow& row) {
+    ++counts[row.finished ? name_of(row.standing) : "unfinished"];
+    const bool is_news =
+        row.finished ? row.standing != NightRow::kAsExpected || row.changed || !row.no_longer_reached.empty()
+                     : row.standing == NightRow::kUnexpected;
+    if (is_news || row.rung) add(night, row);
   }
 
   std::map<std::string_view, size_t> counts = {
@@ -185,15 +187,17 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
     check_wanted();
     const json job = tonight.next();
     const json old = pair.second == nullptr ? json() : earlier.next();
-    const NightRow row = judge_pair({&job, old.is_null() ? nullptr : &old}, false, statements_of);
-    if (job.at("verdict").is_null()) {
-      judged.add_unfinished(night, row, job.at("violation"));
+    NightRow row = judge_pair({&job, old.is_null() ? nullptr : &old}, false, statements_of);
+    judge_early_violation(row, job.at("violation"));
+    if (row.rung) {
+      night.rows.push_back(std::move(row));
     } else {
-      judged.add_finished(night, row);
+      judged.count(night, row);
     }
   }
+  fold_ladders(night.rows);
   add_unfinished_runs(night, nights.runs);
-  for (const NightRow& row : night.rows) judged.add_finished(night, row);
+  for (const NightRow& row : night.rows) judged.count(night, row);
 
   std::string head =
       json_line({{"night", nights.date.empty() || nights.date == "latest" ? json() : json(nights.date)},

@@ -64,7 +64,7 @@ Variant read_variant(const json& object) {
 Fields job_fields(const json& object) {
   return {object,
           {"variant", "error", "file", "key", "max_states", "max_depth", "workers", "exhaustive", "reuse",
-           "assumptions", "tags", "max_time", "finish_by", "trace"}};
+           "assumptions", "tags", "max_time", "finish_by", "trace", "rung"}};
 }
 
 int64_t read_ms(const Fields& fields, const char* name, int64_t most_ms) {
@@ -83,6 +83,19 @@ TimeLimits read_time_limits(const Fields& fields) {
   return {.max_ms = read_ms(fields, "max_time", kLongestMaxTimeMs),
           .finish_by_ms = read_ms(fields, "finish_by", kLatestMs),
           .first_trace = trace != nullptr && *trace == "first"};
+}
+
+// Its size is the parameter's value, so that no report can name a size that was not searched.
+Rung read_rung(const json* object, const json& params) {
+  if (object == nullptr) return {};
+  const Fields fields(*object, {"ladder", "parameter", "size", "asked"});
+  Rung rung{fields.text("ladder", 256).value_or(""), fields.text("parameter", 256).value_or(""),
+            fields.count("size", 0, kLargestRung).value_or(0),
+            fields.count("asked", 0, kLargestRung).value_or(0)};
+  if (!rung || rung.size > rung.asked || params.value(rung.parameter, json()) != rung.size)
+    throw Refusal(kBadRequest,
+                  "a `rung` needs a `ladder`, and a `parameter` whose value is its `size`, up to `asked`");
+  return rung;
 }
 
 // Its variant must have been read.
@@ -129,7 +142,8 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
                  .reuse = fields.flag("reuse").value_or(true),
                  .assumptions = assumptions,
                  .weakenings = std::move(weakenings),
-                 .time = read_time_limits(fields)};
+                 .time = read_time_limits(fields),
+                 .rung = read_rung(fields.find("rung"), params)};
   return {std::move(job), std::move(variant), result.is_null() ? "" : json_line(result), tokens};
 }
 

@@ -18,11 +18,16 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
   for (auto id = index.unfinished().upper_bound(seen_up_to_); id != index.unfinished().end(); ++id) {
     const Job& job = *index.find(*id);
     if (job.submission.weakens == 0 && !job.voided) {
-      jobs.push_back(*id);
+      rungs_.emplace(*id, job.below);
     } else if (!index.follows_another(*id)) {
       hold_back(job.submission);
     }
   }
+  std::erase_if(rungs_, [&](const auto& rung) {
+    const bool is_due = !index.unfinished().contains(rung.second) || index.cancelled().contains(rung.first);
+    if (is_due && index.unfinished().contains(rung.first)) jobs.push_back(rung.first);
+    return is_due;
+  });
   seen_up_to_ = index.last_id();
   const std::array<uint64_t, 3> state = {index.last_id(), index.unfinished().size(),
                                          index.cancelled().size()};

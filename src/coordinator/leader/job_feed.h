@@ -3,7 +3,8 @@
 // A job that was submitted comes at once, since the queue had room for it. The scheduler holds a text for
 // each job, and a `safe` can add many with the same one, so those wait here until it has room. So do
 // those that run again because a worker was revoked. Their users take turns, and some room is kept for users
-// who have few, and for jobs that only need to be cancelled. Not thread-safe.
+// who have few, and for jobs that only need to be cancelled. A rung of a ladder waits for the end of the one
+// below. Not thread-safe.
 #pragma once
 
 #include <array>
@@ -42,7 +43,8 @@ class JobFeed {
   size_t reopened_seen_ = 0;
   std::map<std::string, User> users_;
   size_t waiting_ = 0;
-  std::set<JobId> fed_;  // Only those that have waited.
+  std::map<JobId, JobId> rungs_;  // Those that wait, each with the one below.
+  std::set<JobId> fed_;           // Only those that have waited.
   QueueLoad fed_load_;
 };
 

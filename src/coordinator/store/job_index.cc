@@ -68,7 +68,13 @@ void JobIndex::add(Submission submission) {
   queue_ += load_of(submission);
   queue_of_user_[submission.user] += load_of(submission);
   memory_bytes_ += memory_of(submission);
-  jobs_.push_back({std::move(submission)});
+  JobId below = 0;
+  if (submission.rung && !submission.meaning.empty()) {
+    auto& rungs = ladders_[paired(submission.user, submission.rung.ladder)];
+    const auto rung = rungs.insert_or_assign(submission.rung.size, submission.job).first;
+    if (rung != rungs.begin()) below = std::prev(rung)->second;
+  }
+  jobs_.push_back({.submission = std::move(submission), .below = below});
 }
 
 void JobIndex::end(SavedResult ending) {

@@ -33,6 +33,7 @@ struct Job {
   bool may_be_void =
       false;  // A restore came after its `safe`, and may have lost a revocation. It is not reused.
   std::shared_ptr<const VoidedResult> voided;
+  JobId below = 0;  // The next smaller rung of its ladder that compiles, among the jobs before it.
 
   // Only an ending of this attempt or a later one counts.
   uint32_t attempt() const { return voided ? voided->ending.attempt + 1 : 0; }
@@ -118,7 +119,8 @@ class JobIndex {
   std::deque<Job> jobs_;
   std::unordered_map<std::string, JobId> by_key_;
   std::unordered_map<std::string, JobId> by_identity_;
-  std::unordered_set<std::string> blobs_;  // Texts and traces, which many jobs share.
+  std::unordered_set<std::string> blobs_;                     // Texts and traces, which many jobs share.
+  std::map<std::string, std::map<uint64_t, JobId>> ladders_;  // The newest job of each size.
   std::set<JobId> unfinished_;
   QueueLoad queue_;
   std::map<std::string, QueueLoad> queue_of_user_;

@@ -62,6 +62,7 @@ Submission weakened_job(const Submission& safe, const std::string& name, const s
   if (!safe.meaning.empty()) job.meaning = content_hash(json{safe.meaning, name, value}.dump());
   job.submitted_ms = now_ms;
   job.tags.clear();
+  job.rung = {};
   job.assumptions = false;
   job.weakenings.clear();
   job.weakens = safe.job;
@@ -83,6 +84,13 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
   change.endings.push_back(std::move(ending));
 }
 
+void add_lower_rungs(const JobIndex& index, JobSpec& spec) {
+  const Job* lower = index.find(index.find(spec.id)->below);
+  spec.not_reached = lower != nullptr && lower->ending && lower->ending->verdict != "safe";
+  for (; lower != nullptr; lower = index.find(lower->below))
+    spec.time.spent_ms += lower->ending ? lower->ending->elapsed_ms : 0;
+}
+
 bool has_same_content(const Submission& earlier, const Submission& job) {
   // A retry may come from another folder, or through another client.
   const auto name_of_file = [](const Submission& one) { return one.file.substr(one.file.rfind('/') + 1); };
@@ -94,7 +102,8 @@ bool has_same_content(const Submission& earlier, const Submission& job) {
                           (earlier.time.finish_by_ms == 0) == (job.time.finish_by_ms == 0);
   return earlier.identity == job.identity && ends_alike && earlier.workers == job.workers &&
          earlier.reuse == job.reuse && earlier.assumptions == job.assumptions &&
-         name_of_file(earlier) == name_of_file(job) && errs_alike && earlier.tags == job.tags;
+         name_of_file(earlier) == name_of_file(job) && errs_alike && earlier.tags == job.tags &&
+         earlier.rung.ladder == job.rung.ladder;
 }
 
 // Adds the jobs of a submission that the log does not hold yet, each finished at once if its result is known.
@@ -423,7 +432,8 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
                      .build = std::string(build_id()),
                      .finished_ms = unix_time_ms(),
                      .searched_by = result.searched_by,
-                     .attempt = result.attempt};
+                     .attempt = result.attempt,
+                     .elapsed_ms = result.elapsed_ms};
   const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
   ending.cut_short = !record.ending && record.early && result.gist.is_behind(record.early->depth);
   json object;
@@ -575,6 +585,7 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.back().attempt = index.find(id)->attempt();
       specs.back().time = job.time;
       specs.back().has_trace = index.find(id)->early.has_value();
+      add_lower_rungs(index, specs.back());
     }
   });
   std::vector<std::string> names;

@@ -14,6 +14,7 @@
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TimeLimits, max_ms, finish_by_ms, first_trace)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rung, ladder, parameter, size, asked)
 }  // namespace ringcheck
 
 namespace ringcheck::coordinator {
@@ -21,10 +22,10 @@ namespace ringcheck::coordinator {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file, text, text_bytes, defines,
                                                 params, tags, max_states, max_depth, workers, exhaustive,
                                                 reuse, identity, submitted_ms, night, assumptions, weakenings,
-                                                weakens, meaning, build, time)
+                                                weakens, meaning, build, time, rung)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
                                                 reused_from, finished_ms, weakened, cut_short, other_text,
-                                                weakenings, searched_by, attempt)
+                                                weakenings, searched_by, attempt, elapsed_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerRevocation, name, ids, undo, at_ms)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms, night)
@@ -53,7 +54,8 @@ uint64_t memory_of(const std::map<std::string, std::string>& pairs) {
 uint64_t memory_of(const Submission& job) {
   constexpr uint64_t kJobBytes = 1600;
   return kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size() +
-         memory_of(job.defines) + memory_of(job.tags) + memory_of(job.weakenings);
+         2 * job.rung.ladder.size() + job.rung.parameter.size() + memory_of(job.defines) +
+         memory_of(job.tags) + memory_of(job.weakenings);
 }
 
 SavedResult reused_by(JobId job, SavedResult ending) {
@@ -61,6 +63,7 @@ SavedResult reused_by(JobId job, SavedResult ending) {
   ending.weakened.clear();
   ending.weakenings.clear();
   ending.attempt = 0;
+  ending.elapsed_ms = 0;
   return ending;
 }
 

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/rung.h"
 #include "coordinator/common/release.h"
 #include "scheduler/job.h"
 
@@ -38,6 +39,7 @@ struct Submission {
   JobId weakens = 0;  // The job from which this one came in that way.
   std::string build;  // That accepted it, and so listed `weakenings`. Empty before 0.4.0.
   TimeLimits time{};
+  Rung rung{};
 };
 
 // The bytes that they take, roughly. A job's include its ending, and its places in the index.
@@ -61,6 +63,7 @@ struct SavedResult {
   std::map<std::string, std::string> weakenings;
   std::vector<WorkerIdentity> searched_by;  // Empty if it is reused. The index moves it to Job.
   uint32_t attempt = 0;                     // As in JobSpec.
+  int64_t elapsed_ms = 0;                   // In which it had workers.
 };
 
 // The same result, as the ending of another job.

@@ -1,0 +1,188 @@
+#include "report/ladders.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace ringcheck {
+namespace {
+
+constexpr std::array kSizeOutcomes = {"proved", "violation", "undecided", "not_searched"};
+
+std::vector<uint64_t> sizes_with(const NightRow& row, SizeRow::Outcome outcome) {
+  std::vector<uint64_t> sizes;
+  for (const SizeRow& size : row.sizes) {
+    if (size.outcome == outcome) sizes.push_back(size.size);
+  }
+  return sizes;
+}
+
+std::string sizes_text(const NightRow& row, const std::vector<uint64_t>& sizes) {
+  std::vector<std::string> texts(sizes.size());
+  std::ranges::transform(sizes, texts.begin(), [](uint64_t size) { return std::to_string(size); });
+  return sizes.empty() ? "no size" : fmt::format("{}={}", row.rung.parameter, listed(texts));
+}
+
+// It has the parameters that all rungs share, and names those that grow.
+std::string ladder_label(const std::vector<NightRow>& rungs) {
+  const NightRow& lowest = rungs.front();
+  std::string label = lowest.file;
+  std::vector<std::string> growing = {lowest.rung.parameter};
+  for (const auto& param : lowest.params) {
+    const auto differs = [&](const NightRow& rung) {
+      // A rung that was not compiled has its values as they were written, such as `true` for 1.
+      const auto own = rung.params.find(param.first);
+      return own != rung.params.end() && own->second != param.second && own->second != "true" &&
+             own->second != "false";
+    };
+    if (param.first == lowest.rung.parameter) continue;
+    if (std::ranges::any_of(rungs, differs)) {
+      growing.push_back(param.first);
+    } else {
+      label += fmt::format(" {}={}", param.first, param.second);
+    }
+  }
+  return fmt::format("{}, growing {}", label, listed(growing));
+}
+
+// The row is that of the first violation, or else of the first rung that was not proved.
+NightRow folded(std::vector<NightRow> rungs) {
+  std::ranges::sort(rungs, {}, [](const NightRow& row) { return row.rung.size; });
+  auto deciding = std::ranges::find(rungs, NightRow::kUnexpected, &NightRow::standing);
+  if (deciding == rungs.end())
+    deciding = std::ranges::find_if(
+        rungs, [](const NightRow& row) { return row.standing != NightRow::kAsExpected; });
+  NightRow row = deciding == rungs.end() ? rungs.back() : *deciding;
+  const auto at = [](const NightRow& rung, const std::string& text) {
+    return fmt::format("with {}: {}", sizes_text(rung, {rung.rung.size}), text);
+  };
+  if (!row.problem.empty()) row.problem = at(row, row.problem);
+  row.label = ladder_label(rungs);
+  row.sizes.clear();
+  row.seconds = 0;
+  const NightRow* proved = nullptr;  // The largest.
+  for (const NightRow& rung : rungs) {
+    row.sizes.push_back(rung.sizes.at(0));
+    row.seconds += rung.seconds;
+    if (row.sizes.back().outcome == SizeRow::kProved) proved = &rung;
+  }
+  if (row.standing == NightRow::kNotSubmitted && proved != nullptr) {
+    row.standing = NightRow::kUndecided;
+    row.verdict = "incomplete";
+  }
+  if (row.standing == NightRow::kAsExpected && row.rung.size < row.rung.asked) {
+    row.standing = NightRow::kUndecided;
+    row.verdict = "incomplete";
+    row.problem = sizes_text(row, {row.rung.asked}) + " has no job";
+  }
+  if (row.standing == NightRow::kUndecided && proved != nullptr && proved->rung.size != row.rung.size) {
+    for (const std::string& caveat : proved->findings) row.findings.push_back(at(*proved, caveat));
+    for (const std::string& weakening : proved->weakenings) row.weakenings.push_back(at(*proved, weakening));
+    row.no_longer_reached = proved->no_longer_reached;
+  }
+  return row;
+}
+
+// From 0 to 1, on a logarithmic scale.
+double log_share(uint64_t value, uint64_t most) {
+  return std::log1p(static_cast<double>(value)) /
+         std::log1p(static_cast<double>(std::max<uint64_t>(most, 1)));
+}
+
+uint64_t most_states(const NightRow& row) { return std::ranges::max(row.sizes, {}, &SizeRow::states).states; }
+
+std::string plot_text(const NightRow& row, const TextStyle& style) {
+  constexpr size_t kColumns = 30;
+  std::string out;
+  for (const SizeRow& size : row.sizes) {
+    if (size.outcome == SizeRow::kNotSearched) continue;
+    const std::string bar(std::lround(kColumns * log_share(size.states, most_states(row))), '#');
+    out += style.paint(TextStyle::kDim,
+                       fmt::format("{:>10} {:{}} {:>21}  {}", size.size, bar, kColumns,
+                                   counted(size.states, "state"), kSizeOutcomes.at(size.outcome))) +
+           '\n';
+  }
+  return out;
+}
+
+// No line joins the dots, since nothing is known between them.
+std::string plot_svg(const NightRow& row) {
+  std::string dots;
+  for (const SizeRow& size : row.sizes) {
+    if (size.outcome == SizeRow::kNotSearched) continue;
+    dots += fmt::format(
+        R"(<circle class="{0}" cx="{1:.1f}" cy="{2:.1f}" r="3"><title>{3}: {0}, {4}</title></circle>)",
+        kSizeOutcomes.at(size.outcome), 5 + 230 * log_share(size.size, row.rung.asked),
+        65 - 47 * log_share(size.states, most_states(row)), size.size, counted(size.states, "state"));
+  }
+  return fmt::format(
+      R"(<svg class="ladder" viewBox="0 0 240 80" role="img" aria-label="States against size">)"
+      R"(<path d="M1 14V68H239"/><text x="0" y="10">up to {}, log scales</text>)"
+      R"(<text x="240" y="79" text-anchor="end">{}</text>{}</svg>)",
+      counted(most_states(row), "state"), row.rung.asked, dots);
+}
+
+}  // namespace
+
+void fold_ladders(std::vector<NightRow>& rows) {
+  std::map<std::pair<std::string, std::string>, size_t> places;
+  std::vector<std::vector<NightRow>> groups;
+  for (NightRow& row : rows) {
+    const size_t place = row.rung
+                             ? places.try_emplace({row.user, row.rung.ladder}, groups.size()).first->second
+                             : groups.size();
+    if (place == groups.size()) groups.emplace_back();
+    groups[place].push_back(std::move(row));
+  }
+  rows.clear();
+  for (std::vector<NightRow>& group : groups)
+    rows.push_back(group[0].rung ? folded(std::move(group)) : std::move(group[0]));
+}
+
+std::string ladder_summary(const NightRow& row) {
+  const std::vector<uint64_t> broken = sizes_with(row, SizeRow::kViolation);
+  return fmt::format("asked for {}; proved for {}{}", sizes_text(row, {row.rung.asked}),
+                     sizes_text(row, sizes_with(row, SizeRow::kProved)),
+                     broken.empty() ? "" : "; a violation with " + sizes_text(row, broken));
+}
+
+nlohmann::json ladder_json(const NightRow& row) {
+  nlohmann::json rungs;
+  for (const SizeRow& size : row.sizes) {
+    rungs.push_back({{"size", size.size},
+                     {"outcome", kSizeOutcomes.at(size.outcome)},
+                     {"states", size.states},
+                     {"job", size.job.empty() ? nlohmann::json() : nlohmann::json(size.job)}});
+  }
+  return {{"parameter", row.rung.parameter},
+          {"asked", row.rung.asked},
+          {"proved", sizes_with(row, SizeRow::kProved)},
+          {"rungs", rungs}};
+}
+
+std::string ladders_text(const std::vector<NightRow>& rows, const TextStyle& style) {
+  std::string body;
+  for (const NightRow& row : rows) {
+    if (row.rung)
+      body += style.paragraph("  ", row.label + ": " + ladder_summary(row)) + plot_text(row, style);
+  }
+  if (body.empty()) return "";
+  return fmt::format("\n{}\n{}", style.paint(TextStyle::kBold, "Ladders, which say nothing of other sizes:"),
+                     body);
+}
+
+std::string ladders_html(const std::vector<NightRow>& rows) {
+  std::string body;
+  for (const NightRow& row : rows) {
+    if (!row.rung) continue;
+    body += fmt::format("<tr><td><code>{}</code><td>{}<td>{}\n", markup_escaped(row.label),
+                        markup_escaped(ladder_summary(row)), plot_svg(row));
+  }
+  return body.empty() ? ""
+                      : "<h2>Ladders, which say nothing of other sizes</h2>\n<table>\n" + body + "</table>\n";
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,59 @@
+"""Ladders on a cluster, which climbs them with no client."""
+import json
+
+import pytest
+from dashboard_page import Dashboard
+from local_cluster import ROOT, eventually
+
+PORT = 24000
+RING = ROOT / "tests/cli/narrow-tail.ring"
+# N=1 takes a moment, and every other size far longer than any test.
+STEEP = """param N = 1; param TOP = N == 1 ? 2 : 30000; fabric { }
+host h { mem x[3]: 0..TOP; }
+process p[i in 3] on h { while (x[i] < TOP) { x[i] += 1; assert(x[0] + x[1] + x[2] > 0); } }"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_shared_cluster):
+    return start_shared_cluster(2)
+
+
+@pytest.fixture(scope="module")
+def manifest(cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("ladders") / "m.json"
+    path.write_text(json.dumps({"finish_by": "2999-01-01 07:00", "jobs": [
+        {"file": str(RING), "grow": "SLOTS=6..32", "params": {"MESSAGES": "SLOTS + 1"}},
+        {"file": str(RING), "grow": "SLOTS=1..2"}, {"file": str(RING), "grow": "SLOTS=16..24"}]}))
+    cluster.run("nightly", path)
+    eventually(lambda: cluster.call(0, "/jobs?state=unfinished")["total"] == 0)
+    return path
+
+
+def test_a_report_has_a_row_for_each_and_the_next_night_goes_on_from_it(cluster, manifest, tmp_path):
+    for command in ["report"], ["nightly", "--wait"], ["nightly", "--wait", "--night", "again"]:
+        rows = cluster.jobs(*command, manifest, "--html", tmp_path / "night.html")
+        assert [(row["standing"], row["ladder"]["asked"], row["ladder"]["proved"]) for row in rows] == [
+            ("unexpected", 32, [6, 7, 8]), ("as_expected", 2, [1, 2]), ("undecided", 24, [16])]
+    assert (tmp_path / "night.html").read_text().count("<circle") == 7
+    jobs = [cluster.call(0, f"/jobs/{rung['job']}") for rung in rows[0]["ladder"]["rungs"]]
+    assert all(job["reused_from"] for job in jobs[:4])
+    assert (jobs[4]["cause"], jobs[4]["states"]) == ("not_reached", 0)
+
+
+def test_the_dashboard_has_a_line_for_each(browser, cluster, manifest):
+    page = Dashboard(browser, cluster).sign_in()
+    page.expect("#news td.sizes", "6, 7, 8")
+    page.expect("#news circle.violation", "12: violation")
+    page.screenshot(manifest.stem)
+    assert page.errors() == []
+
+
+def test_its_rungs_share_its_time(cluster, tmp_path):
+    (tmp_path / "steep.ring").write_text(STEEP)
+    cluster.run("submit", tmp_path / "steep.ring", "-DN=1", "--wait")
+    jobs = cluster.jobs("submit", tmp_path / "steep.ring", "--grow", "N=1..3", "--max-time", "1s", "--wait")
+    assert [job["cause"] for job in jobs] == [None, "max_time", "not_reached"]
+    assert jobs[1]["reason"].startswith("it reached")  # What is reused takes no time.
+    jobs = cluster.jobs("submit", tmp_path / "steep.ring", "--grow", "N=1..2", "--max-time", "4s", "--wait",
+                        "--no-reuse")
+    assert jobs[1]["reason"].startswith("its ladder" if jobs[0]["verdict"] == "safe" else "it was not searched")
