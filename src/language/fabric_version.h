@@ -39,11 +39,11 @@ struct OldRules {
   // On in versions 1 to 4.
   bool any_error_excuses = false;      // After a fault, it does not matter what error an `abort` follows.
   bool clearing_up_is_idling = false;  // A service that closes or drains before its `abort` gives up no work.
-  bool verbs_pass_stores = false;  // A `close` waits only behind a late receive, and `poll` and `recv` never.
-  bool doorbells_are_prompt = false;     // No news outruns a receive on `srd` or `ud`.
-  bool receives_are_depth = false;       // `notices` counts only at an end with a pool.
-  bool lock_is_fence = false;            // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
-  bool loads_have_no_dates = false;      // Only fences order loads, and a comparison is a dependency.
+  bool verbs_pass_stores = false;      // A `close` waits only behind a late receive, and no call is buffered.
+  bool doorbells_are_prompt = false;   // No news outruns a receive on `srd` or `ud`.
+  bool receives_are_depth = false;     // `notices` counts only at an end with a pool.
+  bool lock_is_fence = false;          // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
+  bool loads_have_no_dates = false;    // Only fences order loads, and a comparison is a dependency.
   bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
   bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
 };

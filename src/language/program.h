@@ -298,6 +298,13 @@ inline bool polls_shared_queue(const Instruction& at) {
   return at.code == Code::kPoll && at.pick.completion_queue != kNone;
 }
 
+// A thread's posts, polls or `recv`s on one end, which others see only behind its earlier stores.
+struct BufferedCall {
+  Code code = Code::kPoll;
+  EndId end = 0;
+  bool is_shared = false;  // That goes for other threads, and not just for the adapter.
+};
+
 struct Thread {
   std::string name;  // With its index: "producer[1]".
   uint32_t host = 0;
@@ -309,6 +316,14 @@ struct Thread {
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool is_witness = false;        // Of some step.
   bool is_heard = false;          // Of another thread's step.
+  std::vector<BufferedCall> buffered_calls;
+
+  // An index in those, or kNone.
+  uint32_t buffered_call(Code call, EndId end) const {
+    const auto found = std::ranges::find_if(
+        buffered_calls, [&](const BufferedCall& each) { return each.code == call && each.end == end; });
+    return found == buffered_calls.end() ? kNone : found - buffered_calls.begin();
+  }
 };
 
 // Whether another thread's step can depend on whether this one has been taken, by way of the error that it
@@ -514,6 +529,17 @@ inline bool same_adapter(const Program& program, EndId a, EndId b) {
 // The pool that a late `post_recv` adds to, or kNone for any other step.
 inline uint32_t pool_rung_by(const Program& program, const Instruction& at) {
   return at.word.array == kNone ? kNone : program.arrays[at.word.array].doorbell_of;
+}
+
+// As a viewer of calls, in place of a thread.
+inline constexpr uint32_t kTheAdapter = kNone;
+
+// As Thread::buffered_call(), but kNone if the viewer sees that call at once.
+inline uint32_t call_hidden_from(const Program& program, uint32_t viewer, uint32_t thread, Code code,
+                                 EndId end) {
+  const Thread& caller = program.threads[thread];
+  const uint32_t call = viewer == thread ? kNone : caller.buffered_call(code, end);
+  return call != kNone && (viewer == kTheAdapter || caller.buffered_calls[call].is_shared) ? call : kNone;
 }
 
 // Whether the end's atomics can run ahead of its earlier words, unless they are `strict`.

@@ -134,12 +134,16 @@ std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t i
              !usage.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
             !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
   });
+  // So can a call behind them that others need not wait for.
+  const bool calls_tell = std::ranges::any_of(thread.buffered_calls, [&](const BufferedCall& call) {
+    return call.is_shared || plan.program.queue_pair_of(call.end).rnr_fails;
+  });
   std::vector<bool> after_seen_store(thread.code.size());
   std::vector<bool> before_telling_step(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    after_seen_store[pc] =
-        buffers_store(plan.program, at.code) && (posts_tell || sharing.conflicts(at.word, 1, id, true));
+    after_seen_store[pc] = buffers_store(plan.program, at.code) &&
+                           (calls_tell || posts_tell || sharing.conflicts(at.word, 1, id, true));
     before_telling_step[pc] = keep_all_kinds || !can_be_put_off(plan, sharing, id, pc);
   }
   spread(thread, true, of(Condition::kStoresCommitted), after_seen_store);

@@ -71,16 +71,6 @@ class ModelLimits {
     return false;
   }
 
-  // By a lock, which only such a wait names. See language/passes/verb_order.cc.
-  bool waits_to_take() const {
-    return std::ranges::any_of(program_.threads, [](const Thread& thread) {
-      return std::ranges::any_of(thread.code, [&](const Instruction& at) {
-        return at.code == Code::kAwaitStores && !at.text.empty() &&
-               needs(thread.code[at.next].code, of(Condition::kCompletion, Condition::kNotice));
-      });
-    });
-  }
-
   std::string arm_phrase() const {
     if (program_.old.stores_follow_loads) return "the CPU orders like Arm, but no store passes a load";
     return has_step(program_, Code::kDeliver) && has_step(program_, Code::kPost)
@@ -164,9 +154,6 @@ class ModelLimits {
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };
     if (has_step(program_, Code::kPostRecv) || std::ranges::any_of(program_.arrays, is_doorbell)) {
       phrases_.emplace_back("a `post_recv` takes effect no later than a store");
-      add_if(waits_to_take(),
-             "a `poll` or `recv` on an end that threads share waits for an earlier `post_recv`, as it does "
-             "under the lock of its completion queue");
     }
     add_if(posts([](const Post& post, const QueuePair& pair) {
              return pair.any_arrival && !pair.has_pieces() && is_atomic(post.verb);

@@ -6,6 +6,7 @@
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --doorbells, for news of a receive that can outrun it;
+// --calls, for polls, receives and posts behind buffered stores;
 // --dates, for dependent loads and locks under `arm`;
 // --failures, for the completions and the words of failed requests;
 // --triggers, for mutants of variants that once lost a run; or
@@ -22,6 +23,7 @@
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
 #include "random/aftermaths.h"
+#include "random/buffered_calls.h"
 #include "random/doorbells.h"
 #include "random/event_loops.h"
 #include "random/excuses.h"
@@ -138,6 +140,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
                           : arguments.back() == "--dates"       ? ringcheck::dates_file
+                          : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--failures"    ? ringcheck::random_failure

@@ -6,6 +6,7 @@
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/aftermaths.h"
+#include "random/buffered_calls.h"
 #include "random/doorbells.h"
 #include "random/excuses.h"
 #include "random/failures.h"
@@ -116,6 +117,15 @@ TEST_P(RandomVariants, EnginesAgreeOnDates) {
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnBufferedCalls) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_buffered_calls(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
   }
 }
 

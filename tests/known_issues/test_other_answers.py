@@ -48,15 +48,6 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
            right=("safe", False), known=("incomplete", True))
 
 
-@known_bug("verdicts-poll-passes-plain-store")
-def test_the_room_of_a_poll_shows_behind_an_earlier_store_though_a_load_follows(tmp_path):
-    text = """fabric { } host a { mem started: bool; mem data: bool; } host b { } qp q: a <-> b { depth = 1; }
-        process poller on a { flush(q); started = true; mfence; data = true; %s poll(q); await (!started); }
-        process other on a { await (started); await (has_room(q)); assert(data); started = false; }"""
-    assert check(tmp_path, text % "mfence;")["verdict"] == "safe"
-    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")
-
-
 @known_bug("verdicts-new-dependent-test-is-early")
 def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path):
     text = """fabric { cpu = arm; } host a { } host b { mem lane: 0..1; }

@@ -1,6 +1,8 @@
 // What threads do to a direction: post, poll, receive and settle.
 #include "compiler/code/direction_code.h"
 
+#include "compiler/code/buffered_calls.h"
+
 namespace ringcheck::compiler {
 
 DirectionCode::DirectionCode(const Codegen& codegen, EndId end)
@@ -44,6 +46,12 @@ Value DirectionCode::buffered_places(uint32_t except_thread) const {
     places = places + (thread != except_thread && kept.contains(end_) ? kept.at(end_).get(code_) : 0);
   }
   return places;
+}
+
+Value DirectionCode::has_room(uint32_t thread) const {
+  const Value freed = hidden_from(codegen_, thread, Code::kPoll, end_);
+  const Value filled = hidden_from(codegen_, thread, Code::kPost, end_);
+  return state_.places.get(code_) + buffered_places() + freed - filled < queue_pair_.depth;
 }
 
 void DirectionCode::complete(Value id) const {
@@ -150,7 +158,6 @@ std::pair<Value, Value> DirectionCode::take_completion() const {
 Value DirectionCode::take_notice() const {
   const Value notice = state_.notices.get(code_, 0, Part::kValue);
   state_.notices.remove(code_, 0);
-  give_back_receive();
   return notice;
 }
 

@@ -32,6 +32,7 @@ class DirectionCode {
   void post(const Post& post, const PostOperands& operands) const;
   std::pair<Value, Value> take_completion() const;  // Its status and id.
   Value take_notice() const;
+  void give_back_receives(Value count) const;  // As `recv` does without a pool.
   void begin_settle(uint32_t thread) const;
   Value is_settling(uint32_t thread) const;
 
@@ -99,7 +100,6 @@ class DirectionCode {
   Value pool_is_empty() const;
   Value notices_fill_their_places() const;
   void take_receive() const;        // Before its notice joins a queue.
-  void give_back_receive() const;   // As `recv` does without a pool.
   Value can_miss_receives() const;  // It finds some, but their doorbell may have yet to come.
   Value unseen_now() const;         // Part::kUnseen of a new post.
   // The requester's adapter has taken up the entry's post, and so has seen the receives before that.
@@ -160,7 +160,7 @@ class DirectionCode {
     return select(has_failed_requests(), state_.requests.size(code_), state_.accepted.get(code_));
   }
   Value has_completion() const { return state_.completions.size(code_) != 0; }
-  Value has_room() const { return state_.places.get(code_) + buffered_places() < queue_pair_.depth; }
+  Value has_room(uint32_t thread) const;                        // As that one sees it.
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != delayed(); }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }

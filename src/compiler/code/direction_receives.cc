@@ -1,10 +1,16 @@
 // Posted receives. Without a pool they take no state: each notice that is accepted and not yet received has
 // one.
+#include "compiler/code/buffered_calls.h"
 #include "compiler/code/native_rule.h"
 #include "language/doorbells.h"
 
 namespace ringcheck::compiler {
 namespace {
+
+// The receives that `recv` has given back behind buffered stores.
+Value buffered_receives(const Codegen& codegen, EndId end) {
+  return codegen.program.pool_of(end) == kNone ? hidden_from(codegen, kTheAdapter, Code::kRecv, end) : 0;
+}
 
 // The count of the end's receives that its adapter may have yet to see, if it has one.
 const Column* unseen_at(const Codegen& codegen, EndId end) {
@@ -63,7 +69,8 @@ Value DirectionCode::pool_is_empty() const {
 }
 
 Value DirectionCode::notices_fill_their_places() const {
-  return state_.notices.size(code_) + count_placing(Item::kNotice) >= state_.notices.capacity();
+  const Value buffered = buffered_receives(codegen_, peer_of(end_));
+  return buffered + state_.notices.size(code_) + count_placing(Item::kNotice) >= state_.notices.capacity();
 }
 
 // Whether the responder has receives, but only such as its adapter may have yet to see.
@@ -72,9 +79,10 @@ Value DirectionCode::are_all_unseen() const {
   if (unseen == nullptr) {
     return 0;
   }
-  const Value posted = plan_.pool != kNone ? codegen_.layout.receives[plan_.pool].get(code_)
-                                           : state_.notices.capacity() - state_.notices.size(code_) -
-                                                 count_placing(Item::kNotice);
+  const Value posted = plan_.pool != kNone
+                           ? codegen_.layout.receives[plan_.pool].get(code_)
+                           : state_.notices.capacity() - state_.notices.size(code_) -
+                                 count_placing(Item::kNotice) - buffered_receives(codegen_, peer_of(end_));
   return posted != 0 && unseen->get(code_) == posted;
 }
 
@@ -89,10 +97,10 @@ void DirectionCode::take_receive() const {
   }
 }
 
-void DirectionCode::give_back_receive() const {
+void DirectionCode::give_back_receives(Value count) const {
   const Column* unseen = unseen_at(codegen_, peer_of(end_));
   if (unseen != nullptr && codegen_.program.pool_of(peer_of(end_)) == kNone) {
-    unseen->add(code_, !responder_error());
+    unseen->add(code_, select(responder_error(), 0, count));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "compiler/code/store_buffer.h"
 
+#include "compiler/code/buffered_calls.h"
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/native_rule.h"
@@ -129,6 +130,7 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
     }
   });
   DateCode(codegen_, thread_).renumber();
+  const int64_t viewers = pass_on_calls(codegen_, directions, thread_, store);
   stores.remove(code_, store);
   const Cell wakes = code_.cell(codegen_.wake_thread(thread_));
   if (!sites_.empty()) {
@@ -138,7 +140,7 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
     code_.repeat_while([&] { return posts.size(code_) != 0 && posts.get(code_, 0, Part::kAhead) == 0; },
                        [&] { wakes.set(send_oldest_post(directions) | codegen_.wake_thread(thread_)); });
   }
-  code_.leave(wakes.get());
+  code_.leave(wakes.get() | viewers);
 }
 
 // The rules.

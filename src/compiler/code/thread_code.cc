@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/code/buffered_calls.h"
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/thread_writer.h"
@@ -262,18 +263,14 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kPoll: for_picked(pc, [&](EndId end) { write_poll(pc, end); }); break;
     case Code::kRecv: for_picked(pc, [&](EndId end) { write_recv(pc, end); }); break;
     case Code::kPostRecv: post_receive(codegen_, at.number); break;
-    case Code::kHasCompletion: write_test(pc, &DirectionCode::has_completion); break;
-    case Code::kHasNotice: write_test(pc, &DirectionCode::has_notice); break;
-    case Code::kHasRoom: write_test(pc, &DirectionCode::has_room); break;
-    case Code::kFailed: write_test(pc, &DirectionCode::has_failed); break;
-    case Code::kDrained: write_test(pc, &DirectionCode::drained); break;
+    case Code::kHasCompletion: case Code::kHasNotice: case Code::kHasRoom: case Code::kFailed: case Code::kDrained: write_test(pc); break;
     case Code::kQuiet: write_quiet(at); break;
     case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_close(id_, at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
+      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);

@@ -1,4 +1,5 @@
 // The code for each kind of step that a thread can take.
+#include "compiler/code/buffered_calls.h"
 #include "compiler/code/completion_code.h"
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
@@ -155,12 +156,12 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
               (codegen_.plan.is_fenced_post(id_, pc) ? state_.stores.size(code_) : 0),
           pc);
   if (!codegen_.program.queue_pair_of(end).overflows) {
-    code_.when(!direction.has_room(), [&] {
+    code_.when(!direction.has_room(id_), [&] {
       code_.reach(codegen_.program.points.full(end / 2, Points::kSendQueue));
       wait_if(1, pc);
     });
   }
-  code_.leave_if(codegen_.program.queue_pair_of(end).overflows ? !direction.has_room() : 0,
+  code_.leave_if(codegen_.program.queue_pair_of(end).overflows ? !direction.has_room(id_) : 0,
                  status_of(ViolationKind::kOverflow));
   const Post& post = thread_.code[pc].post;
   OperandValues values;
@@ -177,7 +178,9 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
 
 void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
-  wait_if(!direction.has_completion(), pc);
+  wait_if(!direction.has_completion() || hidden_from(codegen_, id_, Code::kPoll, end), pc);
+  buffer_call(codegen_, id_, Code::kPoll, end,
+              codegen_.layout.directions[end].completions.get(code_, 0, Part::kPlaces));
   const auto [status, id] = direction.take_completion();
   direction.end_loans();
   code_.when(thread_.code[pc].sees_errors ? status != 0 : 0,
@@ -192,22 +195,41 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
 
 void ThreadWriter::write_recv(Pc pc, EndId end) const {
   const DirectionCode& arriving = directions_[peer_of(end)];
-  wait_if(!arriving.has_notice(), pc);
+  wait_if(!arriving.has_notice() || hidden_from(codegen_, id_, Code::kRecv, end), pc);
   set(thread_.code[pc].variable, arriving.take_notice());
+  arriving.give_back_receives(!buffer_call(codegen_, id_, Code::kRecv, end, 1));
   wake(arriving.wake_self());
 }
 
-void ThreadWriter::write_test(Pc pc, Value (DirectionCode::*test)() const) const {
+// A test still finds what another thread has taken behind its buffered stores.
+Value ThreadWriter::answer(const Instruction& test, EndId end) const {
+  const DirectionCode& direction = directions_[end];
+  switch (test.code) {
+    case Code::kHasCompletion: {
+      Value found = direction.has_completion();
+      for (const EndId each : test.pick.completion_queue == kNone ? std::vector{end} : test.pick.ids) {
+        found = found || hidden_from(codegen_, id_, Code::kPoll, each);
+      }
+      return found;
+    }
+    case Code::kHasNotice:
+      return directions_[peer_of(end)].has_notice() || hidden_from(codegen_, id_, Code::kRecv, end);
+    case Code::kHasRoom:
+      return direction.has_room(id_);
+    case Code::kFailed:
+      return direction.has_failed();
+    default:  // kDrained. Out of error, the thread's own buffered posts will still go out.
+      return direction.drained() &&
+             (direction.error() || direction.buffered_places() == direction.buffered_places(id_));
+  }
+}
+
+void ThreadWriter::write_test(Pc pc) const {
   const Instruction& at = thread_.code[pc];
   for_picked(pc, [&](EndId end) {
-    const DirectionCode& direction = directions_[needs(at.code, kOfArrivals) ? peer_of(end) : end];
-    const auto holds = [&] { return (direction.*test)(); };
-    if (needs(at.code, of(Condition::kRoom))) {
-      code_.reach_if(!holds(), codegen_.program.points.full(end / 2, Points::kSendQueue));
-    }
-    Value result = holds();
-    if (at.code == Code::kDrained) {  // Out of error, the thread's own buffered posts will still go out.
-      result = result && (direction.error() || direction.buffered_places() == direction.buffered_places(id_));
+    const Value result = answer(at, end);
+    if (at.code == Code::kHasRoom) {
+      code_.reach_if(!result, codegen_.program.points.full(end / 2, Points::kSendQueue));
     }
     code_.when(at.sees_errors ? result : 0, [&] {
       const Value seen = blame_.see_error(id_, at, end, kFlushed);

@@ -44,7 +44,8 @@ class ThreadWriter {
   void write_post(Pc pc, EndId end) const;
   void write_poll(Pc pc, EndId end) const;
   void write_recv(Pc pc, EndId end) const;
-  void write_test(Pc pc, Value (DirectionCode::*test)() const) const;
+  Value answer(const Instruction& test, EndId end) const;
+  void write_test(Pc pc) const;
   void write_any(const Instruction& at) const;
   void write_abort(const Instruction& at) const;
   void write_choose(const Instruction& at) const;

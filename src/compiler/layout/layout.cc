@@ -431,6 +431,18 @@ void lay_out_old_values(const Plan& plan, uint32_t thread, ThreadLayout& layout,
   }
 }
 
+void lay_out_calls(const Program& program, const Thread& thread, ThreadLayout& layout, Packer& packer,
+                   size_t component) {
+  for (uint32_t index = 0; layout.stores.capacity() != 0 && index < thread.buffered_calls.size(); ++index) {
+    const BufferedCall& call = thread.buffered_calls[index];
+    if (call.code == Code::kPost) continue;
+    const uint32_t most = call.code == Code::kPoll             ? program.queue_pair_of(call.end).depth
+                          : program.pool_of(call.end) == kNone ? program.notice_places(call.end)
+                                                               : 1;
+    packer.add(layout.taken[index] = Column(Range(0, most), layout.stores.capacity()), component);
+  }
+}
+
 void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer& packer, size_t component) {
   const Program& program = plan.program;
   const Thread& thread = program.threads[id];
@@ -462,6 +474,7 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   layout.stores.range(Part::kFence) = Range(0, program.cpu == Cpu::kArm ? 1 : 0);
   layout.stores.lay_out(layout.stored.size() == 0 ? 0 : program.stores, packer, component);
   lay_out_posts(plan, id, layout.buffered, packer, component);
+  lay_out_calls(program, thread, layout, packer, component);
   lay_out_old_values(plan, id, layout, packer, component);
   if (thread.is_witness) {
     place_counter(layout.blamed, 1, packer, component);

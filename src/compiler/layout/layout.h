@@ -185,6 +185,7 @@ struct ThreadLayout {
   AddressSpace stored;
   std::vector<uint32_t> locks;  // Their addresses among those. A store to one passes no other.
   PostBufferLayout buffered;
+  std::map<uint32_t, Column> taken;  // By buffered call, and then by store. See BufferedStore::taken.
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
   Column blamed;                                   // These two are as in the reference checker's ThreadState.
   Column known_faults;

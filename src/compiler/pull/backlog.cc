@@ -160,6 +160,28 @@ void Backlog::find_short_pools() {
   }
 }
 
+// Whether a notice from that end could need a receive that is still in a store buffer.
+inline bool Backlog::lacks_buffered_receive(EndId end, const Shape& shape) const {
+  if (shape.receivers.empty() || table_.plan.directions[end].pool != kNone ||
+      !table_.buffered.any_in(state_)) {
+    return false;
+  }
+  const int64_t buffered = table_.taken_on(peer_of(end), Code::kRecv, state_);
+  return buffered != 0 && shape.notices + buffered > table_.layout.directions[end].notices.capacity();
+}
+
+// A receive that no event needs can as well come later.
+bool Backlog::can_commit_show_call(uint32_t thread) const {
+  const std::vector<BufferedCall>& calls = table_.program.threads[thread].buffered_calls;
+  for (uint32_t call = 0; call < calls.size(); ++call) {
+    const uint32_t pair = calls[call].end / 2;
+    const bool is_watched = calls[call].is_shared || table_.queue_pairs[pair].never_lazy ||
+                            std::ranges::count(explicit_queue_pairs_, pair) != 0;
+    if (is_watched && table_.taken_by(thread, call, state_) != 0) return true;
+  }
+  return false;
+}
+
 inline void Backlog::find_shapes() {
   uint32_t notices_due = 0;
   const uint64_t* next = shape_keys_.data();
@@ -170,7 +192,7 @@ inline void Backlog::find_shapes() {
           table_.queue_pairs[end / 2].never_lazy ? kExplicitShape : shape_of_direction(end, words + 1);
       use(end, shape);
       notices_due += shape.notices_due;
-      if (shape.is_explicit) {
+      if (shape.is_explicit || lacks_buffered_receive(end, shape)) {
         note_explicit(end / 2);
       }
     }
@@ -254,9 +276,11 @@ void Backlog::read_commits(uint32_t thread) {
   }
   const Shape& shape = shapes.find_or_add(key, [&](Shape& added) { describe_commits(thread, added); });
   use(table_.part_of_commits(thread), shape);
+  const bool shows_call = can_commit_show_call(thread);
   for (const WordUse& use : shape.uses) {
     put_last(use.event, use.word_in(state_));
-    if (own.buffered.posts.read_size(state_) != 0) {  // It can send a post, which has events of its own.
+    // A post that it sends has events of its own.
+    if (shows_call || own.buffered.posts.read_size(state_) != 0) {
       make_visible(use.event);
     }
     busy_ = busy_ || touches_[use.event].shown == stamp_;

@@ -77,6 +77,8 @@ class Backlog {
   const Shape& shape_of_direction(EndId end, const uint64_t* words);
   void find_shapes();
   void find_short_pools();
+  bool lacks_buffered_receive(EndId end, const Shape& shape) const;
+  bool can_commit_show_call(uint32_t thread) const;
   void note_explicit(uint32_t queue_pair);
   void list_explicit_actions(const ActionSet& mask);
   void use(uint32_t part, const Shape& shape);

@@ -482,6 +482,7 @@ void DirectionReader::read(std::span<const uint64_t> candidates) {
                 layout_.unexecuted.bit_field(index, Part::kAddress));
   }
   read_items();
+  shape_.notices = notices_;
   read_requests();
   add_errors(candidates);
 }

@@ -91,8 +91,26 @@ uint32_t PullTable::queued_word(EndId adapter, uint32_t entry, const uint64_t* s
   return directions[adapter].queued[layout.devices.at(adapter).queue.read(state, entry, Part::kAddress)];
 }
 
+int64_t PullTable::taken_by(uint32_t thread, uint32_t call, const uint64_t* state) const {
+  const ThreadLayout& own = layout.threads[thread];
+  const auto counts = own.taken.find(call);
+  int64_t taken = 0;
+  for (uint32_t store = counts == own.taken.end() ? 0 : own.stores.read_size(state); store-- > 0;) {
+    taken += counts->second.read(state, store);
+  }
+  return taken;
+}
+
+int64_t PullTable::taken_on(EndId end, Code code, const uint64_t* state) const {
+  int64_t taken = 0;
+  for (const uint32_t thread : storers) {
+    taken += taken_by(thread, program.threads[thread].buffered_call(code, end), state);
+  }
+  return taken;
+}
+
 int64_t PullTable::room(EndId end, const uint64_t* state) const {
-  int64_t places = layout.directions[end].places.read(state);
+  int64_t places = layout.directions[end].places.read(state) + taken_on(end, Code::kPoll, state);
   for (const ThreadLayout& thread : layout.threads) {
     if (const auto kept = thread.buffered.places.find(end); kept != thread.buffered.places.end()) {
       places += kept->second.read(state);

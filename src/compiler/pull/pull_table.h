@@ -58,7 +58,10 @@ struct PullTable {
 
   // Whether any step can be an event. If none can, small steps are quicker.
   bool has_events() const;
-  int64_t room(EndId end, const uint64_t* state) const;  // The free places of its send queue.
+  int64_t room(EndId end, const uint64_t* state) const;  // The places that every thread sees as free.
+  // What a thread's calls of one kind have taken behind its buffered stores; and those of all threads.
+  int64_t taken_by(uint32_t thread, uint32_t call, const uint64_t* state) const;
+  int64_t taken_on(EndId end, Code code, const uint64_t* state) const;
 
   // Of device memory: the first end of the adapter that an event uses, and a word in such an adapter's queue.
   EndId adapter_of(const Event& event) const;

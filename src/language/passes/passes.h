@@ -72,7 +72,7 @@ void keep_receives_behind_stores(Program& program, Thread& thread);
 // For `cpu = arm`. It must follow let_stores_pass_loads(), which needs the code in the order of its text.
 void let_tests_pass_loads(Program& program);
 
-// Makes a `close` wait for the stores before it, and where it may, a `poll` or `recv` that others can see.
+// Makes a `close` wait for the stores before it, and fills Thread::buffered_calls.
 // It must follow the passes that move stores.
 void keep_verbs_behind_stores(Program& program);
 // All that OldRules::verbs_pass_stores has of that. It follows buffer_receives().
@@ -86,6 +86,9 @@ void date_loads(Program& program);
 
 // Sets QueuePair::strays.
 void find_strays(Program& program);
+
+// By thread and pc: it writes a word that something else can touch.
+std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);

@@ -1,5 +1,5 @@
 // A full store buffer makes a thread wait until its oldest store has reached memory. If nothing else can ever
-// look at the words that the thread stores to, and it has no post to push out behind them, nobody can tell
+// look at the words that the thread stores to, and it has no call to push out behind them, nobody can tell
 // when that was. So for this thread any larger buffer allows the same runs, and its waiting does not count
 // against `stores`.
 #include <algorithm>
@@ -38,7 +38,7 @@ class WordUsers {
 
 }  // namespace
 
-void find_private_stores(Program& program) {
+std::vector<std::vector<bool>> find_shared_writes(const Program& program) {
   WordUsers users(program);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     for (const Instruction& at : program.threads[thread].code) {
@@ -55,11 +55,21 @@ void find_private_stores(Program& program) {
       });
     }
   }
+  std::vector<std::vector<bool>> shared(program.threads.size());
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    program.threads[thread].stores_privately =
-        std::ranges::all_of(program.threads[thread].code, [&](const Instruction& at) {
-          return at.code != Code::kPost && (!writes_word(at.code) || users.is_only(thread, at.word));
-        });
+    for (const Instruction& at : program.threads[thread].code) {
+      shared[thread].push_back(writes_word(at.code) && !users.is_only(thread, at.word));
+    }
+  }
+  return shared;
+}
+
+void find_private_stores(Program& program) {
+  const std::vector<std::vector<bool>> shared = find_shared_writes(program);
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
+    thread.stores_privately = thread.buffered_calls.empty() && std::ranges::count(shared[id], true) == 0 &&
+                              std::ranges::count(thread.code, Code::kPost, &Instruction::code) == 0;
   }
 }
 

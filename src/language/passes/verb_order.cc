@@ -1,6 +1,7 @@
 // Some calls act at once in the fabric, though in real code they end in a store, which cannot pass the
-// thread's earlier ones. Where that could show, this pass puts a wait for the store buffer before the call.
-// The wait orders no loads under `cpu = arm`. docs/fabric.md, "Calls behind stores", has the rules.
+// thread's earlier ones. A `close` gets a wait for the store buffer, which orders no loads under `cpu = arm`.
+// The others are no fences, so this pass only lists those whose place in the buffer could show.
+// docs/fabric.md, "Calls behind stores", has the rules.
 #include <algorithm>
 #include <utility>
 
@@ -10,111 +11,93 @@
 namespace ringcheck::language {
 namespace {
 
-// Puts the wait before each call whose pc passes the second test, and that can follow a buffered store that
-// passes the first.
-void keep_behind(const Program& program, Thread& thread, const auto& is_earlier, const auto& is_later,
-                 std::string_view text = "") {
+// By pc: the store buffer can hold a store there whose pc passes the test.
+std::vector<bool> behind_stores(const Program& program, const Thread& thread, const auto& counts) {
   std::vector<bool> follows(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    follows[pc] = buffers_store(program, thread.code[pc].code) && is_earlier(thread.code[pc]);
+    follows[pc] = buffers_store(program, thread.code[pc].code) && counts(pc);
   }
   spread(thread, true, of(Condition::kStoresCommitted), follows);
+  return follows;
+}
+
+void keep_closes_behind(const Program& program, Thread& thread, const auto& counts) {
+  const std::vector<bool> follows = behind_stores(program, thread, counts);
   for (Pc pc = 0; pc < follows.size(); ++pc) {
-    if (!follows[pc] || !is_later(pc)) continue;
+    if (!follows[pc] || thread.code[pc].code != Code::kClose) continue;
     const Instruction wait{.code = Code::kAwaitStores,
                            .where = thread.code[pc].where,
-                           .next = static_cast<Pc>(thread.code.size()),
-                           .text = std::string(text)};
+                           .next = static_cast<Pc>(thread.code.size())};
     thread.code.push_back(std::exchange(thread.code[pc], wait));
   }
 }
 
-bool is_any_store(const Instruction& /*unused*/) { return true; }
-
-auto is_late_receive(const Program& program) {
-  return [&](const Instruction& at) { return pool_rung_by(program, at) != kNone; };
+// Whether a step of another thread on the same end can tell that the call was made. A post cannot tell of
+// another, since it waits for its turn.
+bool can_tell_of(Code call, Code step) {
+  return call == Code::kPoll   ? needs(step, kOfSendQueue)
+         : call == Code::kRecv ? needs(step, of(Condition::kNotice))
+                               : call == Code::kPost && step == Code::kHasRoom;
 }
 
-auto is_close(const Thread& thread) {
-  return [&](Pc pc) { return thread.code[pc].code == Code::kClose; };
-}
-
-// Whether another thread has a step that passes the test, on one of the ends or streams that `own` picks.
-bool another_has(const Program& program, const Thread& self, const Instruction& own, const auto& is_sought) {
-  const auto is_match = [&](const Instruction& at) {
-    return is_sought(at.code) && std::ranges::find_first_of(at.pick.ids, own.pick.ids) != at.pick.ids.end();
+bool shows_to_threads(const Program& program, const Thread& self, Code call, EndId end) {
+  const auto can_tell = [&](const Instruction& at) {
+    return can_tell_of(call, at.code) && std::ranges::count(at.pick.ids, end) != 0;
   };
   return std::ranges::any_of(program.threads, [&](const Thread& other) {
-    return &other != &self && std::ranges::any_of(other.code, is_match);
+    return &other != &self && std::ranges::any_of(other.code, can_tell);
   });
 }
 
-// Whether it is a `poll` or a `recv`, and another thread sees what it takes.
-bool takes_from_shared_end(const Program& program, const Thread& thread, const Instruction& at) {
-  const Guards seen = at.code == Code::kPoll ? kOfSendQueue : of(Condition::kNotice);
-  return (at.code == Code::kPoll || at.code == Code::kRecv) &&
-         another_has(program, thread, at, [&](Code code) { return needs(code, seen); });
+// Whether a `recv` gives a receive back, and the peer can tell when. A default that only makes it wait is
+// raised instead.
+bool shows_receives(const Program& program, EndId end) {
+  const QueuePair& pair = program.queue_pair_of(end);
+  return program.pool_of(end) == kNone &&
+         (pair.rnr_fails || pair.is_ud() || pair.states_depth || pair.states_notices);
 }
 
-// Whether it is a `recv` that gives a receive back, and the peer can tell when. A default that only makes it
-// wait is raised instead.
-bool shows_receive(const Program& program, const Instruction& at) {
-  return at.code == Code::kRecv && std::ranges::any_of(at.pick.ids, [&](EndId end) {
-           const QueuePair& pair = program.queue_pair_of(end);
-           return program.pool_of(end) == kNone &&
-                  (pair.rnr_fails || pair.is_ud() || pair.states_depth || pair.states_notices);
-         });
-}
-
-// Whether the instruction can do anything at some time that it cannot do later.
-bool tells_time(const Program& program, const Thread& thread, const Instruction& at) {
-  // clang-format off
-  switch (at.code) {
-    case Code::kStore: case Code::kPostRecv: case Code::kLoadFence: case Code::kStoreFence:
-    case Code::kAny: case Code::kChoose: case Code::kAbort: case Code::kCut: return false;
-    case Code::kDeliver: return another_has(program, thread, at, is_on_stream);
-    case Code::kPost: case Code::kPoll: case Code::kRecv:
-      return another_has(program, thread, at, [](Code code) { return code == Code::kReset; });
-    default: return is_step(at.code);
-  }
-  // clang-format on
-}
-
-// A wait also holds back all that follows its call. It loses no run if none of that tells the time.
-void keep_takes_behind_stores(const Program& program, Thread& thread) {
-  std::vector<bool> loses_runs(thread.code.size());
-  for (Pc pc = 0; pc < thread.code.size(); ++pc)
-    loses_runs[pc] = tells_time(program, thread, thread.code[pc]);
-  spread(thread, false, of(Condition::kStoresCommitted), loses_runs);
-  keep_behind(program, thread, is_any_store, [&](Pc pc) {
-    // On Arm no barrier comes before what another thread sees of a call, but one does before a doorbell.
+// If no call can follow a store that others use, none needs to be buffered. Else all are, so that they keep
+// their order among themselves.
+std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thread& thread,
+                                              const std::vector<bool>& is_shared_write) {
+  const std::vector<bool> follows =
+      behind_stores(program, thread, [&](Pc pc) -> bool { return is_shared_write[pc]; });
+  std::map<std::pair<Code, EndId>, bool> can_follow;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    return !loses_runs[pc] && (takes_from_shared_end(program, thread, at) ? program.cpu == Cpu::kTso
-                                                                          : shows_receive(program, at));
-  });
-}
-
-// On x86 the lock of a queue that threads share is a fence.
-void keep_locked_takes_behind_receives(const Program& program, Thread& thread) {
-  const auto takes_lock = [&](Pc pc) {
-    return program.cpu == Cpu::kTso && takes_from_shared_end(program, thread, thread.code[pc]);
-  };
-  keep_behind(program, thread, is_late_receive(program), takes_lock, "lock");
+    if (!is_on_end(at.code)) continue;
+    for (const EndId end : at.pick.ids) can_follow[{at.code, end}] |= follows[pc];
+  }
+  std::vector<BufferedCall> calls;
+  bool can_show = false;
+  for (const auto& [call, follows_store] : can_follow) {
+    const auto [code, end] = call;
+    // On Arm no barrier comes before what another thread sees of a call, but one does before a doorbell.
+    const bool is_shared = program.cpu == Cpu::kTso && shows_to_threads(program, thread, code, end);
+    if (is_shared || (code == Code::kRecv && shows_receives(program, end))) {
+      calls.push_back({code, end, is_shared});
+      can_show = can_show || follows_store;
+    }
+  }
+  return can_show ? calls : std::vector<BufferedCall>();
 }
 
 }  // namespace
 
 void keep_closes_behind_receives(Program& program) {
   for (Thread& thread : program.threads) {
-    keep_behind(program, thread, is_late_receive(program), is_close(thread));
+    keep_closes_behind(program, thread,
+                       [&](Pc pc) { return pool_rung_by(program, thread.code[pc]) != kNone; });
   }
 }
 
 void keep_verbs_behind_stores(Program& program) {
-  for (Thread& thread : program.threads) {
-    keep_behind(program, thread, is_any_store, is_close(thread));
-    keep_takes_behind_stores(program, thread);
-    keep_locked_takes_behind_receives(program, thread);
+  const std::vector<std::vector<bool>> shared_writes = find_shared_writes(program);
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
+    thread.buffered_calls = find_buffered_calls(program, thread, shared_writes[id]);
+    keep_closes_behind(program, thread, [](Pc) { return true; });
   }
 }
 

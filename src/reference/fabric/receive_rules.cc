@@ -9,8 +9,11 @@
 namespace ringcheck::rules {
 namespace {
 
-uint32_t notices_held(const EndState& end) {
-  return end.notices.size() + std::ranges::count(end.placement, Pending::kNotice, &Pending::kind);
+// Without a pool, a notice keeps its receive until its `recv` shows.
+uint32_t notices_held(const Program& program, const State& state, EndId id) {
+  const EndState& end = state.ends[id];
+  return end.notices.size() + std::ranges::count(end.placement, Pending::kNotice, &Pending::kind) +
+         (program.pool_of(id) == kNone ? hidden_from(program, state, kTheAdapter, Code::kRecv, id) : 0);
 }
 
 // Whether the end has receives, but only such as its adapter may have yet to see.
@@ -20,7 +23,7 @@ bool are_all_unseen(const Program& program, const State& state, EndId end) {
   return doorbell != kNone && state.unseen_receives[doorbell] != 0 &&
          state.unseen_receives[doorbell] ==
              (pool != kNone ? state.receives[pool]
-                            : program.notice_places(end) - notices_held(state.ends[end]));
+                            : program.notice_places(end) - notices_held(program, state, end));
 }
 
 // The oldest `count` of the doorbell's unseen receives cease to be so.
@@ -72,7 +75,7 @@ Wait receive_wait(const Program& program, const State& state, EndId end) {
   if (program.old.receives_are_endless && !program.queue_pair_of(end).early_notice) {
     return Wait::kNot;
   }
-  return notices_held(state.ends[end]) < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
+  return notices_held(program, state, end) < program.notice_places(end) ? Wait::kNot : Wait::kForNoticeRoom;
 }
 
 const char* remark_on_receive(const Attempt& at) {

@@ -249,4 +249,15 @@ bool can_complete_in_error(const EndState& end);
 void complete_in_error(Move& move, EndId id);
 void vanish(EndState& end);
 
+// buffered_call_rules.cc
+
+// Counts what a `poll` or `recv` has taken, if the store buffer keeps that call. Gives whether it does.
+bool buffer_call(Move& move, uint32_t thread, Code code, EndId end, uint32_t taken);
+// How much such calls have taken that the viewer, a thread or kTheAdapter, has yet to see.
+uint32_t hidden_from(const Program& program, const State& state, uint32_t viewer, Code code, EndId end);
+// That store reaches memory. The calls behind it show, unless an older store is left.
+void pass_on_calls(Move& move, uint32_t thread, uint32_t store);
+void give_back_receive(Move& move, EndId end);    // As a `recv` shows.
+void drop_buffered_calls(Move& move, EndId end);  // At a reset.
+
 }  // namespace ringcheck::rules

@@ -208,6 +208,9 @@ struct BufferedStore {
   uint32_t address = 0;
   int64_t value = 0;
   bool fenced = false;  // Under `arm`: a post or a `store_fence` follows it, so no later store can pass.
+  // By Thread::buffered_calls: the places that polls have freed right behind it, or the notices that were
+  // received there. With a pool, 1 stands for any number of notices.
+  std::vector<uint32_t> taken;
   bool operator==(const BufferedStore&) const = default;
 };
 

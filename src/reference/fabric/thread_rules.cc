@@ -42,6 +42,12 @@ bool is_turn_to_post(const Program& program, const State& state, uint32_t thread
              : state.ends[end].buffered == std::ranges::count(self.posts, end, &BufferedPost::end);
 }
 
+// How many places of the send queue the thread sees as taken.
+uint32_t places_seen(const Program& program, const State& state, uint32_t thread, EndId end) {
+  return send_places(state.ends[end]) + hidden_from(program, state, thread, Code::kPoll, end) -
+         hidden_from(program, state, thread, Code::kPost, end);
+}
+
 class ThreadRun {
  public:
   ThreadRun(Move& move, uint32_t thread)
@@ -148,7 +154,7 @@ class ThreadRun {
       case Code::kQuiet: test_quiet(at); break;
       case Code::kClose: see_doorbells(move_, id); go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
-      case Code::kReset: see_doorbells(move_, id); reset(move_, id); break;
+      case Code::kReset: see_doorbells(move_, id); drop_buffered_calls(move_, id); reset(move_, id); break;
       case Code::kBeginRevoke: begin_revoke(move_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
@@ -220,7 +226,7 @@ class ThreadRun {
 
   void store(uint32_t address, int64_t stored) {
     if (move_.program.cpu != Cpu::kSc) {
-      self_.stores.push_back({address, stored});
+      self_.stores.push_back({address, stored, false, std::vector<uint32_t>(thread_.buffered_calls.size())});
       date_write(move_, index_, address, date_of_operands(move_.fabric, state_, index_));
     } else {
       move_.write(address, stored);
@@ -306,6 +312,7 @@ class ThreadRun {
   void poll(const Instruction& at, EndId id) {
     EndState& end = state_.ends[id];
     const Completion completion = take_oldest(end.completions);
+    buffer_call(move_, index_, at.code, id, completion.places);
     give(at, static_cast<int64_t>(completion.status));
     if (at.sees_errors && completion.status != Status::kOk) {
       see_error(move_, index_, at, id, completion.status);
@@ -314,8 +321,21 @@ class ThreadRun {
     set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
   }
 
+  // Whether the test still finds what another thread has taken.
+  bool finds_taken(const Instruction& at, EndId end) const {
+    const auto hides = [&](Code call, EndId id) {
+      return hidden_from(move_.program, state_, index_, call, id) != 0;
+    };
+    if (at.code != Code::kHasCompletion) {
+      return at.code == Code::kHasNotice && hides(Code::kRecv, end);
+    }
+    return std::ranges::any_of(at.pick.ids, [&](EndId id) {
+      return (id == end || at.pick.completion_queue != kNone) && hides(Code::kPoll, id);
+    });
+  }
+
   void test(const Instruction& at, EndId end, Condition condition) {
-    const bool result = holds(move_.fabric, state_, index_, end, condition);
+    const bool result = holds(move_.fabric, state_, index_, end, condition) || finds_taken(at, end);
     if (result && at.sees_errors) {
       failed_end_ = end;
     }
@@ -329,8 +349,8 @@ class ThreadRun {
 
   void receive(const Instruction& at, EndId id) {
     give(at, take_oldest(state_.ends[id].notices));
-    if (move_.program.pool_of(id) == kNone && !state_.ends[id].error) {
-      ring_doorbell(move_, id);
+    if (!buffer_call(move_, index_, at.code, id, 1)) {
+      give_back_receive(move_, id);
     }
   }
 
@@ -353,7 +373,7 @@ class ThreadRun {
   void post(const Instruction& at, EndId id) {
     EndState& end = state_.ends[id];
     const QueuePair& queue_pair = move_.program.queue_pair_of(id);
-    if (send_places(end) >= queue_pair.depth) {
+    if (!holds(move_.fabric, state_, index_, id, Condition::kRoom)) {
       return move_.violate(ViolationKind::kOverflow,
                            fmt::format("{} posts to the full send queue of {} (depth = {})", thread_.name,
                                        queue_pair.name, queue_pair.depth),
@@ -449,7 +469,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
   switch (condition) {
     case Condition::kStoreRoom: return self.stores.size() < program.stores;
     case Condition::kStoresCommitted: return self.stores.empty();
-    case Condition::kRoom: return send_places(ends[end]) < program.queue_pair_of(end).depth;
+    case Condition::kRoom: return places_seen(program, state, thread, end) < program.queue_pair_of(end).depth;
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
     case Condition::kInError: return ends[end].has_failed();
@@ -526,6 +546,7 @@ void commit_store(Move& move, uint32_t thread, uint32_t store) {
       pool != kNone) {
     post_receive(move, thread, pool);
   }
+  pass_on_calls(move, thread, store);
   if (store > 0) {
     self.stores[store - 1].fenced = self.stores[store].fenced;
   }
@@ -561,12 +582,19 @@ uint32_t choices_of_thread(const Attempt& at) {
   return last + 1;
 }
 
+// Nothing can be taken behind what another thread has taken unseen.
+bool is_turn_to_take(const Attempt& at, Code code) {
+  return (code != Code::kPoll && code != Code::kRecv) ||
+         hidden_from(at.program, at.state, at.step.actor, code, at.fabric.picked(at.state, at.step)) == 0;
+}
+
 // Of a thread's choices up to its last, only those of a `poll` have gaps.
 bool can_run_thread(const Attempt& at) {
   const Instruction& next = at.fabric.instruction(at.state, at.step.actor);
   return thread_wait(at.fabric, at.state, at.step.actor) == Wait::kNot &&
          at.step.which <= last_choice(at.fabric, at.state, at.step.actor) &&
-         (next.code != Code::kPoll || can_poll(at.state, next.pick, at.step.which));
+         (next.code != Code::kPoll || can_poll(at.state, next.pick, at.step.which)) &&
+         is_turn_to_take(at, next.code);
 }
 
 Subject committed_store(const Attempt& at) {

@@ -1,0 +1,72 @@
+// A `poll` or `recv` acts at once for its own thread. But the newest store in that thread's buffer counts
+// what it took, and others see that as still there until the store reaches memory.
+#include <algorithm>
+
+#include "reference/fabric/rules.h"
+
+namespace ringcheck::rules {
+namespace {
+
+// What the thread's calls of that kind have taken behind its buffered stores. A post takes a place.
+uint32_t taken_behind_stores(const Thread& thread, const ThreadState& self, uint32_t call) {
+  if (thread.buffered_calls[call].code == Code::kPost) {
+    return std::ranges::count(self.posts, thread.buffered_calls[call].end, &BufferedPost::end);
+  }
+  uint32_t taken = 0;
+  for (const BufferedStore& store : self.stores) taken += store.taken[call];
+  return taken;
+}
+
+}  // namespace
+
+bool buffer_call(Move& move, uint32_t thread, Code code, EndId end, uint32_t taken) {
+  std::vector<BufferedStore>& stores = move.state.threads[thread].stores;
+  const uint32_t call = move.program.threads[thread].buffered_call(code, end);
+  if (call == kNone || stores.empty()) {
+    return false;
+  }
+  uint32_t& count = stores.back().taken[call];
+  count = code == Code::kRecv && move.program.pool_of(end) != kNone ? 1 : count + taken;
+  return true;
+}
+
+void give_back_receive(Move& move, EndId end) {
+  if (move.program.pool_of(end) == kNone && !move.state.ends[end].error) {
+    ring_doorbell(move, end);
+  }
+}
+
+uint32_t hidden_from(const Program& program, const State& state, uint32_t viewer, Code code, EndId end) {
+  uint32_t hidden = 0;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const Thread& thread = program.threads[id];
+    if (const uint32_t call = call_hidden_from(program, viewer, id, code, end); call != kNone) {
+      hidden += taken_behind_stores(thread, state.threads[id], call);
+    }
+  }
+  return hidden;
+}
+
+void pass_on_calls(Move& move, uint32_t thread, uint32_t store) {
+  std::vector<BufferedStore>& stores = move.state.threads[thread].stores;
+  for (uint32_t index = 0; index < stores[store].taken.size(); ++index) {
+    const BufferedCall& call = move.program.threads[thread].buffered_calls[index];
+    if (store > 0) {
+      stores[store - 1].taken[index] += stores[store].taken[index];
+    } else if (call.code == Code::kRecv) {
+      for (uint32_t left = stores[store].taken[index]; left > 0; --left) give_back_receive(move, call.end);
+    }
+  }
+}
+
+void drop_buffered_calls(Move& move, EndId end) {
+  for (uint32_t id = 0; id < move.program.threads.size(); ++id) {
+    for (BufferedStore& store : move.state.threads[id].stores) {
+      for (uint32_t call = 0; call < store.taken.size(); ++call) {
+        if (move.program.threads[id].buffered_calls[call].end == end) store.taken[call] = 0;
+      }
+    }
+  }
+}
+
+}  // namespace ringcheck::rules

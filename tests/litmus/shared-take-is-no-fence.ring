@@ -1,0 +1,43 @@
+// A `poll` or `recv` on a queue that threads share is no fence, even behind a late `post_recv`. A later load passes
+// the store before the call, and the call too.
+// expect with BY_RECV=false,true SEES_CALL=false,true: violation final
+// expect with BY_RECV=false,true REFILLS=true: violation final
+// expect with BY_RECV=false,true SEES_CALL=false,true FENCE=true: safe
+param BY_RECV = false;
+param SEES_CALL = false;
+param REFILLS = false;
+param FENCE = false;
+
+fabric { }
+
+host a { mem started: bool; mem sleeps: bool; mem work: bool; mem saw_work: bool; mem saw_sleep: bool; }
+host b { }
+
+receives pool on a: 1 = 0;
+
+qp q: a <-> b { depth = 1; }
+qp other: a <-> b { receives = pool; }
+
+process taker on a {
+  flush(q);
+  await (has_notice(q));
+  started = true;
+  mfence;
+  sleeps = true;
+  if (REFILLS) { post_recv(pool); }
+  if (BY_RECV) { recv(q); } else { poll(q); }
+  if (FENCE) { mfence; }
+  saw_work = work;
+}
+
+process waker on a {
+  await (started);
+  work = true;
+  mfence;
+  var is_taken: bool = BY_RECV ? !has_notice(q) : has_room(q);
+  saw_sleep = is_taken || (!SEES_CALL && sleeps);
+}
+
+process peer on b { send(q, 0); }
+
+final a.saw_work || a.saw_sleep;

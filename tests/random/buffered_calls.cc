@@ -1,0 +1,99 @@
+#include "random/buffered_calls.h"
+
+#include "random/dice.h"
+
+namespace ringcheck {
+namespace {
+
+using generator::Dice;
+using generator::fill;
+
+struct CallScene {
+  bool polls = false;  // Else the calls are mostly on notices.
+  bool has_pool = false;
+  bool is_rc = false;
+  std::string queue;  // That is polled.
+};
+
+std::string taking_call(Dice& dice, const CallScene& scene) {
+  if (scene.polls) {
+    return fill(dice.one_of({"poll($1);", "poll($1);", "poll($1); send(q, 1);", "send(q, 1);",
+                             "if (has_completion($1)) { poll($1); }"}),
+                {scene.queue});
+  }
+  return fill("$1 $2", {dice.one_of({"recv(q);", "recv(q);", "if (has_notice(q)) { recv(q); }"}),
+                        dice.maybe(scene.has_pool ? 50 : 0, "post_recv(pool);")});
+}
+
+std::string step_beside_call(Dice& dice) {
+  return dice.one_of({"", "", "", "", "x = 2;", "own = 1;", "own = 1; write(p, b.flag, 1);",
+                      "write(p, b.flag, 1);", "mfence; own = 1;", "r = y;", "store_fence;", "z = 1;"});
+}
+
+std::string look_at_call(Dice& dice, const CallScene& scene) {
+  if (dice.chance(12)) return scene.is_rc ? dice.one_of({"reset(q);", "close(q);"}) : "";
+  return scene.polls ? fill(dice.one_of({"r = has_room(q);", "await (has_room(q));", "await (!has_room(q));",
+                                         "r = has_completion($1);", "await (has_completion($1));",
+                                         "r = poll($1);", "send(q, 2);", "send(q, 2);"}),
+                            {scene.queue})
+                     : dice.one_of({"r = has_notice(q);", "await (has_notice(q));", "r = recv(q);", "", ""});
+}
+
+std::string peer_of_calls(Dice& dice, const CallScene& scene) {
+  if (scene.polls) return dice.maybe(50, "recv(q);");
+  const std::string send =
+      dice.one_of({"send(q, 1);", "send(q, 1); r = poll(q);", "send(q, 1); r = poll(q);"});
+  return fill(
+      "$1 $2 $3 $4 $5",
+      {send, dice.one_of({"", "", "await (flag == 1);", "write(p, a.y, 1); flush(p); poll(p); poll(p);"}),
+       !scene.is_rc || dice.chance(70) ? send : "write(q, a.y, 2, imm = 2); r = poll(q);",
+       dice.maybe(30, send), dice.maybe(50, "read(p, a.x, copy);")});
+}
+
+}  // namespace
+
+Variant random_buffered_calls(uint64_t seed) {
+  Dice dice(seed);
+  const std::string kind =
+      dice.one_of({"", "", "", "rnr = fail;", "rnr = fail;", "transport = srd;", "transport = ud;",
+                   "frees = ack;", "notice = early;", "placement = any;"});
+  CallScene scene{.polls = dice.chance(45), .is_rc = !kind.starts_with("transport")};
+  scene.has_pool = !scene.polls && dice.chance(20);
+  scene.queue = scene.polls && dice.chance(25) ? "c" : "q";
+  const std::string text = fill(
+      "fabric { $1 }\n"
+      "host a { mem x: mod 4; mem y: mod 4; mem z: mod 4; mem own: mod 4; mem first: 0..4; mem second: "
+      "0..24; }\n"
+      "host b { mem flag: mod 4; mem copy: mod 4; mem seen: 0..4; }\n"
+      "$2\n"
+      "$3 taker on a { var r: 0..4; $4 first = r; }\n"
+      "service watcher on a { var r: 0..4; $5 second = r * 5 + $6; }\n"
+      "service peer on b { var r: 0..4; $7 seen = r; }\n"
+      "process idle on b { }\n$8\n",
+      {dice.one_of({"", "", "", "stores = 1;", "stores = 3;", "cpu = arm;", "loss = 1;"}),
+       fill("$1 $2\nqp q: a <-> b { depth = $3; $4 $5 $6 $7 }\nqp p: a <-> b { reliable = true; $7 }",
+            {scene.has_pool ? "receives pool on a: 3 = 2;" : "",
+             scene.queue == "c" ? "completions c on a: 8;" : "", dice.one_of({"1", "1", "2"}), kind,
+             dice.maybe(75, "when_full = wait;"), scene.has_pool ? "receives = pool;" : "",
+             scene.queue == "c" ? "completions = c;" : ""}),
+       dice.one_of({"service", "service", "process"}),
+       fill("$1 x = 1; $2 $3 $4 $5 $6",
+            {scene.polls ? fill(dice.one_of({"send(q, 0);", "send(q, 0);", "send(q, 0); send(q, 0$1);",
+                                             "send(q, 0$1); send(q, 0);"}),
+                                {scene.is_rc ? ", signaled = false" : ""})
+                         : "",
+             step_beside_call(dice), taking_call(dice, scene), step_beside_call(dice),
+             dice.maybe(35, taking_call(dice, scene)),
+             dice.one_of({"r = y;", "r = y;", "await (y != 0);", ""})}),
+       fill("$1 $2 $3", {dice.maybe(50, "y = 1; mfence;"), look_at_call(dice, scene),
+                         dice.maybe(35, look_at_call(dice, scene))}),
+       dice.one_of({"x", "x", "z", "0"}), peer_of_calls(dice, scene),
+       dice.one_of({"", "", "final a.first + a.second + b.seen + b.copy < 99;", "final a.second != 5;"})});
+  Variant variant{{{"random.ring", text}}, {}};
+  if (scene.has_pool && dice.chance(40)) {
+    variant.defines.emplace("fabric.late_receives.q", "1");
+  }
+  return variant;
+}
+
+}  // namespace ringcheck

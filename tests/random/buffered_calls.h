@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+#include "language/program.h"
+
+namespace ringcheck {
+
+// A variant in which a thread polls, receives and posts between its stores and loads, while another thread
+// and the peer watch the same queues and words.
+Variant random_buffered_calls(uint64_t seed);
+
+}  // namespace ringcheck
