@@ -63,6 +63,18 @@ ThreadSet filling_at_once(const Program& program, uint32_t pool) {
   return threads;
 }
 
+// The ends that pass the test, and whose `recv` gives its receive back at once.
+Bounds late_recvs_where(const Program& searched, const auto& matters) {
+  Bounds needed;
+  for (const Thread& thread : searched.threads) {
+    for (const BufferedCall& call : thread.prompt_receives) {
+      if (matters(call.end))
+        needed.emplace(bound_of(kLateReceivesOfPair, searched.queue_pair_of(call.end)), 1);
+    }
+  }
+  return needed;
+}
+
 // The pools whose receives take effect at once, and for which `matters` says that this may hide a run.
 Bounds late_receives_where(const Program& searched, const std::vector<bool>& reached, const auto& matters) {
   const Usage usage = find_usage(searched);
@@ -80,6 +92,9 @@ Bounds late_receives_where(const Program& searched, const std::vector<bool>& rea
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);
   }
+  needed.merge(late_recvs_where(searched, [&](EndId end) -> bool {
+    return reached[searched.points.full(end / 2, Points::kNoticeQueue)];
+  }));
   return needed;
 }
 
@@ -185,13 +200,19 @@ Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& 
                              [&](const SharedQueue& pool) { return awaits_stores && pool.waits_for_stores; });
 }
 
+Bounds all_late_recvs(const Program& searched) {
+  return late_recvs_where(searched, [](EndId) { return true; });
+}
+
 Bounds all_late_receives(const Program& searched) {
   Bounds bounds;
   for (EndId end = 0; searched.cpu != Cpu::kSc && end < searched.ends(); ++end) {
     if (!filling_at_once(searched, searched.pool_of(end)).empty())
       bounds.emplace(bound_of(kLateReceivesOfPair, searched.queue_pair_of(end)), 1);
   }
-  if (bounds.empty() || searched.states_stores) return bounds;
+  const bool adds_stores = !bounds.empty();
+  bounds.merge(all_late_recvs(searched));
+  if (!adds_stores || searched.states_stores) return bounds;
   const Needs room{.waiting = {{std::string(kStoresName), searched.stores}}};
   return raise_bounds(searched, bounds, room).value_or(bounds);
 }

@@ -67,6 +67,8 @@ Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& 
 // What makes every `post_recv` of `searched` late, with a larger default `stores`, since they then fill store
 // buffers.
 Bounds all_late_receives(const Program& searched);
+// Only those for the receives that `recv` gives back.
+Bounds all_late_recvs(const Program& searched);
 
 // The language's limit for the bound of that name.
 uint32_t most_of(std::string_view name);

@@ -64,6 +64,16 @@ Program with_most_of(const Program& searched, Bounds bounds) {
   return with_bounds(searched, bounds);
 }
 
+// The trace may have a notice take a receive that a `recv` had given back behind buffered stores.
+Bounds late_recvs_it_defies(const Program& searched, const Trace& trace) {
+  Bounds late = all_late_recvs(searched);
+  if (late.empty()) return late;
+  Program exact = searched;
+  for (Thread& thread : exact.threads)
+    std::ranges::copy(thread.prompt_receives, std::back_inserter(thread.buffered_calls));
+  return replays_on(exact, trace) ? Bounds() : late;
+}
+
 Bounds notices_it_rests_on(const Program& written, const Program& searched, const Trace& trace) {
   Bounds now = waiting_notices(written, searched);
   if (now.empty()) return now;
@@ -237,6 +247,8 @@ Needs needs_of_hang(const Program& written, const Program& searched, const Trace
 }  // namespace
 
 Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
+  if (Bounds late = late_recvs_it_defies(searched, trace); !late.empty())
+    return {.late_receives = std::move(late)};
   if (Bounds notices = notices_it_rests_on(written, searched, trace); !notices.empty())
     return {.waiting = std::move(notices)};
   return trace.violation.kind == ViolationKind::kStuck ? needs_of_hang(written, searched, trace) : Needs();

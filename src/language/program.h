@@ -138,7 +138,7 @@ struct QueuePair {
   uint32_t stale_requests = 0;  // See most_stale().
   bool states_notices = false;
   bool states_stale = false;
-  bool late_receives = false;  // A `post_recv` to one of its pools is a store. Only -D sets it.
+  bool late_receives = false;  // Its receives go through store buffers. Only -D sets it.
   bool overflows = false;      // when_full = overflow.
   bool frees_on_ack = false;
   uint32_t unplaced = 0;
@@ -317,6 +317,7 @@ struct Thread {
   bool is_witness = false;        // Of some step.
   bool is_heard = false;          // Of another thread's step.
   std::vector<BufferedCall> buffered_calls;
+  std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
   // An index in those, or kNone.
   uint32_t buffered_call(Code call, EndId end) const {

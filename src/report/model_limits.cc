@@ -148,7 +148,8 @@ class ModelLimits {
         !waiting.empty(),
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
-           "without a pool, an end starts with `depth` receives, and `recv` posts one again at once");
+           "without a pool, an end starts with `depth` receives, and `recv` posts one again as soon as its "
+           "thread's stores allow");
     add_if(!program_.doorbells.empty(),
            "on EFA, an adapter has seen a receive once it has sent a later post or read from memory");
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };

@@ -1,10 +1,11 @@
 // A `poll` or `recv` on a queue that threads share is no fence, even behind a late `post_recv`. A later load passes
-// the store before the call, and the call too.
-// expect with BY_RECV=false,true SEES_CALL=false,true: violation final
-// expect with BY_RECV=false,true REFILLS=true: violation final
-// expect with BY_RECV=false,true SEES_CALL=false,true FENCE=true: safe
+// the store before the call. It also passes the room that a `poll` makes, with no such store.
+// expect with BY_RECV=false,true REFILLS=false,true: violation final
+// expect with BY_RECV=false,true FENCE=true: safe
+// expect with STORES=false: violation final
+// expect with STORES=false FENCE=true: safe
 param BY_RECV = false;
-param SEES_CALL = false;
+param STORES = true;
 param REFILLS = false;
 param FENCE = false;
 
@@ -23,7 +24,7 @@ process taker on a {
   await (has_notice(q));
   started = true;
   mfence;
-  sleeps = true;
+  if (STORES) { sleeps = true; }
   if (REFILLS) { post_recv(pool); }
   if (BY_RECV) { recv(q); } else { poll(q); }
   if (FENCE) { mfence; }
@@ -35,7 +36,7 @@ process waker on a {
   work = true;
   mfence;
   var is_taken: bool = BY_RECV ? !has_notice(q) : has_room(q);
-  saw_sleep = is_taken || (!SEES_CALL && sleeps);
+  saw_sleep = is_taken || sleeps;
 }
 
 process peer on b { send(q, 0); }

@@ -90,7 +90,7 @@ Variant random_buffered_calls(uint64_t seed) {
        dice.one_of({"x", "x", "z", "0"}), peer_of_calls(dice, scene),
        dice.one_of({"", "", "final a.first + a.second + b.seen + b.copy < 99;", "final a.second != 5;"})});
   Variant variant{{{"random.ring", text}}, {}};
-  if (scene.has_pool && dice.chance(40)) {
+  if (dice.chance(scene.has_pool ? 40 : 100)) {
     variant.defines.emplace("fabric.late_receives.q", "1");
   }
   return variant;

@@ -6,10 +6,20 @@
 #include <utility>
 
 #include "language/flow_graph.h"
+#include "language/guards.h"
+#include "language/passes/appender.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
 namespace {
+
+constexpr std::string_view kOfPoll = "begins a poll";  // As the text of a store.
+
+void put_before(Thread& thread, Pc pc, Instruction added) {
+  added.where = thread.code[pc].where;
+  added.next = static_cast<Pc>(thread.code.size());
+  thread.code.push_back(std::exchange(thread.code[pc], std::move(added)));
+}
 
 // By pc: the store buffer can hold a store there whose pc passes the test.
 std::vector<bool> behind_stores(const Program& program, const Thread& thread, const auto& counts) {
@@ -24,11 +34,8 @@ std::vector<bool> behind_stores(const Program& program, const Thread& thread, co
 void keep_closes_behind(const Program& program, Thread& thread, const auto& counts) {
   const std::vector<bool> follows = behind_stores(program, thread, counts);
   for (Pc pc = 0; pc < follows.size(); ++pc) {
-    if (!follows[pc] || thread.code[pc].code != Code::kClose) continue;
-    const Instruction wait{.code = Code::kAwaitStores,
-                           .where = thread.code[pc].where,
-                           .next = static_cast<Pc>(thread.code.size())};
-    thread.code.push_back(std::exchange(thread.code[pc], wait));
+    if (follows[pc] && thread.code[pc].code == Code::kClose)
+      put_before(thread, pc, {.code = Code::kAwaitStores});
   }
 }
 
@@ -57,12 +64,44 @@ bool shows_receives(const Program& program, EndId end) {
          (pair.rnr_fails || pair.is_ud() || pair.states_depth || pair.states_notices);
 }
 
+// Whether another thread can act on finding no room on one of the ends.
+bool can_miss_room(const Program& program, const Thread& self, const std::vector<EndId>& ends) {
+  return std::ranges::any_of(program.threads, [&](const Thread& other) {
+    return &other != &self && std::ranges::any_of(other.code, [&](const Instruction& at) {
+      return at.code == Code::kHasRoom && std::ranges::find_first_of(ends, at.pick.ids) != ends.end() &&
+             !retries_if_false(program, other, at);
+    });
+  });
+}
+
+// A `poll` makes room by a store, which others read without a lock, and a later load can pass. Where that
+// could show, the `poll` gets a store to wait behind, to a word that nothing reads.
+void let_loads_pass_polls(Program& program, Thread& thread) {
+  std::vector<bool> leads_to_load(thread.code.size());
+  for (Pc pc = 0; program.cpu == Cpu::kTso && pc < thread.code.size(); ++pc) {
+    leads_to_load[pc] = thread.code[pc].code == Code::kLoad || is_test(thread.code[pc].code);
+  }
+  spread(thread, false, of(Condition::kStoresCommitted), leads_to_load);
+  const WordRef tail{static_cast<uint32_t>(program.arrays.size())};
+  for (Pc pc = 0; pc < leads_to_load.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (!leads_to_load[pc] || at.code != Code::kPoll || !can_miss_room(program, thread, at.pick.ids))
+      continue;
+    if (tail.array == program.arrays.size()) {
+      program.arrays.push_back(
+          {.name = "(poll of " + thread.name + ")", .host = thread.host, .first = program.words++});
+    }
+    const ExprId zero = Appender(program, thread).constant(0, at.where);
+    put_before(thread, pc, {.code = Code::kStore, .value = zero, .word = tail, .text = std::string(kOfPoll)});
+  }
+}
+
 // If no call can follow a store that others use, none needs to be buffered. Else all are, so that they keep
 // their order among themselves.
 std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thread& thread,
                                               const std::vector<bool>& is_shared_write) {
-  const std::vector<bool> follows =
-      behind_stores(program, thread, [&](Pc pc) -> bool { return is_shared_write[pc]; });
+  const std::vector<bool> follows = behind_stores(
+      program, thread, [&](Pc pc) { return is_shared_write[pc] || thread.code[pc].text == kOfPoll; });
   std::map<std::pair<Code, EndId>, bool> can_follow;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
@@ -93,10 +132,16 @@ void keep_closes_behind_receives(Program& program) {
 }
 
 void keep_verbs_behind_stores(Program& program) {
+  for (Thread& thread : program.threads) let_loads_pass_polls(program, thread);
   const std::vector<std::vector<bool>> shared_writes = find_shared_writes(program);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
-    thread.buffered_calls = find_buffered_calls(program, thread, shared_writes[id]);
+    for (const BufferedCall& call : find_buffered_calls(program, thread, shared_writes[id])) {
+      // See docs/design/methods.md, "Late receives".
+      const bool is_prompt =
+          program.cpu == Cpu::kTso && !call.is_shared && !program.queue_pair_of(call.end).late_receives;
+      (is_prompt ? thread.prompt_receives : thread.buffered_calls).push_back(call);
+    }
     keep_closes_behind(program, thread, [](Pc) { return true; });
   }
 }

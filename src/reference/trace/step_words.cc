@@ -44,6 +44,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (at.code == Code::kAny && !at.text.empty()) {
     return {at.text, result != 0 ? ": yes" : ": no"};
   }
+  if (at.code == Code::kStore && !at.text.empty()) {
+    return {at.text, ", whose store waits in its store buffer"};
+  }
   if (const uint32_t pool = pool_rung_by(program, at); pool != kNone) {
     return {"posts a receive to " + program.pools[pool].name, ", which waits in its store buffer"};
   }
