@@ -21,4 +21,4 @@ A wait in every `poll` was rejected, since without the lock a load does pass the
 
 **Tests.** `poll-follows-late-receive.ring`, `recv-follows-late-receive.ring`, `shared-recv-follows-late-receive.ring`, and `unshared-poll-is-no-fence.ring` for the other side.
 
-[Plain stores](verdicts-poll-passes-plain-store.md) are not covered.
+The [fix for plain stores](verdicts-poll-passes-plain-store.md) has since built the exact rule, and removed the wait.

@@ -1,17 +1,29 @@
-# A `poll` or `recv` can pass its thread's plain stores
+# A `poll` or `recv` could pass its thread's plain stores
 
-State: open
+State: fixed
 
 Found while fixing [the same for late receives](verdicts-poll-passes-late-receive.md).
 
-**How it shows.** A thread stores a word and then polls. Another waits for the room that this makes, and loads the old value. On x86 that cannot happen, so the violation is false.
-The same goes for a `recv` whose receive the peer waits for. It adds runs and loses none.
+**How it showed.** A thread stored a word and then polled. Another waited for the room that this made, and loaded the old value. On x86 that cannot happen, so the violation was false.
+The same went for a `recv` whose receive the peer waited for, and for the place of a buffered post, which another thread's `has_room` saw at once.
 
-**What is mended.** The call waits for its stores [where that loses no run](verdicts-recv-behind-a-receive-is-a-fence.md). So the bug needs a load or a test behind the call, before the next fence.
+**A wrong guess.** This entry used to say that the bug only adds runs. It also lost those in which a later load passes the call, and another then finds that the call has not happened: no room, or no receive.
+Those were false `safe`s.
 
-**Why the rest is open.** A wait would make such a call an `mfence`. Without the completion queue's lock it is none, so a protocol that lacks a fence there would be `safe`.
-A false `safe` costs more than a needless fence. The right fix keeps the call's effect in the store buffer, as a post's is.
+**Fix.** Each buffered store counts the places and notices that its thread has taken right behind it. Other threads and the adapter add those counts to the queue, until the store commits.
+Both waits that stood in for this are gone, and so is the assumption about a queue's lock. Where another thread can act on a false `has_room`, a `poll` begins with a store of its own, so it needs no earlier one to be passed.
 
-**What to do.** Put an `mfence` between the store and the call.
+| option | result |
+|---|---|
+| The call waits for the buffer. | An `mfence`, and so a false `safe`. |
+| A hidden store for every call. | It takes a place of `stores`, so a loop of `recv` fills the buffer. Kept only for `has_room`, where nothing else gives the run. |
+| The call waits, and later loads go early. | Not built. The thread's own later calls would have to go early too. |
+| Counts, always. | `bench/wide-night/rsocket-credits.ring` went from 9,697 to 13,463 states, and at `BYTES=10 HALF=3 RQ=4 SQ=4` from 335,001 to 635,073. Its credits keep every count from mattering. |
+| Counts, and for the adapter only [once a notice has lacked a receive](../../docs/design/methods.md#late-receives). | Chosen. That ring has its old states. |
 
-**Expected to fail.** `test_the_room_of_a_poll_shows_behind_an_earlier_store_though_a_load_follows` in tests/known_issues.
+**Cost.** Of 83 jobs from the examples and the two middling nights, each cut off at 200,000 states, 74 have the same count as before. The rest are `cursor-rewind` and one of `faa-revoke`; those that end differ by -7% to +2%.
+A variant in which a notice does lack a receive, and whose `recv` can follow a store, gets a second round.
+
+**What is left.** With no earlier store, a call shows at once, except for that room. So no load passes a `recv` as another thread's `has_notice` sees it, or a `poll` under `arm`.
+
+**Tests.** `takes-follow-stores.ring` and `returned-receive-follows-stores.ring` for false violations, `shared-take-is-no-fence.ring` and `returned-receive-can-be-missed.ring` for lost runs, and `scripts/compare --calls`.

@@ -14,4 +14,6 @@ That holds behind [plain stores](verdicts-poll-passes-plain-store.md) too, so it
 
 **Cost.** Where a load follows, such a `recv` can again show ahead of a late receive, as in 0.4.0. That only adds runs.
 
+**Since then** [no call waits](verdicts-poll-passes-plain-store.md), and that cost is gone.
+
 **Tests.** `unshared-recv-is-no-fence.ring` and `takes-follow-stores.ring`.
