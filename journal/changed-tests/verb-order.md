@@ -12,3 +12,8 @@ Changed by this reader, and read by another (a model):
   Finding: outdated by design. Both assertions are unchanged, but none asks that the old text now lacks the sentence.
 - The expected failure for a `poll` behind a plain store has one too. Its old text is now `safe`, as `takes-follow-stores.ring` tests.
   Finding: right. The old text is `safe`, and the new one keeps the control with `mfence` and shows what is left of the bug. As strict.
+
+When [calls joined the store buffer](../bugs/verdicts-poll-passes-plain-store.md):
+
+- `Grounds.APollThatWaitsForALateReceiveIsNamed` went with the wait that it named. `shared-take-is-no-fence.ring` has the run that this wait hid.
+- `takes-follow-stores.ring` now has a load behind each call. Its cases for the peer moved to `returned-receive-follows-stores.ring`.

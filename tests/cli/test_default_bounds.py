@@ -137,6 +137,13 @@ def test_a_recv_behind_a_post_recv_is_searched_again_with_late_receives(cpu):
     check(*command, "-DFENCE=true", status=0)
 
 
+@pytest.mark.parametrize("name, status", [("follows-stores", 0), ("can-be-missed", 1)])
+@pytest.mark.parametrize("steps", [[], ["--literal"]])
+def test_a_job_makes_the_receive_of_a_recv_late_where_that_matters(name, status, steps):
+    result = check(ROOT / f"tests/litmus/returned-receive-{name}.ring", *steps, status=status)
+    assert result["raised"]["late_receives.q"] == 1
+
+
 def test_a_pool_that_is_never_missed_needs_late_receives_only_on_arm():
     path = ROOT / "tests/litmus/credit-follows-late-receive.ring"
     assert "raised" not in check(path, "-DSTORE=1", status=0)

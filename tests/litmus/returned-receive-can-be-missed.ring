@@ -1,7 +1,7 @@
 // A load passes the receive that a `recv` gives back behind a store. So the taker can read that the peer has not
 // started, and the peer's notice still find no receive.
-// expect with fabric.cpu=tso,arm: violation final
-// expect with fabric.cpu=tso,arm FENCE=true: safe
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm: violation final
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm FENCE=true: safe
 param FENCE = false;
 
 fabric { }

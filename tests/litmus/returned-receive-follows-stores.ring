@@ -1,7 +1,7 @@
 // The receive that a `recv` gives back reaches the adapter only behind all its thread's earlier stores, though a
 // load follows.
-// expect with fabric.cpu=tso,arm fabric.rnr=wait,fail: safe
-// expect with fabric.cpu=tso,arm STORES_FIRST=false: violation assertion
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm fabric.rnr=wait,fail: safe
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm STORES_FIRST=false: violation assertion
 param STORES_FIRST = true;
 
 fabric { }

@@ -122,17 +122,6 @@ TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt) {
   }
 }
 
-TEST(Grounds, APollThatWaitsForALateReceiveIsNamed) {
-  const auto assumed = [](const std::string& other) {
-    const std::string text = R"(fabric { } host a { mem x: bool; } host b { } receives pool on a: 1 = 0;
-      qp q: a <-> b { receives = pool; } process setter on a { x = true; }
-      process p on a { send(q, 0); post_recv(pool); poll(q); await (x); } )";
-    return assumed_of(build_program({{{"t.ring", text + other}}, {{"fabric.late_receives.q", "1"}}}));
-  };
-  EXPECT_THAT(assumed("process other on a { send(q, 1); }"), HasSubstr("waits for an earlier `post_recv`"));
-  EXPECT_THAT(assumed(""), Not(HasSubstr("waits for an earlier `post_recv`")));
-}
-
 TEST(Grounds, TheSettingsNameAnUnorderedTransport) {
   const Program program = two_hosts_with("transport = srd;", "send(q, 0);");
   EXPECT_EQ(bounds_json(program, std::vector<bool>(program.points.count))["queue_pairs"][0]["transport"],

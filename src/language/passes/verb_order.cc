@@ -122,6 +122,13 @@ std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thre
   return can_show ? calls : std::vector<BufferedCall>();
 }
 
+// Whether the call is left to a search with late receives. See docs/design/methods.md.
+bool is_prompt(const Program& program, const Thread& thread, const BufferedCall& call) {
+  return program.cpu == Cpu::kTso && !call.is_shared && !program.queue_pair_of(call.end).late_receives &&
+         std::ranges::none_of(thread.code,
+                              [&](const Instruction& at) { return pool_rung_by(program, at) != kNone; });
+}
+
 }  // namespace
 
 void keep_closes_behind_receives(Program& program) {
@@ -137,10 +144,7 @@ void keep_verbs_behind_stores(Program& program) {
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
     for (const BufferedCall& call : find_buffered_calls(program, thread, shared_writes[id])) {
-      // See docs/design/methods.md, "Late receives".
-      const bool is_prompt =
-          program.cpu == Cpu::kTso && !call.is_shared && !program.queue_pair_of(call.end).late_receives;
-      (is_prompt ? thread.prompt_receives : thread.buffered_calls).push_back(call);
+      (is_prompt(program, thread, call) ? thread.prompt_receives : thread.buffered_calls).push_back(call);
     }
     keep_closes_behind(program, thread, [](Pc) { return true; });
   }
