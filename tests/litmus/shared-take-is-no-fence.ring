@@ -1,6 +1,6 @@
 // A `poll` or `recv` on a queue that threads share is no fence, even behind a late `post_recv`. A later load passes
 // the store before the call. It also passes the room that a `poll` makes, with no such store.
-// expect with BY_RECV=false,true REFILLS=false,true fabric.late_receives.other=1: violation final
+// expect with BY_RECV=false,true REFILLS=false,true fabric.late_receives.other=1 fabric.stores=3: violation final
 // expect with BY_RECV=false,true FENCE=true: safe
 // expect with STORES=false: violation final
 // expect with STORES=false FENCE=true: safe
