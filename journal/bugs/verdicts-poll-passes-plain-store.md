@@ -22,7 +22,7 @@ Both waits that stood in for this are gone, and so is the assumption about a que
 | Counts, and for the adapter only [once a notice has lacked a receive](../../docs/design/methods.md#late-receives). | Chosen. That ring has its old states. |
 
 **Cost.** Of 83 jobs from the examples and the two middling nights, each cut off at 200,000 states, 74 have the same count as before. The rest are `cursor-rewind` and one of `faa-revoke`; those that end differ by -7% to +2%.
-A variant in which a notice does lack a receive, and whose `recv` can follow a store, gets a second round.
+A variant in which a notice does lack a receive, and whose `recv` can follow a store, starts again at that level. At first it finished its round, which searched `cursor-rewind` twice; the counts above are of last rounds, and hid that.
 
 **What is left.** With no earlier store, a call shows at once, except for that room. So no load passes a `recv` as another thread's `has_notice` sees it, or a `poll` under `arm`.
 

@@ -17,3 +17,4 @@ When [calls joined the store buffer](../bugs/verdicts-poll-passes-plain-store.md
 
 - `Grounds.APollThatWaitsForALateReceiveIsNamed` went with the wait that it named. `shared-take-is-no-fence.ring` has the run that this wait hid.
 - `takes-follow-stores.ring` now has a load behind each call. Its cases for the peer moved to `returned-receive-follows-stores.ring`.
+- `Chain.PartsAreSearchedAloneWithAnyNumberOfThreads` states the late receives that its job would now raise, so that its list of searches stays the same.

@@ -92,9 +92,7 @@ Bounds late_receives_where(const Program& searched, const std::vector<bool>& rea
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);
   }
-  needed.merge(late_recvs_where(searched, [&](EndId end) -> bool {
-    return reached[searched.points.full(end / 2, Points::kNoticeQueue)];
-  }));
+  needed.merge(missed_recvs(searched, reached));
   return needed;
 }
 
@@ -198,6 +196,12 @@ Needs needs_of(const Program& written, const Program& searched, const std::vecto
 Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores) {
   return late_receives_where(searched, reached,
                              [&](const SharedQueue& pool) { return awaits_stores && pool.waits_for_stores; });
+}
+
+Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached) {
+  return late_recvs_where(searched, [&](EndId end) -> bool {
+    return reached.at(searched.points.full(end / 2, Points::kNoticeQueue));
+  });
 }
 
 Bounds all_late_recvs(const Program& searched) {

@@ -69,6 +69,8 @@ Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& 
 Bounds all_late_receives(const Program& searched);
 // Only those for the receives that `recv` gives back.
 Bounds all_late_recvs(const Program& searched);
+// Of those, the ones for which a notice has lacked a receive.
+Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached);
 
 // The language's limit for the bound of that name.
 uint32_t most_of(std::string_view name);

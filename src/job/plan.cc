@@ -89,6 +89,11 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   limits.traces = due_.aim != Search::Aim::kProve;
   if (phase == Phase::kUsual || phase == Phase::kShorten)
     limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
+  for (const Thread& thread : due_.program->threads) {
+    if (phase != Phase::kUsual || progress_.kept) break;
+    for (const BufferedCall& call : thread.prompt_receives)
+      limits.stop_points.push_back(due_.program->points.full(call.end / 2, Points::kNoticeQueue));
+  }
   // Once random runs have met a violation, no budget keeps the search from the shortest.
   if (phase == Phase::kShorten || !progress_.kept)
     limits.max_states = std::min(limits.max_states, progress_.room.budget());
@@ -294,6 +299,7 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
   if (std::ranges::any_of(due_.limits.stop_points, is_reached)) {
     // The round's earlier searches stand: where no step waited, more room changes nothing.
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
+    next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
     return go_on(next);
   }
   if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states)

@@ -73,7 +73,12 @@ TEST(Chain, ASmallVariantIsDecidedWhole) {
 }
 
 TEST(Chain, PartsAreSearchedAloneWithAnyNumberOfThreads) {
-  const auto program = frozen("cursor-rewind", {{"RINGS", "3"}, {"SLOTS", "1"}, {"WINDOW", "1"}});
+  const auto program = frozen("cursor-rewind", {{"RINGS", "3"},
+                                                {"SLOTS", "1"},
+                                                {"WINDOW", "1"},
+                                                {"fabric.late_receives.link[1]", "1"},
+                                                {"fabric.late_receives.link[3]", "1"},
+                                                {"fabric.late_receives.link[5]", "1"}});
   const Chain chain = run_chain(program, 1);
   EXPECT_THAT(chain.searches, ElementsAre("short", "part 1 of 3", "part 2 of 3", "part 3 of 3"));
   EXPECT_EQ(chain.result.at("verdict"), "safe");
