@@ -1069,7 +1069,7 @@ struct Branch {
 // everywhere.
 std::optional<GateOrder> settle(std::array<Branch, 3>& disks, LogPosition missed_by_first = {}) {
   GateRound round(1000);
-  while (const std::optional<GateOrder> order = round.order()) {
+  while (std::optional<GateOrder> order = round.order()) {
     if (order->kind >= kStartFirst) return order;
     Branch& disk = disks.at(order->member);
     if (order->sets_aside) {

@@ -563,6 +563,7 @@ TEST_F(Store, ABookmarkCarriesTheLastRevocationsThatFitAndUndoesNoUndo) {
   submit("first");
   Bookmarks bookmarks("key", replicas_[0]->log, {});
   std::vector<WorkerRevocation> orders;
+  orders.reserve(300);
   for (int i = 0; i < 300; ++i)
     orders.push_back(
         {fmt::format("rack{}-w{}.example.org:7420", i % 7, i), {content_hash(std::to_string(i))}});
