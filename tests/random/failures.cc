@@ -150,8 +150,15 @@ FailureTheme failure_theme_of(uint64_t seed) {
               "",
               {"", "loss = 1;"},
               {"close(q); note(buf[0]); note(buf[1]);"}};
+    case 12:  // Only the room in the send queue tells that a request has yet to succeed.
+      return {{"depth = 1; frees = ack;", "depth = 2; frees = ack;"},
+              {"write(q, b.x, 3, signaled = false);", "write(q, b.y, 3, signaled = false);", "send(q, 1);"},
+              {"note(has_room(q));"},
+              targets,
+              "",
+              {"", "loss = 1;"},
+              {"close(q); note(has_room(q));"}};
     case 11:
-    case 12:
     case 13:
     case 14:
       return theme_of_successes(results, reuses, seed % 16 == 14);
