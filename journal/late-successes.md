@@ -28,12 +28,16 @@ A dead adapter still makes no `OK`, and `Assumes` says so where a test could tel
 
 ## What it costs
 
-The `expect` lines of the examples, field bugs and benchmarks that have a `close` or a region keep their verdicts, and so do such jobs of both `middling.json`. Only these safe ones have more states:
+The `expect` lines of the examples, field bugs and benchmarks that have a `close` or a region keep their verdicts, and so do such jobs of both `middling.json`.
+The middling `cursor-rewind` with a death was not run to its end, before or after. Of the rest, only these safe ones have more states:
 
 | protocol | before | after |
 |---|---|---|
 | the example `cursor-rewind`, 3 messages, a death | 102,750 | 105,872 |
 | that of the wide night, likewise | 57,847 | 59,992 |
+
+The engines agree on 1,120 variants of `scripts/compare --failures`, and on 432 of other kinds. Those of `--failures` catch the 8 new planted bugs, the last at seed 447.
+The one about `has_room` lived until it got variants of its own. The condition on `ud` has none, since only a run that meets a bound could tell.
 
 ## Wrong guesses
 
