@@ -33,7 +33,7 @@ one of its old values, so a ring with its fences pays nothing.
 The variables' dates are worked out before range analysis. Afterwards would have needed no new instruction, but with `SLOTS = 1` the index is folded away, and a sweep would have had a false violation at its smallest size.
 
 A test such as `has_notice` has old answers in variables, not old values. To know whether a release has come since, the thread sets a bit in the lock's word, which a release clears. Ending all old answers at a lock hides the bug, and ending none breaks
-every queue that threads share under a lock.
+every queue that threads share under a lock. Where a load picks the end, the answers [have dates too](bugs/verdicts-new-dependent-test-is-early.md).
 
 ## What went wrong on the way
 
@@ -61,4 +61,4 @@ A lock no longer stops [late loads](bugs/verdicts-22-arm-store-passes-load.md), 
 
 ## What is left
 
-A [test has no date](bugs/verdicts-new-dependent-test-is-early.md), which only adds runs. A lock's index must be a constant, like a pool's. The judge has no adapters, so their writes are held only against the other engine.
+A lock's index must be a constant, like a pool's. The judge has no adapters, so their writes are held only against the other engine.

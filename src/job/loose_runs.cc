@@ -101,7 +101,7 @@ class LooseRuns {
       case kPoll: return poll(at);
       case kRecv: return receive(at);
       case kHasCompletion: case kHasNotice: case kHasRoom: case kFailed: case kDrained: return test(at);
-      case kQuiet: give(at, 0); return give(at, 1);
+      case kQuiet: case kOutdated: case kRenew: give(at, 0); return give(at, 1);
       case kAny: return pick_any(at);
       case kChoose: for (const Pc arm : at.arms) { go_to(arm); } return;
       case kStore: store(at); break;

@@ -311,6 +311,7 @@ struct Thread {
   bool is_service = false;
   std::vector<Variable> variables;
   std::vector<uint32_t> dates;    // The size of each.
+  uint32_t answer_dates = 0;      // So many of the first are those of old answers.
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.

@@ -9,7 +9,9 @@ namespace ringcheck {
 namespace {
 
 std::vector<bool> places_that_need(const Thread& thread, uint32_t date) {
-  const auto reads = [&](const Instruction& at) { return std::ranges::count(at.after, date) != 0; };
+  const auto reads = [&](const Instruction& at) {
+    return std::ranges::count(at.after, date) != 0 || (is_on_old_answer(at.code) && at.date == date);
+  };
   std::vector<bool> live = goal_follows(
       thread, reads, [&](const Instruction& at) { return at.date != date || at.index != kNone; });
   for (Pc pc = 0; pc < live.size(); ++pc) live[pc] = live[pc] || reads(thread.code[pc]);
@@ -46,10 +48,11 @@ Dates::Dates(const Program& program, const Thread& thread, const std::set<uint32
       lost.insert(at.word.array);
     }
   }
-  if (lost.empty()) return;
+  if (lost.empty() && thread.answer_dates == 0) return;
   for (uint32_t date = 0; date < thread.dates.size(); ++date) {
     of_variables.push_back(cells);
     cells += thread.dates[date];
+    if (date < thread.answer_dates) answers = cells;
     live.push_back(places_that_need(thread, date));
   }
   for (Pc pc = 0; pc < code.size(); ++pc) {

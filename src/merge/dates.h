@@ -4,6 +4,7 @@
 // has the date at which it was *lost*. A value from which an index can come has the date at which it was
 // *born*, and a lock has that of its last release. language/passes/dates.cc says how variables get theirs. A
 // load gives no value that was lost by the date of its index, and taking a lock ends those lost by its date.
+// An old answer of a test counts as lost when the thread last had it. See language/passes/early_tests.cc.
 //
 // All that counts is which old values were lost by which of the other dates. So between steps the dates are
 // the least numbers that keep this: 0 is before every loss, and losses with no other date between them are
@@ -22,7 +23,7 @@ namespace ringcheck {
 
 inline bool gives_earliest_date(const Instruction& at) { return at.code == Code::kDate && at.number == 1; }
 
-// All is empty unless a date can rule out an old value.
+// All is empty unless a date can rule out an old value or answer.
 struct Dates {
   Dates() = default;
   // `remembered` are the arrays of which the thread can have old values.
@@ -33,6 +34,7 @@ struct Dates {
   std::set<uint32_t> lost;  // The arrays whose old values have the date of their loss.
   // The other dates lie in a row of cells, but for the births of old values.
   uint32_t cells = 0;
+  uint32_t answers = 0;  // So many of the first cells are the losses of old answers, or 0 for none.
   std::vector<uint32_t> of_variables;  // The first cell of each of Thread::dates.
   std::map<uint32_t, uint32_t> born;   // By array: the first cell of its words' newest values.
   // Likewise for their last writes, where the thread has a CPU atomic. A value that is written again keeps

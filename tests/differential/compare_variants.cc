@@ -71,8 +71,9 @@ Variant reorderings_file(uint64_t seed) {
   return {{{"random.ring", text}}, {}};
 }
 Variant dates_file(uint64_t seed) {
-  return {{{"random.ring",
-            seed % 4 == 3 ? small::variant_of(small::random_threads(seed), 2) : random_dated_loads(seed)}},
+  return {{{"random.ring", seed % 4 == 3   ? small::variant_of(small::random_threads(seed), 2)
+                           : seed % 8 == 2 ? random_dependent_tests(seed)
+                                           : random_dated_loads(seed)}},
           {}};
 }
 Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }

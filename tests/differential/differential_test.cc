@@ -14,6 +14,7 @@
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
 
 namespace ringcheck {
 namespace {
@@ -170,6 +171,22 @@ TEST_P(RandomVariants, ATestIsAsEarlyAsALoad) {
     if (text.find("quiet() &&") == std::string::npos || is_safe(true)) {
       EXPECT_EQ(is_safe(false), is_safe(true)) << text;
     }
+  }
+}
+
+TEST_P(RandomVariants, ATestIsAsEarlyAsALoadWithItsIndex) {
+  constexpr int kSeeds = 8;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const auto outcomes = [&](bool as_words) {
+      const Program program =
+          build_program(Variant{{{"random.ring", random_dependent_tests(seed, as_words)}}, {}});
+      const ReferenceResult result = check_reference(*merged_semantics(program), {});
+      EXPECT_TRUE(result.traces.empty());
+      std::string reached;
+      for (const Property& cover : program.covers) reached += result.coverage[cover.point] != 0 ? '1' : '0';
+      return reached;
+    };
+    EXPECT_EQ(outcomes(false), outcomes(true)) << random_dependent_tests(seed);
   }
 }
 

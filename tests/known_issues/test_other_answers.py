@@ -46,13 +46,3 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
     result = check(tmp_path, text)
     expect((result["verdict"], "after a reset of q" in str(result["reason"])),
            right=("safe", False), known=("incomplete", True))
-
-
-@known_bug("verdicts-new-dependent-test-is-early")
-def test_a_test_of_an_end_that_a_load_picks_is_no_older_than_that_load(tmp_path):
-    text = """fabric { cpu = arm; } host a { } host b { mem lane: 0..1; }
-        qp q[2]: a <-> b { landing = ordered; }
-        process sender on a { send(q[1], 0); write(q[1], b.lane, 1); }
-        process receiver on b { var i: 0..1 = lane; %s assert(i == 0 || has_notice(q[i])); }"""
-    assert check(tmp_path, text % "load_fence;")["verdict"] == "safe"
-    expect(check(tmp_path, text % "")["verdict"], right="safe", known="violation")

@@ -6,6 +6,8 @@
 // expect with WAY=NESTED: safe
 // expect with WAY=OTHER_FIELD: violation assertion
 // expect with WAY=CONDITION: violation assertion
+// expect with WAY=RETURNED: safe
+// expect with WAY=OTHER_RETURNED: violation assertion
 // expect with WAY=LESSER: safe
 // expect with WAY=GREATER: safe
 // expect with WAY=CLAMPED: safe
@@ -15,7 +17,7 @@
 // expect with WAY=EQUAL: violation assertion
 // expect with WAY=EQUAL_TO_EARLIER: violation assertion
 enum Way {
-  RECORD, MADE, ELEMENT, BESIDE_WORD, NESTED, OTHER_FIELD, CONDITION,
+  RECORD, MADE, ELEMENT, BESIDE_WORD, NESTED, OTHER_FIELD, CONDITION, RETURNED, OTHER_RETURNED,
   LESSER, GREATER, CLAMPED, BOTH_LOADED, IN_GUARD, NOT_GIVEN, EQUAL, EQUAL_TO_EARLIER
 }
 param WAY: Way = RECORD;
@@ -32,6 +34,9 @@ process producer on tx {
   write(q, rx.early, 1); write(q, rx.slot[1], 1); write(q, rx.index, 1); write(q, rx.copy, 1);
 }
 
+fn entry(at: 0..1, other: 0..1) -> Entry { return Entry(at = at, other = other); }
+fn is_old(e: Entry) -> bool { return slot[e.at] < min(e.at, e.other); }
+
 process consumer on rx {
   for (round in 1..2) {
     var i: 0..1 = index;
@@ -46,6 +51,12 @@ process consumer on rx {
     if (WAY == NESTED) { e = round > 2 ? 0 : round == 1 ? loaded : entries[0]; }
     if (WAY == OTHER_FIELD) { e = round > 0 ? fixed : loaded; }
     if (WAY == CONDITION) { e = i == 1 ? fixed : loaded; }
+    if (WAY == RETURNED || WAY == OTHER_RETURNED) {
+      choose {
+        when (is_old(WAY == RETURNED && round > 0 ? entry(i, 1) : entry(1, i))) { assert(false); }
+        when (true) { }
+      }
+    }
     if (WAY == LESSER) { e.at = min(i, 2); }
     if (WAY == GREATER) { e.at = max(0, i); }
     if (WAY == CLAMPED) { e.at = max(min(i + 1, 3) - 1, 0); }

@@ -246,4 +246,52 @@ std::string random_early_tests(uint64_t seed, bool as_words) {
        other});
 }
 
+std::string random_dependent_tests(uint64_t seed, bool as_words) {
+  Dice dice(seed);
+  std::string body = dice.maybe(50, "r = z; ") + dice.maybe(50, "j = y; ") + "i = x; ";
+  for (int count = dice.between(1, 3); count > 0; --count) {
+    body +=
+        dice.one_of({"s = $1i$2; ", "s = $1i$2; ", "t = $1j$2; ", "t = $1 1 - j$2; ", "t = $1 1 - i$2; ",
+                     "t = $1 1$2; ", "s = $1min(i, j)$2; ", "s = $1i == 1$2; ", "j = y; ", "j = slot[i]; ",
+                     "r = z; ", "own = i; j = own; ", "j = cpu_fetch_add(y, 0); ", "atomic { t = $1i$2; } ",
+                     "await (!$1x$2 || z); ", "if (i) { write(q[1], a.asked, 1); } "});
+  }
+  body += dice.one_of({"u = $1i$2;", "u = $1j$2;", "u = $1 1 - j$2;", "u = $1 1$2;"});
+  // Each is complete before the next begins.
+  const auto notice = [&](const std::string& lane) {
+    return fill(as_words ? "write(q[$1], b.notice[$1], 1); land(q[$1]); " : "send(q[$1], 0); land(q[$1]); ",
+                {lane});
+  };
+  const auto word = [](const std::string& name) { return fill("write(q[0], b.$1); land(q[0]); ", {name}); };
+  std::vector<std::string> left = {notice("0"), notice("1"), word("x, 1"), word("y, 1"),
+                                   word(dice.one_of({"x, 0", "slot[1], 1"}))};
+  std::string sender;
+  while (!left.empty()) {
+    const auto next = left.begin() + dice.between(0, std::ssize(left) - 1);
+    sender += *next;
+    left.erase(next);
+  }
+  const std::string other =
+      fill(dice.one_of({"", "", "$1 mfence; x = 1;", "$1 mfence; y = 1;", "await (y); atomic { x = 1; }"}),
+           {as_words ? "await (notice[1]); notice[1] = 0;" : "recv(q[1]);"});
+  std::string covers;
+  for (int outcome = 1; outcome <= 64; ++outcome) {
+    covers += fill("cover \"$1\": b.outcome == $1;\n", {std::to_string(outcome)});
+  }
+  return fill(
+      "fabric { cpu = arm; }\n"
+      "host a { mem asked: bool; }\n"
+      "host b { mem x: 0..1; mem y: 0..1; mem z: 0..1; mem own: 0..1; mem slot[2]: 0..1; mem notice[2]: "
+      "bool; mem outcome: 0..64; }\n"
+      "qp q[2]: a <-> b { landing = ordered; }\n"
+      "fn land(lane: qp) { flush(lane); poll(lane); poll(lane); }\n"
+      "service sender on a { $1 write(q[0], b.z, 1); }\n"
+      "service receiver on b { var i: 0..1; var j: 0..1; var r: 0..1; var s: bool; var t: bool; var u: "
+      "bool;\n"
+      "  $2 load_fence; outcome = 1 + i + 2 * j + 4 * r + 8 * s + 16 * t + 32 * u; }\n"
+      "service other on b { $3 }\n"
+      "process idle on a { }\n$4",
+      {sender, fill(body, {as_words ? "notice[" : "has_notice(q[", as_words ? "]" : "])"}), other, covers});
+}
+
 }  // namespace ringcheck

@@ -19,4 +19,7 @@ std::string random_dated_loads(uint64_t seed);
 // Loads and tests under `cpu = arm`, in guards and outside. With `as_words`, a word stands for each notice.
 std::string random_early_tests(uint64_t seed, bool as_words = false);
 
+// Likewise, but loads pick the ends of the tests. It has a cover for each outcome of its loads and tests.
+std::string random_dependent_tests(uint64_t seed, bool as_words = false);
+
 }  // namespace ringcheck

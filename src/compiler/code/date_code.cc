@@ -31,6 +31,14 @@ void DateCode::set_result(const Instruction& at, Value date, Value element) cons
   size == 1 || at.index != kNone ? set(element) : code_.for_range(0, size, set);
 }
 
+Value DateCode::check_old_answer(const Instruction& at, Value element) const {
+  const Value lost = state_.dates.get(code_, element + dates_.of_variables[at.date]);
+  if (at.code == Code::kOutdated) return lost <= of_operands(at);
+  const Value born = latest(false);
+  set_result(at, born + 1, element);
+  return lost <= born;
+}
+
 Value DateCode::birth(uint32_t array, Value index) const {
   return has_births(array) ? state_.dates.get(code_, index + dates_.born.at(array)) : 0;
 }
@@ -45,10 +53,10 @@ void DateCode::catch_up(uint32_t array, Value index) const {
   if (has_births(array)) note_write(array, index, state_.dates.get(code_, index + dates_.written.at(array)));
 }
 
-Value DateCode::latest() const {
+Value DateCode::latest(bool with_losses) const {
   const Cell latest = code_.cell(0);
-  for_each_date([&](const Column& column, Value index, bool) {
-    latest.set(later(latest.get(), column.get(code_, index)));
+  for_each_date([&](const Column& column, Value index, bool is_loss) {
+    if (with_losses || !is_loss) latest.set(later(latest.get(), column.get(code_, index)));
   });
   return latest.get();
 }
@@ -89,7 +97,8 @@ void DateCode::for_each_date(const Visit& visit) const {
   const auto visit_all = [&](const Column& column, uint32_t size, bool is_loss) {
     code_.for_range(0, size, [&](Value index) { visit(column, index, is_loss); });
   };
-  visit_all(state_.dates, dates_.cells, false);
+  visit_all(state_.dates, dates_.answers, true);
+  code_.for_range(dates_.answers, dates_.cells, [&](Value index) { visit(state_.dates, index, false); });
   for (const auto& [array, old] : state_.old_values) {
     for (const Column& column : old.born) visit_all(column, codegen_.program.arrays[array].size, false);
     for (const Column& column : old.lost) visit_all(column, codegen_.program.arrays[array].size, true);

@@ -15,12 +15,13 @@ class DateCode {
   // `element` is of the array variable that the instruction reads, or sets.
   Value of_operands(const Instruction& at, Value element = 0) const;
   void set_result(const Instruction& at, Value date, Value element = 0) const;
+  Value check_old_answer(const Instruction& at, Value element) const;  // Runs a kOutdated or kRenew.
 
   bool has_births(uint32_t array) const { return dates_.born.contains(array); }
   Value birth(uint32_t array, Value index) const;  // Of the newest value; 0 if it has none.
   void note_write(uint32_t array, Value index, Value date, Value is_birth = 1) const;
   void catch_up(uint32_t array, Value index) const;  // With its last write, as a CPU atomic does.
-  Value latest() const;
+  Value latest(bool with_losses = true) const;
 
   void note_release(uint32_t lock, bool is_own) const;
   void end_values_lost_before_release(uint32_t lock) const;

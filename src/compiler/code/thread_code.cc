@@ -286,6 +286,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
     case Code::kAcquire: write_acquire(at); break;
     case Code::kDate: write_date(at); break;
+    case Code::kOutdated: case Code::kRenew: set(at.variable, DateCode(codegen_, id_).check_old_answer(at, value(at.index))); break;
     case Code::kAny: write_any(at); break;
     case Code::kChoose: return write_choose(at);
   }

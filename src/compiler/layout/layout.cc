@@ -414,7 +414,7 @@ void lay_out_old_values(const Plan& plan, uint32_t thread, ThreadLayout& layout,
   }
   // Each date but 0 is that of a loss, and a write can add one more before they are renumbered.
   const Dates& dates = plan.stale.dates(thread);
-  int64_t losses = 0;
+  int64_t losses = dates.answers;
   for (const uint32_t id : dates.lost) {
     losses += std::ssize(layout.old_values.at(id).values) * plan.program.arrays[id].size;
   }

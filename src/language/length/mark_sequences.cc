@@ -135,6 +135,8 @@ class Marking {
       case Code::kDeliver:
         return store_in_picked(at, at.value, [&](uint32_t stream) { return cells_.stream(stream); });
       case Code::kDate:
+      case Code::kOutdated:
+      case Code::kRenew:
       case Code::kJump:
       case Code::kFail:
       case Code::kReach:

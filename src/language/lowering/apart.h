@@ -14,7 +14,7 @@ namespace ringcheck::language {
 // The text of each branch of a selection. Its `number` is the temporary.
 inline constexpr std::string_view kSelects = "selects";
 // The text of an assignment that makes one value of the fields of a record, though the source keeps them
-// apart: a routine's result in a `?:` of a guard, and in old fabrics every record in a `?:`.
+// apart: in old fabrics, every record in a `?:`.
 inline constexpr std::string_view kPacks = "packs";
 // The text of the assignment that raises the counter of a `for`. Its `min` always gives the first operand.
 inline constexpr std::string_view kCounts = "counts";

@@ -98,6 +98,10 @@ const Record* Lowering::record_in(const Node& node) {
     const Symbol* symbol = scope_->find(node.name.text);
     return symbol != nullptr && is_split(*symbol) ? symbol->record : nullptr;
   }
+  if (const Symbol* symbol = node.kind == Node::kCall ? routine_of(node) : nullptr) {
+    const auto& result = symbol->routine->result;
+    return result ? record_of(*result, Scope(symbol->home, symbol->home->words(), symbol->order)) : nullptr;
+  }
   const auto is_fixed = [&](const Node& given) {
     return given.kind == Node::kOption && is_constant(given.children[0]);
   };
@@ -132,7 +136,34 @@ Lowering::Picked Lowering::pick_record(const Record& record, const Node& node, E
   return picked;
 }
 
+// The routine runs only once, so its fields outlast that selection. They have names, since a selection that
+// sets a named variable is never put off.
+Lowering::Fields Lowering::fields_of_result(const Record& record, const Node& call, ExprId runs) {
+  const Location where = call.where;
+  Symbol result{.kind = Symbol::kVariable, .record = &record};
+  add_variable(result, call.name.text + "()");
+  const auto set_fields = [&](ExprId whole) {
+    for (uint32_t variable = result.id; const Field& field : record.fields) {
+      out_.assign(variable++, field_value(whole, field, where), where);
+    }
+  };
+  set_fields(out_.constant(0, where));  // So that they are not live before the guard.
+  const auto run = [&] {
+    set_fields(value(call));
+    return out_.constant(0, where);
+  };
+  only_if(runs, run, where);
+  Fields fields;
+  for (uint32_t variable = result.id; const Field& field : record.fields) {
+    fields[&field] = out_.read(variable++, where);
+  }
+  return fields;
+}
+
 Lowering::Fields Lowering::fields_of_arm(const Record& record, const Node& arm, ExprId runs) {
+  if (arm.kind == Node::kCall && routine_of(arm) != nullptr) {
+    return fields_of_result(record, arm, runs);
+  }
   const Location where = arm.where;
   Fields fields;
   if (arm.kind == Node::kCall) {

@@ -128,6 +128,7 @@ class Lowering {
     Fields fields;
   };
   Picked pick_record(const Record& record, const Node& node, ExprId runs);
+  Fields fields_of_result(const Record& record, const Node& call, ExprId runs);
   Fields fields_of_arm(const Record& record, const Node& arm, ExprId runs);
   void assign_field(const Field& field, const Statement& statement);
   // These two take a node that has been lowered. The second refuses a record where another one belongs.

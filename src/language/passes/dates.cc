@@ -22,29 +22,42 @@ namespace {
 
 class Dating {
  public:
-  Dating(Program& program, Thread& thread)
+  Dating(const Program& program, const Thread& thread)
       : program_(program),
         thread_(thread),
         around_(program, thread),
+        dates_(thread.dates),
         is_needed_(thread.code.size()),
         holds_dates_(program.arrays.size()),
         date_of_(thread.variables.size(), kNone) {
     for (const Instruction& at : thread.code) sources_.push_back(variables_of(ordering_sources(program, at)));
   }
 
-  void run() {
-    find_needs();
-    while (spread_dates()) {
+  std::vector<bool> dependent_tests() {
+    const auto index_of = [](const Instruction& at) { return is_test(at.code) ? at.pick.index : kNone; };
+    find_dates(index_of, true);
+    std::vector<bool> depends;
+    depends.reserve(thread_.code.size());
+    for (const Instruction& at : thread_.code) {
+      depends.push_back(!dates_of(variables_of(ordering_sources(program_, index_of(at)))).empty());
     }
+    return depends;
+  }
+
+  // `thread` is the one that it has studied.
+  void run(Appender out, Thread& thread) {
+    find_dates([](const Instruction& at) { return at.code == Code::kOutdated ? at.value : kNone; },
+               thread.answer_dates != 0);
     std::vector<Pc> moved_to = {0};
     for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
-      add_with_dates(pc);
+      add_with_dates(out, pc);
       moved_to.push_back(code_.size());
     }
     for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
       for_each_target(code_[moved_to[pc + 1] - 1], [&](Pc& target) { target = moved_to[target]; });
     }
-    thread_.code = std::move(code_);
+    thread.code = std::move(code_);
+    thread.dates = std::move(dates_);
   }
 
  private:
@@ -58,8 +71,18 @@ class Dating {
     return std::move(sources.variables);
   }
 
-  // Works back from each index to the instructions that make it. A fence is later than every date.
-  void find_needs() {
+  // The index of a test's end, if the instruction needs its date; else kNone.
+  using IndexOfEnd = ExprId (*)(const Instruction&);
+
+  void find_dates(IndexOfEnd index_of, bool has_tests) {
+    find_needs(index_of, has_tests);
+    while (spread_dates()) {
+    }
+  }
+
+  // Works back from each index to the instructions that make it. A fence is later than every date, but one
+  // that stands for a dependency orders no test.
+  void find_needs(IndexOfEnd index_of, bool has_tests) {
     const std::vector<Instruction>& code = thread_.code;
     const std::vector<std::vector<Pc>> before = predecessors(thread_);
     std::set<std::pair<Pc, uint32_t>> needed;  // A variable's date, ahead of an instruction.
@@ -86,13 +109,15 @@ class Dating {
     };
     for (Pc pc = 0; pc < code.size(); ++pc) {
       if (around_.can_be_old(code[pc])) need_sources(pc);
+      for (const uint32_t variable : variables_of(ordering_sources(program_, index_of(code[pc]))))
+        need(pc, variable);
     }
     while (!work.empty()) {
       const auto [pc, variable] = work.back();
       work.pop_back();
       for (const Pc earlier : before[pc]) {
         const Instruction& at = code[earlier];
-        if (kInstructions[at.code].orders_loads) continue;
+        if (kInstructions[at.code].orders_loads && !(has_tests && at.text == kDependency)) continue;
         if (at.variable == variable) need_result(earlier);
         if (at.variable != variable || at.index != kNone) need(earlier, variable);
       }
@@ -131,8 +156,8 @@ class Dating {
   }
 
   uint32_t add_date(uint32_t size) {
-    thread_.dates.push_back(size);
-    return thread_.dates.size() - 1;
+    dates_.push_back(size);
+    return dates_.size() - 1;
   }
 
   void add_before(const Instruction& at, Instruction added) {
@@ -143,30 +168,29 @@ class Dating {
   }
 
   // Adds the code that works out the dates of the picks.
-  std::vector<uint32_t> dates_before(const Instruction& at, const Sources& sources) {
+  std::vector<uint32_t> dates_before(Appender& out, const Instruction& at, const Sources& sources) {
     std::vector<uint32_t> dates = dates_of(sources.variables);
     for (const ExprId pick : sources.picks) {
-      if (!dates_of(variables_of({.picks = {pick}})).empty()) dates.push_back(date_pick(at, pick));
+      if (!dates_of(variables_of({.picks = {pick}})).empty()) dates.push_back(date_pick(out, at, pick));
     }
     return dates;
   }
 
   // Of equal operands, the code may give either.
-  uint32_t date_pick(const Instruction& at, ExprId id) {
+  uint32_t date_pick(Appender& out, const Instruction& at, ExprId id) {
     const Expr pick = program_.exprs[id];  // A copy, since more are added.
     const std::array operands = {pick.a, pick.b};
     const std::vector<uint32_t> dates = {add_date(1), add_date(1)};
     for (const int side : {0, 1}) {
       add_before(at, {.code = Code::kDate,
                       .date = dates[side],
-                      .after = dates_before(at, ordering_sources(program_, operands[side]))});
+                      .after = dates_before(out, at, ordering_sources(program_, operands[side]))});
     }
     for (const int side : {0, 1}) {
-      const ExprId wins = Appender(program_, thread_)
-                              .add({.op = pick.op == Op::kMin ? Op::kLt : Op::kGt,
-                                    .a = operands[side],
-                                    .b = operands[1 - side],
-                                    .where = pick.where});
+      const ExprId wins = out.add({.op = pick.op == Op::kMin ? Op::kLt : Op::kGt,
+                                   .a = operands[side],
+                                   .b = operands[1 - side],
+                                   .where = pick.where});
       add_before(at, {.code = Code::kBranch, .other = static_cast<Pc>(code_.size() + 2), .value = wins});
       add_before(at, {.code = Code::kDate, .date = dates[1 - side], .after = {dates[side]}});
     }
@@ -174,16 +198,18 @@ class Dating {
     return dates[0];
   }
 
-  void add_with_dates(Pc pc) {
+  void add_with_dates(Appender& out, Pc pc) {
     Instruction at = thread_.code[pc];
     const uint32_t date = is_needed_[pc] && at.variable != kNone ? date_of_[at.variable] : kNone;
     if (reads_dated_word(at) || (at.code == Code::kStore && is_needed_[pc])) {
       at.date = date;
-      at.after = dates_before(at, ordering_sources(program_, at));
+      at.after = dates_before(out, at, ordering_sources(program_, at));
+    } else if (at.code == Code::kOutdated) {
+      at.after = dates_before(out, at, ordering_sources(program_, std::exchange(at.value, kNone)));
     } else if (date != kNone) {
-      const std::vector<uint32_t> after = dates_before(at, ordering_sources(program_, at));
+      const std::vector<uint32_t> after = dates_before(out, at, ordering_sources(program_, at));
       const bool copies = at.code == Code::kAssign && program_.exprs[at.value].op == Op::kVar;
-      if (after != std::vector{date} || thread_.dates[date] > 1) {
+      if (after != std::vector{date} || dates_[date] > 1) {
         add_before(at, {.code = Code::kDate,
                         .date = date,
                         .after = after,
@@ -195,9 +221,10 @@ class Dating {
     code_.push_back(std::move(at));
   }
 
-  Program& program_;
-  Thread& thread_;
+  const Program& program_;
+  const Thread& thread_;
   const Surroundings around_;
+  std::vector<uint32_t> dates_;              // As in Thread.
   std::vector<std::set<uint32_t>> sources_;  // By pc.
   std::vector<bool> is_needed_;              // By pc: an index may come of its result, or of what it stores.
   std::vector<bool> holds_dates_;            // By array: by the thread's own writes.
@@ -208,7 +235,11 @@ class Dating {
 }  // namespace
 
 void date_loads(Program& program) {
-  for (Thread& thread : program.threads) Dating(program, thread).run();
+  for (Thread& thread : program.threads) Dating(program, thread).run(Appender(program, thread), thread);
+}
+
+std::vector<bool> find_dependent_tests(const Program& program, const Thread& thread) {
+  return Dating(program, thread).dependent_tests();
 }
 
 }  // namespace ringcheck::language

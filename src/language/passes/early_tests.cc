@@ -14,15 +14,21 @@
 // under that reservation. Taking the lock leaves it only those, and none if the reservation is gone. Where
 // each use is behind that lock, the others end at once, or a thread that waits for it would pile them up.
 //
+// A test whose end a load picks is no older than the value of that load. So each answer to its question has
+// the date at which the thread last had it (answer_dates.h), and the test first ends those that are too old.
+// The thread asks such a question before every read, since a later date leaves more runs.
+//
 // A guard can neither keep nor choose anything. So where it would have to, its first try goes on as ordinary
 // code, and leads to the guard itself if it fails. That is enough, since a run can leave out failed tries.
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "language/flow_graph.h"
 #include "language/guards.h"
 #include "language/locks.h"
+#include "language/passes/answer_dates.h"
 #include "language/passes/appender.h"
 #include "language/passes/dependent_loads.h"
 #include "language/passes/passes.h"
@@ -90,6 +96,7 @@ struct OldAnswers {
   uint32_t count = kNone;
   uint32_t oldest = kNone;
   uint32_t has_dropped = kNone;
+  std::unique_ptr<AnswerDates> dates;  // Only if a test that depends on a load can give one.
 
   struct AcrossLock {
     std::vector<bool> follows;  // The lock and then a use can, with no unlock before them.
@@ -110,6 +117,7 @@ class EarlyTests {
         thread_(thread),
         around_(program, thread),
         out_(program, thread),
+        is_dependent_(find_dependent_tests(program, thread)),
         leaves_guard_(thread.code.size()) {}
 
   void run() {
@@ -159,6 +167,7 @@ class EarlyTests {
         old.has_dropped = add_variable(1);
       }
       add_locks(old);
+      add_dates(old);
       old_.push_back(std::move(old));
     }
   }
@@ -214,6 +223,14 @@ class EarlyTests {
       old.locks[lock] = {std::move(follows), std::move(bars),
                          add_variable(old.alternates() ? kMostOldAnswers : 1)};
       add_reservation(lock);
+    }
+  }
+
+  void add_dates(OldAnswers& old) {
+    for (Pc pc = 0; pc < thread_.code.size() && !old.dates; ++pc) {
+      if (old.is_given[pc] && is_dependent_[pc]) {
+        old.dates = std::make_unique<AnswerDates>(thread_, out_, old.alternates() ? kMostOldAnswers : 1);
+      }
     }
   }
 
@@ -292,7 +309,7 @@ class EarlyTests {
           } else if (is_on_lock(program_, code[pc])) {
             follow_lock(old_[index], code[pc], origin_[pc]);
           } else if (!code[pc].in_guard) {
-            follow(old_[index], code[pc], old_[index].is_given[origin_[pc]]);
+            follow(old_[index], code[pc], origin_[pc]);
           }
         }
         out_.jump(next);
@@ -316,12 +333,13 @@ class EarlyTests {
   }
 
   // A true answer can come at any moment and go again, so the thread then goes on until it finds nothing new.
-  // It does so too if one test may have to come before a release, and another behind it.
+  // It does so too if one test may have to come before a release or an index, and another behind it.
   void take_all_early(Pc read, Location where) {
     const bool has_several =
         std::ranges::count_if(old_, [&](const OldAnswers& old) { return old.is_taken[read]; }) > 1;
     const bool repeats = std::ranges::any_of(old_, [&](const OldAnswers& old) {
-      return old.is_taken[read] && (old.kinds.back() == 1 || (has_several && !old.locks.empty()));
+      return old.is_taken[read] &&
+             (old.kinds.back() == 1 || (has_several && (!old.locks.empty() || old.dates)));
     });
     const Pc again = out_.label();
     out_.jump(again);
@@ -428,9 +446,11 @@ class EarlyTests {
       set(old.oldest, both(Op::kMin, kept, with(Op::kBitAnd, skipped, 1, where), where), where);
     }
     set(old.count, kept, where);
+    if (old.dates) old.dates->keep_only(count, where);
   }
 
-  // It goes to `done` unless it keeps one more answer, or has had its newest again under a new reservation.
+  // It goes to `done` unless it keeps one more answer, or has had its newest again under a new reservation or
+  // at a new date.
   void take_early(const OldAnswers& old, Pc read, Pc done, Location where) {
     for (const auto& [lock, across] : old.locks) {
       if (across.bars[read]) go_on_if(is_reserved(lock, where), 1, done, where);
@@ -440,7 +460,7 @@ class EarlyTests {
     if (!old.alternates() && !old.locks.empty()) {
       has_all = both(Op::kGt, count, has_new_reservation(old, read, where), where);
     }
-    go_on_if(has_all, 0, done, where);
+    if (old.alternates() || !old.dates) go_on_if(has_all, 0, done, where);
     out_.emit({.code = old.question.code,
                .where = where,
                .variable = answer_,
@@ -448,6 +468,10 @@ class EarlyTests {
     const ExprId answer = value_of(answer_, where);
     if (!old.alternates()) {
       go_on_if(answer, old.kinds.front(), done, where);
+      if (old.dates) {
+        const ExprId is_later = old.dates->renew(where);
+        go_on_if(both(Op::kMax, is_later, has_new_reservation(old, read, where), where), 1, done, where);
+      }
       count_fresh(old, read, out_.constant(0, where), where);
       return assign(old.count, 1, where);
     }
@@ -455,12 +479,16 @@ class EarlyTests {
     set(old.oldest, either_of(count, oldest, answer, where), where);
     const ExprId new_answer = with(Op::kBitAnd, both(Op::kAdd, oldest, count, where), 1, where);
     const ExprId is_new = both(Op::kEq, answer, new_answer, where);
-    go_on_if(
-        old.locks.empty() ? is_new : both(Op::kMax, is_new, has_new_reservation(old, read, where), where), 1,
-        done, where);
     set(old.has_dropped, both(Op::kMin, is_new, with(Op::kEq, count, kMostOldAnswers, where), where), where);
     const Pc has_counted = out_.label();
     go_on_if(value_of(old.has_dropped, where), 0, has_counted, where);
+    ExprId gains = is_new;
+    if (old.dates) {
+      old.dates->add_if(is_new, where);
+      gains = old.dates->renew(where);
+    }
+    go_on_if(old.locks.empty() ? gains : both(Op::kMax, gains, has_new_reservation(old, read, where), where),
+             1, done, where);
     count_fresh(old, read, is_new, where);
     set(old.count, with(Op::kMin, both(Op::kAdd, count, is_new, where), kMostOldAnswers, where), where);
     out_.jump(has_counted);
@@ -468,7 +496,7 @@ class EarlyTests {
   }
 
   // Behind a step that may show the answers to be old: the test itself, or a post that has found room.
-  void follow(const OldAnswers& old, const Instruction& at, bool can_give) {
+  void follow(const OldAnswers& old, const Instruction& at, Pc origin) {
     const bool is_asked = old.question.is_asked_by(at) && at.variable != kNone;
     const uint32_t place = old.question.place_in_pick(at);
     if (place == kNone || !(is_asked || (kInstructions[at.code].waits_for & old.question.condition()) != 0))
@@ -476,17 +504,28 @@ class EarlyTests {
     const Pc done = out_.label();
     if (at.pick.index != kNone) go_on_if(out_.renamed(at.pick.index, {}), place, done, at.where);
     if (is_asked) {
+      if (old.dates && is_dependent_[origin]) end_answers_before_index(old, at);
       go_on_if(with(Op::kEq, value_of(old.count, at.where), 0, at.where), 0, done, at.where);
-      if (can_give) offer_other_answer(old, at);
+      if (old.is_given[origin]) offer_other_answer(old, at);
       go_on_if(differs_from_oldest(old, at), 1, done, at.where);
     }
     if (is_asked && old.alternates()) {
       const ExprId count = value_of(old.count, at.where);
       set(old.count, with(Op::kMax, with(Op::kSub, count, 1, at.where), 0, at.where), at.where);
       set(old.oldest, both(Op::kMin, count, value_of(at.variable, at.where), at.where), at.where);
+      if (old.dates) old.dates->keep_only(count, at.where);
     } else {
       forget(old, at.where);
     }
+    out_.jump(done);
+    out_.resume(done);
+  }
+
+  void end_answers_before_index(const OldAnswers& old, const Instruction& test) {
+    const Pc done = out_.label();
+    const ExprId newer = old.dates->count_newer_than(test.pick.index, test.where);
+    go_on_if(both(Op::kLt, newer, value_of(old.count, test.where), test.where), 1, done, test.where);
+    keep_only(old, newer, test.where);
     out_.jump(done);
     out_.resume(done);
   }
@@ -531,6 +570,7 @@ class EarlyTests {
     for (const uint32_t variable : {old.count, old.oldest, old.has_dropped}) {
       if (variable != kNone) assign(variable, 0, where);
     }
+    if (old.dates) old.dates->forget(where);
     forget_fresh(old, where);
   }
 
@@ -578,6 +618,7 @@ class EarlyTests {
   Appender out_;
   std::vector<OldAnswers> old_;
   std::map<uint32_t, Reservation> reservations_;  // By lock.
+  const std::vector<bool> is_dependent_;          // By pc: a test whose end a load picks.
   std::vector<bool> leaves_guard_;                // By pc: the pass has work there, which no guard can do.
   std::vector<Pc> origin_;                        // By pc: what it is a copy of, or itself.
   std::vector<bool> is_plain_;                    // By copy: it is not part of a guard.

@@ -83,6 +83,8 @@ void find_outrun_doorbells(Program& program);
 
 // For `cpu = arm`: sets Thread::dates and their uses. It must follow the passes that copy code.
 void date_loads(Program& program);
+// By pc: it is a test, and the index of its end would have a date.
+std::vector<bool> find_dependent_tests(const Program& program, const Thread& thread);
 
 // Sets QueuePair::strays.
 void find_strays(Program& program);

@@ -23,7 +23,10 @@ enum class Code : uint8_t {
   kRetry,  // A guard was false: to `next`, its kAwait or kChoose. A second kRetry in one step rests there.
   kDate,   // Element `index` of `date` = the latest of `after`, and of element `value` of an array among
            // those. If `number` is 1, it is the earliest.
-  kEnd,    // The thread has ended, and rests here.
+  // On element `index` of `date`, which is that of an old answer. See merge/dates.h.
+  kOutdated,  // variable = whether it is no later than the latest of `after`.
+  kRenew,     // variable = whether a value has been born since. It becomes the present.
+  kEnd,       // The thread has ended, and rests here.
 
   // Steps. Their operands never fail: a kEvaluate before the step has met any range violation.
   // A result goes to the scalar `variable`, which it fits, unless that is kNone.
@@ -82,6 +85,11 @@ struct InstructionRow {
 };
 
 // clang-format off
+constexpr InstructionRow cpu_atomic_row(std::string_view name, std::string_view told) {
+  return {.name = name, .gives = InstructionRow::kWord, .waits_for = of(Condition::kStoresCommitted), .words = {Access::kOperand, Access::kOperand},
+          .enables = of(), .disables = of(), .commutes = Commutes::kUnlessTheyClash, .told = told};
+}
+
 constexpr InstructionRow instruction_row(Code code) {
   using enum Code;
   using enum Condition;
@@ -98,10 +106,6 @@ constexpr InstructionRow instruction_row(Code code) {
     return InstructionRow{.name = name, .on = kCall, .gives = kTruth, .tests = of(condition), .words = kNoWords,
                           .enables = of(), .disables = of(), .commutes = commutes, .told = "tests"};
   };
-  const auto cpu_atomic = [](std::string_view name, std::string_view told) {
-    return InstructionRow{.name = name, .gives = kWord, .waits_for = of(kStoresCommitted), .words = {Access::kOperand, Access::kOperand},
-                          .enables = of(), .disables = of(), .commutes = kUnlessTheyClash, .told = told};
-  };
   switch (code) {
     case kAssign: return own("assign", kValue);
     case kEvaluate: return own("evaluate");
@@ -116,6 +120,8 @@ constexpr InstructionRow instruction_row(Code code) {
     case kAwait: return own("await");
     case kRetry: return own("retry");
     case kDate: return own("date");
+    case kOutdated: return own("outdated", kTruth);
+    case kRenew: return own("renew", kTruth);
     case kEnd: return own("end");
     case kLoad: return {.name = "load", .gives = kWord, .words = {Access::kOperand, 0},
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "loads"};
@@ -163,8 +169,8 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a load_fence", .orders_loads = true};
     case kStoreFence: return {.name = "store_fence", .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes a store_fence"};
-    case kCpuFetchAdd: return cpu_atomic("cpu_fetch_add", "runs a cpu_fetch_add, which finds");
-    case kCpuCompareSwap: return cpu_atomic("cpu_compare_swap", "runs a cpu_compare_swap, which finds");
+    case kCpuFetchAdd: return cpu_atomic_row("cpu_fetch_add", "runs a cpu_fetch_add, which finds");
+    case kCpuCompareSwap: return cpu_atomic_row("cpu_compare_swap", "runs a cpu_compare_swap, which finds");
     case kAcquire: return {.name = "acquire", .gives = kWord, .words = {Access::kOperand, Access::kOperand},
         .enables = of(), .disables = of(), .commutes = kUnlessTheyClash};
     case kAny: return own("any", kChoice, "picks any value");
@@ -182,6 +188,7 @@ static_assert(std::ranges::all_of(kInstructions, [](Code code) {
 }));
 
 constexpr bool is_step(Code code) { return code >= Code::kLoad; }
+constexpr bool is_on_old_answer(Code code) { return code == Code::kOutdated || code == Code::kRenew; }
 constexpr bool is_test(Code code) { return kInstructions[code].tests != 0; }
 constexpr bool is_on_end(Code code) { return kInstructions[code].on >= InstructionRow::kAnEnd; }
 constexpr bool is_on_stream(Code code) { return kInstructions[code].on == InstructionRow::kStream; }

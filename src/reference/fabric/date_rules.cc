@@ -1,6 +1,8 @@
 // The dates by which a dependency or a lock rules out old values under `cpu = arm`. See merge/dates.h.
 #include <algorithm>
 #include <set>
+#include <span>
+#include <utility>
 
 #include "reference/fabric/rules.h"
 
@@ -12,6 +14,24 @@ uint32_t* cell_of(const Fabric& fabric, const std::map<uint32_t, uint32_t>& firs
   const uint32_t array = fabric.array_of(address);
   if (!firsts.contains(array)) return nullptr;
   return &thread.dates[firsts.at(array) + address - fabric.program().arrays[array].first];
+}
+
+// All that are no losses.
+std::vector<uint32_t*> births_of(const Dates& dates, ThreadState& thread) {
+  std::vector<uint32_t*> births;
+  births.reserve(thread.dates.size() + thread.old_values.size());
+  for (uint32_t& date : std::span(thread.dates).subspan(dates.answers)) births.push_back(&date);
+  for (OldValue& old : thread.old_values) births.push_back(&old.born);
+  return births;
+}
+
+std::vector<uint32_t*> losses_of(const Dates& dates, ThreadState& thread) {
+  std::vector<uint32_t*> losses;
+  losses.reserve(dates.answers + thread.old_values.size());
+  for (uint32_t& date : std::span(thread.dates).first(dates.answers)) losses.push_back(&date);
+  for (OldValue& old : thread.old_values) losses.push_back(&old.lost);
+  std::erase_if(losses, [](const uint32_t* date) { return *date == 0; });
+  return losses;
 }
 
 }  // namespace
@@ -58,6 +78,17 @@ void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t eleme
               at.index == kNone ? move.program.threads[thread].dates[at.date] : 1, date);
 }
 
+bool check_old_answer(const Move& move, uint32_t thread, int64_t element) {
+  const Dates& dates = move.fabric.stale().dates(thread);
+  const Instruction& at = move.fabric.instruction(move.state, thread);
+  ThreadState& self = move.state.threads[thread];
+  uint32_t& lost = self.dates[dates.of_variables[at.date] + element];
+  if (at.code == Code::kOutdated) return lost <= date_of_operands(move.fabric, move.state, thread);
+  uint32_t latest = 0;
+  for (const uint32_t* date : births_of(dates, self)) latest = std::max(latest, *date);
+  return std::exchange(lost, latest + 1) <= latest;
+}
+
 // A lock is taken no sooner than the thread's own release of any other is visible.
 void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t writer) {
   ThreadState& self = move.state.threads[thread];
@@ -89,20 +120,17 @@ void renumber_dates(const Move& move, uint32_t thread) {
              old.is_lost_by(self.dates[dates.born.at(barred.lock)]);
     });
   }
-  std::vector<uint32_t*> others;
-  others.reserve(self.dates.size() + self.old_values.size());
-  for (uint32_t& date : self.dates) others.push_back(&date);
-  for (OldValue& old : self.old_values) others.push_back(&old.born);
-  std::set<uint32_t> last_losses;  // Before each of the others.
-  for (const uint32_t* date : others) {
+  const std::vector<uint32_t*> births = births_of(dates, self);
+  const std::vector<uint32_t*> losses = losses_of(dates, self);
+  std::set<uint32_t> last_losses;  // Before each birth.
+  for (const uint32_t* date : births) {
     uint32_t last = 0;
-    for (const OldValue& old : self.old_values) last = std::max(last, old.is_lost_by(*date) ? old.lost : 0);
+    for (const uint32_t* lost : losses) last = std::max(last, *lost <= *date ? *lost : 0);
     if (last != 0) last_losses.insert(last);
   }
-  for (uint32_t* date : others) *date = std::distance(last_losses.begin(), last_losses.upper_bound(*date));
-  for (OldValue& old : self.old_values) {
-    if (old.lost != 0) old.lost = 1 + std::distance(last_losses.begin(), last_losses.lower_bound(old.lost));
-  }
+  for (uint32_t* date : births) *date = std::distance(last_losses.begin(), last_losses.upper_bound(*date));
+  for (uint32_t* lost : losses)
+    *lost = 1 + std::distance(last_losses.begin(), last_losses.lower_bound(*lost));
 }
 
 }  // namespace ringcheck::rules

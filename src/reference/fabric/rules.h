@@ -86,6 +86,7 @@ uint32_t latest_date(const ThreadState& thread);
 // These two are of the instruction that the thread is at. `element` is of an array that it reads, or sets.
 uint32_t date_of_operands(const Fabric& fabric, const State& state, uint32_t thread, int64_t element = 0);
 void date_result(const Move& move, uint32_t thread, uint32_t date, int64_t element = 0);
+bool check_old_answer(const Move& move, uint32_t thread, int64_t element);  // Runs a kOutdated or kRenew.
 void date_release(const Move& move, uint32_t thread, uint32_t lock, uint32_t writer);  // `lock` is an array,
 void end_values_lost_before_release(const Move& move, uint32_t thread,
                                     uint32_t lock);      // and here an address.

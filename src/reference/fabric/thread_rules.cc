@@ -163,6 +163,7 @@ class ThreadRun {
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAcquire: acquire(at); break;
       case Code::kDate: date(at); break;
+      case Code::kOutdated: case Code::kRenew: set(at.variable, check_old_answer(move_, index_, value(at.index))); break;
       case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
