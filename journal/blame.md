@@ -5,7 +5,7 @@
 ## The rule
 
 Each end has a bit that says whether the protocol caused its error. Each thread that matters has a bit for the last error that it saw, and one for each end whose fault it knows of.
-[The language](../docs/language.md#giving-up) has the rule. A variant has none of these bits unless it has an `abort`, a budget of faults, and a thread that looks at a queue pair which the protocol can break.
+[The language](../docs/language.md#giving-up) has the rule, and [the order of errors](order-of-errors.md) was added to it later. A variant has none of these bits unless it has an `abort`, a budget of faults, and a thread that looks at a queue pair which the protocol can break.
 
 The cause is noted around a step, wherever an end turns to failed, and not inside the rules that fail it. A new kind of step thus counts as the protocol's own until it is listed as a fault, which errs towards a violation.
 

@@ -8,8 +8,7 @@ Found by a tester of 0.4.0 (a model). Nobody posted a receive on the standby, so
 
 **Fix.** Each error has a cause, and an `abort` is judged by the last one that its thread saw. [The decision](../blame.md) has the options and the cost.
 
-**Outside the rule.** A timer's `abort` still needs only a fault. A `close` of the wrong queue pair in answer to a fault counts as that fault. A watchdog that tests the standby and then, in a later
-statement, the primary has seen the fault last.
+**Outside the rule** were timers, watchdogs and a `close` of the wrong queue pair, until [a later fix](verdicts-last-error-is-not-always-the-cause.md).
 
 **Tests.** In `tests/litmus`: `abort-on-a-broken-standby`, `abort-follows-the-last-error`, `abort-after-a-close-that-answers-a-fault`, `abort-on-what-another-thread-saw` and
 `abort-before-the-teller-sees-the-fault`. `scripts/compare --excuses` holds the engines against each other.

@@ -13,6 +13,6 @@ To count only the aborting thread would have excused every failover that a helpe
 
 **Also.** `when (quiet() && !failed(q))` was not taken for a timer, since it held a test. A test whose truth makes its guard fail is now no look at all.
 
-**What is left.** A thread that reports anything counts with its last error, even if that was routine. So does the aborting thread: if it drained a queue pair that it closed before any fault, and is later only told of a fault, its `abort` is a violation.
+**What is left.** A thread that reports anything counts with its last error, even if that was routine. An orderly drain [no longer does](verdicts-last-error-is-not-always-the-cause.md).
 
 **Tests.** In `tests/litmus`: `abort-beside-the-routine-errors-of-a-peer` and `abort-in-a-timer-that-finds-no-error`.

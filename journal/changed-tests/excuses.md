@@ -13,3 +13,8 @@ Changed later, and read by a second reader (a model):
   Finding: the old text is `stuck` at 4 too, so it was outdated by design. The new one is `safe` at 4 and 6, so a proof that counted the work would miss 5. As strict.
 - `known_issues/test_excuses.py`, the dead ring beside one that may `abort`: now `tests/litmus/progress-beside-an-abort.ring`, with six more cases.
   Finding: the bug is fixed, and the first case demands `stuck` where the old test took any violation. Stricter. No case has [an idle arm in a correct ring](../bugs/verdicts-idle-arm-makes-the-peer-stuck.md).
+
+Changed with [the order of errors](../order-of-errors.md):
+
+- `abort-on-what-another-thread-saw.ring`, with `BROKEN=true WHO=TIMER`: it expected `safe` of a failover that never works, which was a known issue. It now demands the violation, and a new case keeps the working standby `safe`.
+- `known_issues/test_excuses.py`, the three about the last error: now the first cases of `abort-after-work-on-what-it-closed`, `abort-of-a-watchdog` and `abort-after-an-orderly-close`.

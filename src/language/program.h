@@ -155,6 +155,9 @@ struct QueuePair {
   bool rnr_fails = false;
 
   Transport transport = Transport::kRc;
+  // The protocol can break it, and a thread can turn to it because of an error or a timer. Only set where
+  // Program::orders_errors.
+  bool is_fallback = false;
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -240,6 +243,9 @@ struct WordRef {
   ExprId index = kNone;
 };
 
+inline constexpr int64_t kFlushedStatus = 2;  // FLUSHED.
+inline constexpr int64_t kRefusedStatus = 3;  // RNR_EXC.
+
 struct Post {
   Verb verb = Verb::kWrite;
   WordRef remote;
@@ -274,7 +280,10 @@ struct Instruction {
   // Of a kAbort, kClose or kReset: no fault accounts for it if the last error that one of these threads saw
   // was the protocol's doing. See passes/witnesses.cc.
   std::vector<uint32_t> witnesses;
-  bool sees_errors = false;  // A kPoll, kFailed or kDrained of a witness, whose result is used.
+  std::vector<uint32_t> timers;  // Nor if the last silence that one of these waited for was.
+  bool sees_errors = false;      // A poll, a test or a kQuiet whose result is used, if that is noted.
+  bool drains = false;           // And it expects the error of its thread's `close`. See passes/drains.cc.
+  bool reuses = false;           // A post of new work, on an end that its thread may have closed.
   bool is_joint_look =
       false;             // And its condition may have just seen another error, which it does not replace.
   bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
@@ -316,7 +325,8 @@ struct Thread {
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool is_witness = false;        // Of some step.
-  bool is_heard = false;          // Of another thread's step.
+  bool is_timer = false;          // Likewise.
+  bool is_heard = false;          // Another thread's step depends on what it has seen.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -329,10 +339,17 @@ struct Thread {
 };
 
 // Whether another thread's step can depend on whether this one has been taken, by way of the error that it
-// sees.
+// sees or causes.
 inline bool is_heard_of(const Thread& thread, const Instruction& at) {
-  return thread.is_heard && at.sees_errors;
+  return thread.is_heard && (at.sees_errors || at.reuses);
 }
+
+// Where a queue pair's error stands in the order in which errors were first seen, by any thread.
+enum Sighting : uint8_t {
+  kUnseenError,
+  kFreshFault,
+  kSpentError,  // The protocol's own error on a fallback, or a fault that was seen before one.
+};
 
 // Some `progress` statements, of which one must stay within reach until all their threads have ended: those
 // of one thread that name no goal, or all that name this one.
@@ -453,6 +470,8 @@ struct Program {
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
   bool tracks_blame = false;  // Some `abort` has a witness, so a state tells what caused each error.
+  bool orders_errors =
+      false;  // And there is a fallback, so it tells which faults were seen before one broke.
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -526,6 +545,20 @@ inline bool fails_alone(const Program& program, EndId end) {
 inline bool same_adapter(const Program& program, EndId a, EndId b) {
   return program.host_of(a) == program.host_of(b) &&
          program.queue_pair_of(a).path == program.queue_pair_of(b).path;
+}
+
+// Whether the two queue pairs are the same, or a fault that lasts can fail both.
+inline bool fail_together(const Program& program, uint32_t one, uint32_t other) {
+  const QueuePair& a = program.queue_pairs[one];
+  const QueuePair& b = program.queue_pairs[other];
+  return one == other || (a.path == b.path && !a.reliable && !b.reliable &&
+                          (program.link_failures > 0 ||
+                           (program.nic_failures > 0 && std::ranges::is_permutation(a.hosts, b.hosts))));
+}
+
+// Whether each time-out of the end is a fault of its own.
+inline bool times_out_anew(const Program& program, EndId end) {
+  return fails_alone(program, end) && program.link_failures + program.nic_failures == 0;
 }
 
 // The pool that a late `post_recv` adds to, or kNone for any other step.

@@ -1,4 +1,4 @@
-// A refusal sends the sender to its second path. What it sees last decides, and a timer needs only a fault.
+// A refusal sends the sender to its second path. What it sees last decides, and a timer goes by the newest error.
 // expect: safe
 // expect with THEN=LOOKS_BACK: violation abort
 // expect with THEN=TIMES_OUT: safe

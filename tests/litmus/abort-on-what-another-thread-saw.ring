@@ -6,7 +6,8 @@
 // expect with BROKEN=true WHO=CONFIRMS: violation abort
 // expect with BROKEN=true WHO=WATCHES_BOTH: violation abort
 // expect with WHO=WATCHES_BOTH: safe
-// expect with BROKEN=true WHO=TIMER: safe
+// expect with BROKEN=true WHO=TIMER: violation abort
+// expect with WHO=TIMER: safe
 // expect with WHO=PEER: safe
 enum Who { NEIGHBOUR, PEER, RELAYED, TIMER, CONFIRMS, WATCHES_BOTH }
 param WHO: Who = NEIGHBOUR;

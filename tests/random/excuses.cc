@@ -60,6 +60,46 @@ std::string failover(Dice& dice) {
                deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? "recv(alarm); abort;" : ""});
 }
 
+// The sender tries one queue pair after another. It, a watchdog or a timer gives up.
+std::string attempts(Dice& dice) {
+  const bool is_srd = dice.chance(12);
+  const auto pair = [&] { return dice.one_of({"q", "r", "probe"}); };
+  const auto settings = [&](int refuses) {
+    return fill("depth = 4; $1 $2 $3",
+                {is_srd ? "transport = srd;" : "reuse = fresh;", dice.maybe(50, "path = 1;"),
+                 dice.maybe(refuses, "rnr = fail; receives = pool;")});
+  };
+  const auto teardown = [&] {
+    return fill(
+        dice.one_of({"", "", "", "close($1);", "close($1); await (drained($1));",
+                     "close($1); send($1, 0); while (poll($1) == OK) { }", is_srd ? "" : "reset($1);"}),
+        {pair()});
+  };
+  const auto watch = [&] {
+    return fill(dice.one_of({"await (failed($1)); await (failed($2)); $3",
+                             "choose { when (quiet() && moved) { $3 } when (done) { } }",
+                             "await (moved); await (quiet()); if (!done) { $3 }", "await (dead); abort;",
+                             "if (failed($1)) { dead = true; }"}),
+                {pair(), pair(), dice.one_of({"abort;", "abort;", "dead = true;"})});
+  };
+  return fill(
+             "fabric { $1 $2 }\nhost a { mem moved: bool; mem done: bool; mem dead: bool; }\nhost b { }\n"
+             "receives pool on b: 2 = $3;\nqp probe: a <-> b { $4 }\nqp q: a <-> b { $5 }\nqp r: a <-> b { "
+             "$6 }\n",
+             {dice.one_of({"loss = 2;", "link_failures = 1;", "link_failures = 2;", "nic_failures = 1;"}),
+              dice.maybe(70, "cpu = sc;"), dice.one_of({"0", "0", "1", "2"}), settings(10), settings(60),
+              settings(20)}) +
+         fill("service sender on a {\n  $1\n  send(probe, 0);\n  $2\n  moved = true;\n  $3\n  $4\n  $5\n}\n",
+              {dice.maybe(30, teardown()),
+               dice.one_of({"if (poll(probe) == OK) { return; }", "await (failed(probe));",
+                            "await (quiet() && failed(probe));"}),
+               teardown(),
+               look(dice, "q", teardown() + look(dice, "r", dice.one_of({"", "abort;", "dead = true;"}))),
+               dice.chance(40) ? watch() : dice.maybe(50, "done = true;")}) +
+         fill("service watchdog on a { $1 }\nservice peer on b { $2 }\nprocess idle on b { }\n",
+              {watch(), dice.maybe(40, fill("await (failed($1)); $2", {pair(), teardown()}))});
+}
+
 std::string lanes(Dice& dice) {
   const auto mark = [&] {
     return dice.one_of(
@@ -124,7 +164,7 @@ std::string event_loop(Dice& dice) {
 std::string random_excuses(uint64_t seed) {
   Dice dice(seed);
   if (seed % 6 == 3) return event_loop(dice);
-  return seed % 3 == 0 ? lanes(dice) : failover(dice);
+  return seed % 3 == 0 ? lanes(dice) : seed % 3 == 1 ? failover(dice) : attempts(dice);
 }
 
 }  // namespace ringcheck

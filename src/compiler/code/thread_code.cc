@@ -32,11 +32,11 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       state_(codegen.layout.threads[thread]),
       buffer_(codegen, thread),
       blame_(codegen, directions),
+      look_(codegen, thread),
       wakes_(code_.cell()),
       retried_(code_.cell()),
       guard_due_(code_.cell()),
       caught_up_(code_.cell()),
-      seen_(code_.cell()),
       all_rounds_(code_.cell()),
       arrays_hash_(code_.cell()),
       round_hash_(code_.cell()),
@@ -61,7 +61,7 @@ void ThreadWriter::write() {
       write_arrival(pc);
       code_.enter(take_[pc]);
       all_rounds_.set(0);
-      if (thread_.is_witness) seen_.set(0);
+      look_.keep();
       note_step(pc);
     }
     write_instruction(pc);
@@ -216,7 +216,7 @@ void ThreadWriter::write_round(Pc pc) const {
 }
 
 void ThreadWriter::write_retry(const Instruction& at) const {
-  code_.when(thread_.is_witness ? seen_.get() : 0, [&] { blame_.unsee_error(id_, seen_.get()); });
+  look_.take_back();
   const Value again = retried_.get();
   retried_.set(1);
   code_.branch(again, rest_[at.next], arrive_[at.next]);
@@ -227,6 +227,10 @@ void ThreadWriter::write_quiet(const Instruction& at) {
   const Value quiet = code_.call(quiet_);
   code_.when(codegen_.program.doorbells.empty() ? 0 : quiet, [&] {
     for (EndId end = 0; end < codegen_.program.ends(); ++end) see_doorbells(codegen_, end);
+  });
+  code_.when(at.sees_errors ? quiet : 0, [&] {
+    look_.begin();
+    blame_.see_silence(id_);
   });
   set(at.variable, quiet);
 }

@@ -170,6 +170,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     Value& data = values[&post.values[word]];
     data = codegen_.fit_value_of(post.values[word], data, codegen_.program.arrays[post.remote.array].type);
   }
+  if (thread_.code[pc].reuses) blame_.note_reuse(end);
   direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].eager;
@@ -232,8 +233,8 @@ void ThreadWriter::write_test(Pc pc) const {
       code_.reach_if(!result, codegen_.program.points.full(end / 2, Points::kSendQueue));
     }
     code_.when(at.sees_errors ? result : 0, [&] {
-      const Value seen = blame_.see_error(id_, at, end, kFlushed);
-      seen_.set(at.in_guard ? seen : 0);
+      if (at.in_guard) look_.begin();
+      blame_.see_error(id_, at, end, kFlushed);
     });
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
     codegen_.note_outcome((result != 0) << kHoldsBit);

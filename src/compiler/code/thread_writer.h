@@ -59,12 +59,12 @@ class ThreadWriter {
   const ThreadLayout& state_;
   StoreBuffer buffer_;
   BlameCode blame_;
+  TentativeLook look_;
 
   Cell wakes_;
   Cell retried_;
   Cell guard_due_;  // An arm has been picked, and the first step of its guard belongs to this merged step.
   Cell caught_up_;  // A load has forgotten old values, so even a guard that fails has changed something.
-  Cell seen_;       // What takes back the error that the last step saw, if its guard fails.
   Cell all_rounds_;
   Cell arrays_hash_;  // Of the changes to arrays since rounds began to be compared.
   Cell round_hash_;   // Of the round that later ones are compared with.

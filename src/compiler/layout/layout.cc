@@ -476,6 +476,7 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   lay_out_posts(plan, id, layout.buffered, packer, component);
   lay_out_calls(program, thread, layout, packer, component);
   lay_out_old_values(plan, id, layout, packer, component);
+  place_counter(layout.waited_in_vain, thread.is_timer ? 1 : 0, packer, component);
   if (thread.is_witness) {
     place_counter(layout.blamed, 1, packer, component);
     packer.add(layout.known_faults = Column(Range(0, 1), program.ends()), component);
@@ -569,7 +570,9 @@ Layout::Layout(const Plan& plan)
     lay_out_direction(
         plan, end, directions[end], packer,
         component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
-    place_counter(directions[end].own_error, program.tracks_blame ? 1 : 0, packer, components.size() - 1);
+    for (Column* cause : {&directions[end].own_error, &directions[end].retired}) {
+      place_counter(*cause, program.tracks_blame ? 1 : 0, packer, components.size() - 1);
+    }
   }
   lay_out_devices(plan, *this, packer);
   for (size_t index = 0; index < streams.size(); ++index) {
@@ -603,6 +606,9 @@ Layout::Layout(const Plan& plan)
   place_counter(link_failures, program.link_failures, packer, faults);
   place_counter(nic_failures, program.nic_failures, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
+  if (program.orders_errors) {
+    packer.add(sightings = Column(Range(0, kSpentError), program.queue_pairs.size()), faults);
+  }
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   failed_paths = Column(Range(0, paths_fail), program.paths.size());
   packer.add(failed_paths, faults);

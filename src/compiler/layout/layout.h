@@ -118,6 +118,7 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column displaced;
   Column denied;
   Column own_error;
+  Column retired;
   Column late_pieces;
   Column timed_out;
 
@@ -187,8 +188,9 @@ struct ThreadLayout {
   PostBufferLayout buffered;
   std::map<uint32_t, Column> taken;  // By buffered call, and then by store. See BufferedStore::taken.
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
-  Column blamed;                                   // These two are as in the reference checker's ThreadState.
+  Column blamed;                                   // These three are as in the reference ThreadState.
   Column known_faults;
+  Column waited_in_vain;
   Column dates;  // The cells of its Dates.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
@@ -225,6 +227,7 @@ struct Layout {
   Column link_failures;
   Column nic_failures;
   Column fault_fired;  // Only where that can excuse an `abort`.
+  Column sightings;
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
 

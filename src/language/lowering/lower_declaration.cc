@@ -52,7 +52,7 @@ class Declarations {
       : builder_(builder), program_(builder.program), globals_(builder.globals) {
     globals_.declare({"OK"}, {.value = 0});
     globals_.declare({"RETRY_EXC"}, {.value = 1});
-    globals_.declare({"FLUSHED"}, {.value = 2});
+    globals_.declare({"FLUSHED"}, {.value = kFlushedStatus});
   }
 
   void add(const Declaration& declaration) {

@@ -10,7 +10,7 @@ namespace {
 // The constants that are newer than the first release. They lie outside every scope, so a variant's own name
 // wins.
 const Symbol* newer_constant(const std::string& name) {
-  static const std::map<std::string, Symbol> kConstants = {{"RNR_EXC", {.value = 3}},
+  static const std::map<std::string, Symbol> kConstants = {{"RNR_EXC", {.value = kRefusedStatus}},
                                                            {"ACCESS", {.value = 4}}};
   const auto found = kConstants.find(name);
   return found == kConstants.end() ? nullptr : &found->second;

@@ -12,26 +12,6 @@
 namespace ringcheck::language {
 namespace {
 
-template <typename Visit>
-void for_each_variable_read(const Program& program, const Instruction& at, const Visit& visit) {
-  for_each_operand(at, [&](ExprId operand) {
-    for_each_part(program, operand, [&](const Expr& part) {
-      if (part.op == Op::kVar) visit(part.value);
-    });
-  });
-}
-
-// Like for_each_target, but a branch that the known variables settle has only one.
-template <typename Visit>
-void for_each_way(const Program& program, const Instruction& at, const KnownVariables& known,
-                  const Visit& visit) {
-  if (const auto truth = at.code == Code::kBranch ? known_value(program, at.value, known) : std::nullopt) {
-    visit(*truth != 0 ? at.next : at.other);
-  } else {
-    for_each_target(at, visit);
-  }
-}
-
 KnownVariables once_true(const Instruction& test) {
   return [result = test.variable](uint32_t variable) {
     return variable == result ? std::optional<int64_t>(1) : std::nullopt;
@@ -173,6 +153,26 @@ std::vector<bool> find_reactions(const Program& program, const Thread& thread,
     if (shows_error[pc]) mark_sequel(program, thread, shows_error, pc, reacts);
   }
   return reacts;
+}
+
+bool can_try_again(const Program& program, const Thread& thread, Pc poll) {
+  const Pick& pick = thread.code[poll].pick;
+  std::set<int64_t> pickers;
+  for_each_variable_read(program, thread.code[poll], [&](int64_t variable) { pickers.insert(variable); });
+  const KnownVariables known = [&](uint32_t variable) {
+    return variable == thread.code[poll].variable ? std::optional(kRefusedStatus) : std::nullopt;
+  };
+  std::set<Pc> seen = {poll};
+  for (std::vector<Pc> work = {thread.code[poll].next}; !work.empty();) {
+    const Pc pc = work.back();
+    work.pop_back();
+    const Instruction& at = thread.code[pc];
+    if (at.code == Code::kPost && std::ranges::find_first_of(at.pick.ids, pick.ids) != at.pick.ids.end())
+      return true;
+    if (pickers.contains(at.variable) || !seen.insert(pc).second) continue;
+    for_each_way(program, at, known, [&](Pc next) { work.push_back(next); });
+  }
+  return false;
 }
 
 void mark_joint_looks(const Program& program, Thread& thread, Pc test) {

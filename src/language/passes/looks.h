@@ -3,9 +3,30 @@
 
 #include <vector>
 
-#include "language/program.h"
+#include "language/evaluate.h"
+#include "language/traverse.h"
 
 namespace ringcheck::language {
+
+template <typename Visit>
+void for_each_variable_read(const Program& program, const Instruction& at, const Visit& visit) {
+  for_each_operand(at, [&](ExprId operand) {
+    for_each_part(program, operand, [&](const Expr& part) {
+      if (part.op == Op::kVar) visit(part.value);
+    });
+  });
+}
+
+// Like for_each_target, but a branch that the known variables settle has only one.
+template <typename Visit>
+void for_each_way(const Program& program, const Instruction& at, const KnownVariables& known,
+                  const Visit& visit) {
+  if (const auto truth = at.code == Code::kBranch ? known_value(program, at.value, known) : std::nullopt) {
+    visit(*truth != 0 ? at.next : at.other);
+  } else {
+    for_each_target(at, visit);
+  }
+}
 
 // By pc: the step can show an error, and the thread can act on that.
 std::vector<bool> find_looks(const Program& program, const Thread& thread);
@@ -15,6 +36,9 @@ std::vector<bool> find_looks(const Program& program, const Thread& thread);
 // orderly.
 std::vector<bool> find_reactions(const Program& program, const Thread& thread,
                                  const std::vector<bool>& looks);
+
+// Whether the thread can post on the same end again once the poll has shown a refusal.
+bool can_try_again(const Program& program, const Thread& thread, Pc poll);
 
 // Marks the looks that one condition takes once this test has shown an error.
 void mark_joint_looks(const Program& program, Thread& thread, Pc test);

@@ -5,13 +5,18 @@
 // a notice lies on the way, the thread may act on what another has seen, so each thread that can report an
 // error there counts too. If none plainly does, and the step is no answer to an error that its own thread
 // saw, any word may be the report, and all that could have told it anything count.
+//
+// A thread whose `quiet()` lies on the way to the step, or to such a word, is one of the step's timers.
 #include <algorithm>
 #include <array>
+#include <functional>
+#include <iterator>
 #include <map>
 #include <set>
 #include <utility>
 
 #include "language/flow_graph.h"
+#include "language/passes/drains.h"
 #include "language/passes/looks.h"
 #include "language/passes/passes.h"
 
@@ -20,14 +25,14 @@ namespace {
 
 bool breaks_connection(const Instruction& at) { return at.code == Code::kClose || at.code == Code::kReset; }
 
-// By queue pair: the protocol can make it fail by itself.
-std::vector<bool> find_breakable(const Program& program) {
+// By queue pair: the protocol can make it fail by itself. Refusals of the `retrying` ends are left out.
+std::vector<bool> find_breakable(const Program& program, const std::set<EndId>& retrying = {}) {
   std::vector<bool> breakable(program.queue_pairs.size());
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       for (const EndId end : is_on_end(at.code) ? at.pick.ids : std::vector<EndId>()) {
         if (breaks_connection(at) || at.post.key != kNone ||
-            (at.post.notice != kNone && program.queue_pair_of(end).rnr_fails)) {
+            (at.post.notice != kNone && program.queue_pair_of(end).rnr_fails && !retrying.contains(end))) {
           breakable[end / 2] = true;
         }
       }
@@ -49,13 +54,22 @@ void add_heard(const Program& program, const Instruction& at, Channels& heard) {
   }
 }
 
-bool tells(const Program& program, const Instruction& at, const Channels& heard) {
-  if (at.code != Code::kPost) {
-    return writes_word(at.code) && heard.contains(at.word.array);
+Channels told_by(const Program& program, const Instruction& at) {
+  if (at.code != Code::kPost) return writes_word(at.code) ? Channels{at.word.array} : Channels();
+  Channels told;
+  if (is_write(at.post.verb) || is_atomic(at.post.verb)) told.insert(at.post.remote.array);
+  for (const EndId end : at.pick.ids) {
+    if (at.post.notice != kNone) told.insert(program.arrays.size() + peer_of(end));
   }
-  const auto is_heard = [&](EndId end) { return heard.contains(program.arrays.size() + peer_of(end)); };
-  return ((is_write(at.post.verb) || is_atomic(at.post.verb)) && heard.contains(at.post.remote.array)) ||
-         (at.post.notice != kNone && std::ranges::any_of(at.pick.ids, is_heard));
+  return told;
+}
+
+bool overlap(const Channels& few, const Channels& many) {
+  return std::ranges::any_of(few, [&](size_t channel) { return many.contains(channel); });
+}
+
+bool tells(const Program& program, const Instruction& at, const Channels& heard) {
+  return overlap(told_by(program, at), heard);
 }
 
 // What can have led a thread to a step.
@@ -70,6 +84,7 @@ struct Grounds {
       only_times_out = only_times_out && pc != 0;
       for (const Pc earlier : before[pc]) {
         const Instruction& at = thread.code[earlier];
+        follows_silence |= at.code == Code::kQuiet;
         if (at.code == Code::kQuiet && is_in_arm(thread, earlier)) continue;
         // A test can only confirm what the thread was told just before, so the way goes on to the head of its
         // loop.
@@ -107,21 +122,24 @@ struct Grounds {
     return found;
   }
 
-  bool only_times_out = true;  // Each way to the step begins at a `when (quiet())`.
+  bool only_times_out = true;    // Each way to the step begins at a `when (quiet())`.
+  bool follows_silence = false;  // Some way has a `quiet()`.
   Channels heard;
 };
 
 class Witnesses {
  public:
-  explicit Witnesses(const Program& program) : program_(program) {
-    const std::vector<bool> breakable = find_breakable(program);
+  explicit Witnesses(const Program& program) : program_(program), breakable_(find_breakable(program)) {
     for (const Thread& thread : program.threads) {
       before_.push_back(predecessors(thread));
       std::vector<bool> looks = looks_.emplace_back(find_looks(program, thread));
       reacts_.push_back(find_reactions(program, thread, looks));
+      std::vector<bool> timers(looks.size());
+      for (Pc pc = 0; pc < looks.size(); ++pc) timers[pc] = thread.code[pc].code == Code::kQuiet;
+      is_timed_.push_back(find_reactions(program, thread, timers));
       for (Pc pc = 0; pc < looks.size(); ++pc) {
         looks[pc] = looks[pc] && std::ranges::any_of(thread.code[pc].pick.ids,
-                                                     [&](EndId end) { return breakable[end / 2]; });
+                                                     [&](EndId end) { return breakable_[end / 2]; });
       }
       may_know_.push_back(reached_from(thread, looks, [](Pc, Pc) { return true; }));
     }
@@ -138,7 +156,74 @@ class Witnesses {
     return {found.begin(), found.end()};
   }
 
+  std::vector<uint32_t> timers_of(uint32_t thread, Pc step) const {
+    const Grounds grounds(program_, program_.threads[thread], looks_[thread], before_[thread], step);
+    std::set<uint32_t> found;
+    if (grounds.follows_silence) found.insert(thread);
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (is_timed_[id][pc] && (id == thread ? pc == step : tells(program_, at, grounds.heard)))
+        found.insert(id);
+    });
+    return {found.begin(), found.end()};
+  }
+
+  // The queue pairs that the protocol can break, and on which an error, a timer or the news of one can make a
+  // thread post.
+  std::set<uint32_t> fallbacks() const {
+    std::vector<std::vector<bool>> answers = reacts_;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction&) {
+      if (is_timed_[id][pc]) answers[id][pc] = true;
+    });
+    while (spread_news(answers)) {
+    }
+    // Under `srd` a refusal breaks nothing, so where it is tried again it is routine.
+    std::set<EndId> retrying;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (at.code == Code::kPoll && looks_[id][pc] && can_try_again(program_, program_.threads[id], pc)) {
+        std::ranges::copy_if(at.pick.ids, std::inserter(retrying, retrying.end()),
+                             [&](EndId end) { return program_.queue_pair_of(end).is_srd(); });
+      }
+    });
+    const std::vector<bool> breakable = find_breakable(program_, retrying);
+    std::set<uint32_t> found;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (at.code != Code::kPost || !answers[id][pc]) return;
+      for (const EndId end : at.pick.ids) {
+        if (breakable[end / 2]) found.insert(end / 2);
+      }
+    });
+    return found;
+  }
+
  private:
+  void for_each_instruction(const std::function<void(uint32_t, Pc, const Instruction&)>& visit) const {
+    for (uint32_t id = 0; id < program_.threads.size(); ++id) {
+      Interruptible::end_if_stopped();
+      const std::vector<Instruction>& code = program_.threads[id].code;
+      for (Pc pc = 0; pc < code.size(); ++pc) visit(id, pc, code[pc]);
+    }
+  }
+
+  // Marks all that a thread does once it can have heard a marked instruction. Gives whether any is new.
+  bool spread_news(std::vector<std::vector<bool>>& marked) const {
+    Channels told;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (marked[id][pc]) told.merge(told_by(program_, at));
+    });
+    bool has_grown = false;
+    for_each_instruction([&](uint32_t id, Pc, const Instruction& at) {
+      Channels heard;
+      add_heard(program_, at, heard);
+      if (!overlap(heard, told)) return;
+      walk(program_.threads[id], at.next, [&](Pc pc) {
+        has_grown |= !marked[id][pc];
+        marked[id][pc] = true;
+        return true;
+      });
+    });
+    return has_grown;
+  }
+
   // The threads that can be heard after they have seen an error of the protocol.
   struct Tellers {
     std::set<uint32_t> reporting;  // They say so.
@@ -172,42 +257,73 @@ class Witnesses {
   }
 
   const Program& program_;
-  std::vector<std::vector<bool>> looks_;  // These three are by thread and pc.
+  std::vector<bool> breakable_;
+  std::vector<std::vector<bool>> looks_;  // These four are by thread and pc.
   std::vector<std::vector<bool>> reacts_;
+  std::vector<std::vector<bool>> is_timed_;  // It reacts to a `quiet()`.
   std::vector<std::vector<std::vector<Pc>>> before_;
   std::map<std::pair<uint32_t, Channels>, Tellers> tellers_;
   // By thread and pc: it can have seen an error that the protocol caused.
   std::vector<std::vector<bool>> may_know_;
 };
 
+void mark_looks(const Program& program, Thread& thread) {
+  const std::vector<bool> looks = find_looks(program, thread);
+  const std::vector<bool> breakable = find_breakable(program);
+  const auto can_fail = [&](EndId end) { return breakable[end / 2] || !program.queue_pair_of(end).reliable; };
+  const UsesOfClosedEnds closed = find_uses_of_closed_ends(program, thread);
+  for (Pc pc = 0; pc < looks.size(); ++pc) {
+    Instruction& at = thread.code[pc];
+    const bool is_ordered =
+        at.code == Code::kQuiet || (looks[pc] && std::ranges::any_of(at.pick.ids, can_fail));
+    at.sees_errors = (thread.is_witness && looks[pc]) || (program.orders_errors && is_ordered);
+    at.drains = closed.drains[pc];
+    at.reuses = closed.reuses[pc];
+  }
+  for (Pc pc = 0; pc < looks.size(); ++pc) {
+    if (thread.is_witness && looks[pc] && thread.code[pc].code != Code::kPoll)
+      mark_joint_looks(program, thread, pc);
+  }
+}
+
+// All threads that see or cause errors write the one order of them.
+void let_all_hear(Program& program) {
+  const auto takes_part = [](const Thread& thread) {
+    return std::ranges::any_of(thread.code, [](const Instruction& at) {
+      return at.sees_errors || breaks_connection(at) || !at.timers.empty();
+    });
+  };
+  if (std::ranges::count_if(program.threads, takes_part) < 2) return;
+  for (Thread& thread : program.threads) thread.is_heard = true;
+}
+
 }  // namespace
 
 void find_witnesses(Program& program) {
   if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;
   Witnesses witnesses(program);
+  const std::set<uint32_t> fallbacks = witnesses.fallbacks();
   const auto name_for = [&](const auto& is_judged) {
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
       walk(program.threads[id], 0, [&](Pc pc) {
         Instruction& at = program.threads[id].code[pc];
         if (is_judged(at)) at.witnesses = witnesses.of(id, pc);
+        if (is_judged(at) && !fallbacks.empty()) at.timers = witnesses.timers_of(id, pc);
         for (const uint32_t witness : at.witnesses) {
           program.tracks_blame = program.threads[witness].is_witness = true;
           program.threads[witness].is_heard |= witness != id;
         }
+        for (const uint32_t timer : at.timers) program.tracks_blame = program.threads[timer].is_timer = true;
         return !always_fails(program, at);
       });
     }
   };
   name_for([](const Instruction& at) { return at.code == Code::kAbort; });
-  if (program.tracks_blame) name_for(breaks_connection);
-  for (Thread& thread : program.threads) {
-    const std::vector<bool> looks = find_looks(program, thread);
-    for (Pc pc = 0; pc < looks.size(); ++pc) thread.code[pc].sees_errors = thread.is_witness && looks[pc];
-    for (Pc pc = 0; pc < looks.size(); ++pc) {
-      if (thread.code[pc].sees_errors && thread.code[pc].code != Code::kPoll)
-        mark_joint_looks(program, thread, pc);
-    }
-  }
+  if (!program.tracks_blame) return;
+  name_for(breaks_connection);
+  for (const uint32_t pair : fallbacks) program.orders_errors = program.queue_pairs[pair].is_fallback = true;
+  for (Thread& thread : program.threads) mark_looks(program, thread);
+  if (program.orders_errors) let_all_hear(program);
 }
 
 }  // namespace ringcheck::language

@@ -14,9 +14,48 @@ uint32_t blamed_witness(const State& state, const Instruction& at) {
   return found == at.witnesses.end() ? kNone : *found;
 }
 
+bool has_waited_in_vain(const State& state, const Instruction& at) {
+  return std::ranges::any_of(at.timers,
+                             [&](uint32_t thread) { return state.threads[thread].waited_in_vain; });
+}
+
+uint8_t sighting_of(const State& state, EndId end) {
+  return state.sightings.empty() ? uint8_t{kUnseenError} : state.sightings[end / 2];
+}
+
+void sight_fault(const Move& move, EndId end) {
+  std::vector<uint8_t>& sightings = move.state.sightings;
+  if (sighting_of(move.state, end) != kUnseenError) return;
+  for (uint32_t pair = 0; pair < sightings.size(); ++pair) {
+    if (sightings[pair] == kUnseenError && fail_together(move.program, pair, end / 2))
+      sightings[pair] = kFreshFault;
+  }
+  for (ThreadState& thread : move.state.threads) thread.waited_in_vain = false;
+}
+
+// One that `lasts` can be seen again. A refusal under `srd` does only until it is polled.
+void sight_mistake(const Move& move, EndId end, bool lasts) {
+  State& state = move.state;
+  if (!move.program.queue_pair_of(end).is_fallback || state.ends[end].retired) return;
+  if (lasts && std::exchange(state.sightings[end / 2], kSpentError) == kSpentError) return;
+  std::ranges::replace(state.sightings, uint8_t{kFreshFault}, uint8_t{kSpentError});
+}
+
+// A `close` that answers a fault is as old as that, and no news to its thread.
+void note_close(State& state, uint32_t thread, EndId id, bool had_failed) {
+  EndState& end = state.ends[id];
+  const bool retires = !had_failed && sighting_of(state, id) == kUnseenError;
+  end.retired |= retires;
+  if (end.own_error) return;
+  if (retires && !state.sightings.empty()) state.sightings[id / 2] = kFreshFault;
+  if (!state.threads[thread].known_faults.empty()) state.threads[thread].known_faults[id] = 1;
+}
+
 // A queue pair that is connected again keeps only the causes of the errors that it still has.
 void note_reset(State& state, EndId id, bool is_own) {
   EndState& end = state.ends[id];
+  end.retired = false;
+  if (!end.rejoining && !state.sightings.empty()) state.sightings[id / 2] = kUnseenError;
   end.own_error |= is_own && !end.error;
   for (const EndId each : {id, peer_of(id)}) {
     state.ends[each].own_error &= end.rejoining || state.ends[each].error;
@@ -34,11 +73,11 @@ ErrorCauses::ErrorCauses(const Move& move, Step step) : actor_(step.actor) {
   for (const EndState& end : state.ends) had_failed_.push_back(end.has_failed());
   if (step.kind == StepKind::kThread) {
     const Instruction& at = move.fabric.instruction(state, step.actor);
-    is_own_ = !state.fault_fired || blamed_witness(state, at) != kNone;
+    is_own_ = !state.fault_fired || blamed_witness(state, at) != kNone || has_waited_in_vain(state, at);
     follows_peer_ = true;
     reset_ = at.code == Code::kReset ? move.fabric.picked(state, step) : kNone;
-    if (at.code == Code::kClose && move.program.threads[actor_].is_witness)
-      closed_ = move.fabric.picked(state, step);
+    closed_ = at.code == Code::kClose ? move.fabric.picked(state, step) : kNone;
+    reused_ = at.reuses ? move.fabric.picked(state, step) : kNone;
   } else if (step.kind == StepKind::kTimeOut) {
     // To use a new connection before the peer has joined it is a mistake, whatever broke the old one.
     const EndState& end = state.ends[step.actor];
@@ -56,21 +95,45 @@ void ErrorCauses::note(State& state) const {
     }
   }
   if (reset_ != kNone) note_reset(state, reset_, is_own_);
-  // It is no news to a thread that what it has closed is in error.
-  if (closed_ != kNone && !state.ends[closed_].own_error) state.threads[actor_].known_faults[closed_] = 1;
+  if (closed_ != kNone) note_close(state, actor_, closed_, had_failed_[closed_]);
+  if (reused_ != kNone) state.ends[reused_].own_error |= std::exchange(state.ends[reused_].retired, false);
 }
 
-// A fault that the thread has seen before is not the last thing that went wrong. Under `srd`, each request
-// that times out is an error of its own.
+// A fault that is spent, or that the thread has seen before, is not the last thing that went wrong.
 void see_error(const Move& move, uint32_t thread, const Instruction& at, EndId end, Status status) {
+  if (at.drains && status == Status::kFlushed && move.state.ends[end].retired) return;
+  const bool is_own = status == Status::kRnrExceeded || move.state.ends[end].own_error;
+  const bool is_witness = move.program.threads[thread].is_witness;
   ThreadState& self = move.state.threads[thread];
-  if (status == Status::kRnrExceeded || move.state.ends[end].own_error) {
-    self.blamed = true;
-    return;
+  if (is_own) {
+    self.blamed = is_witness;
+    return sight_mistake(move, end, move.state.ends[end].own_error);
   }
-  const bool is_known = std::exchange(self.known_faults[end], 1) != 0;
-  const bool is_news = !is_known || (status == Status::kRetryExceeded && fails_alone(move.program, end));
+  sight_fault(move, end);
+  if (!is_witness) return;
+  const bool is_old =
+      std::exchange(self.known_faults[end], 1) != 0 || sighting_of(move.state, end) == kSpentError;
+  const bool is_news = !is_old || (status == Status::kRetryExceeded && times_out_anew(move.program, end));
   self.blamed &= !is_news || at.is_joint_look;
+}
+
+// Of the errors that nobody has seen yet, the faults count as the later ones.
+void see_silence(const Move& move, uint32_t thread) {
+  State& state = move.state;
+  for (EndId id = 0; id < state.ends.size(); ++id) {
+    const EndState& end = state.ends[id];
+    if ((end.has_failed() && end.own_error) ||
+        (move.program.queue_pair_of(id).is_srd() &&
+         std::ranges::count(end.completions, Status::kRnrExceeded, &Completion::status) != 0)) {
+      sight_mistake(move, id, true);
+    }
+  }
+  for (EndId id = 0; id < state.ends.size(); ++id) {
+    if (state.ends[id].has_failed() && !state.ends[id].own_error) sight_fault(move, id);
+  }
+  const auto has = [&](uint8_t sighting) { return std::ranges::count(state.sightings, sighting) != 0; };
+  state.threads[thread].waited_in_vain =
+      move.program.threads[thread].is_timer && has(kSpentError) && !has(kFreshFault);
 }
 
 std::optional<std::string> lack_of_excuse(const Program& program, const State& state, uint32_t thread) {
@@ -81,6 +144,9 @@ std::optional<std::string> lack_of_excuse(const Program& program, const State& s
   }
   if (std::ranges::none_of(state.ends, &EndState::has_failed)) return "no queue pair is in error";
   if (!state.fault_fired) return "no fault has fired";
+  if (has_waited_in_vain(state, at)) {
+    return "the last error before `quiet()` came from the protocol, and not from a fault";
+  }
   return std::nullopt;
 }
 

@@ -89,6 +89,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .loss = program_.loss,
            .link_failures = program_.link_failures,
            .nic_failures = program_.nic_failures,
+           .sightings = std::vector<uint8_t>(program_.orders_errors ? program_.queue_pairs.size() : 0),
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
   state.keys.resize(program_.regions.size());
   state.completion_orders.resize(program_.old.fewer_orders ? program_.completion_queues.size() : 0);

@@ -70,9 +70,9 @@ class ThreadRun {
       run_locals();
     }
     // A test that makes its guard fail leaves the thread as it was.
-    if (failed_end_ != kNone && !(at.in_guard && move_.outcome.retried)) {
-      see_error(move_, index_, at, failed_end_, Status::kFlushed);
-    }
+    if (!at.sees_errors || (at.in_guard && move_.outcome.retried)) return;
+    if (failed_end_ != kNone) see_error(move_, index_, at, failed_end_, Status::kFlushed);
+    if (at.code == Code::kQuiet) see_silence(move_, index_);
   }
 
   void run_locals() {
