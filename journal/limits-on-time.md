@@ -25,4 +25,15 @@ A job that has found a violation and is walking back goes on past its limit. The
 | The job that has run least borrows first | Tried. With a backlog of long jobs, a new one of 13 s or 60 s waited for each of them to have its first seconds, and missed the placement test's bound of three times its length. |
 | The newest borrow as before, and so does the oldest that has not had 20 s | Chosen. |
 | Order the line by time used | Not tried. Every newcomer would stop a long job, which might then never end. |
-| Turns of ten minutes, doubling, that end only if another has waited as long | Chosen, for jobs too long to borrow. A job is set aside at most six times in ten hours. |
+| Turns of half an hour, doubling, that end only if another has waited as long | Chosen, for jobs too long to borrow. A job is set aside at most five times in ten hours. |
+
+What each costs, as modelled seconds from `night_model 0.15 NIGHT`:
+
+| | `backlog` | `rings-backlog` |
+|---|---|---|
+| Neither | 6,125 | 1,541 |
+| Only turns, of ten minutes, which was my first guess | 6,409 | 1,541 |
+| Only the 20 s for each job | 6,507 | 1,574 |
+| That, and turns of ten minutes | 6,694 | 1,574 |
+| That, and turns of half an hour (chosen) | 6,507 | 1,574 |
+| The same, but no 20 s for a job that is forecast to be long | 6,507 | 1,569 |

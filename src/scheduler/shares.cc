@@ -17,7 +17,7 @@ constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 100;
 constexpr uint32_t kWorkersPerBorrower = 8;
 constexpr int64_t kAssuredLoanMs = 20'000;
-constexpr int64_t kFirstTurnMs = 600'000;
+constexpr int64_t kFirstTurnMs = 1'800'000;
 
 // Each user's first job, then each user's second, and so on. `turns` are those that users have had already.
 std::vector<JobEntry*> in_turn(const std::vector<JobEntry*>& jobs,

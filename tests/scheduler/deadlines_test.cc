@@ -98,7 +98,7 @@ TEST(HopelessJobs, TakeTurnsWithLongOnesAndLoseNoWork) {
   const JobId hopeless = fleet.submit({.states = 1e7, .levels = 1e4, .states_per_second = 2000});
   fleet.run_for(20);
   const JobId longer = fleet.submit({.states = 3e7, .states_per_second = 1e5});
-  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[longer].result == "safe"; }, 1200));
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[longer].result == "safe"; }, 2400));
   EXPECT_FALSE(fleet.searches[hopeless].result);
   ASSERT_TRUE(fleet.finish(10'000));
   EXPECT_EQ(fleet.searches[hopeless].result, "safe");
