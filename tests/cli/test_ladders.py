@@ -23,14 +23,16 @@ def test_it_passes_only_if_the_size_that_was_asked_for_is_proved(sizes, status):
 
 
 def test_each_combination_is_one_case_of_a_report(tmp_path):
-    job = {"file": str(RING), "grow": {"SLOTS": {"from": 1, "to": 2}}, "params": {"MESSAGES": [2, "3 * SLOTS"]}}
+    job = {"file": str(RING), "grow": {"SLOTS": {"from": 1, "to": 2}},
+           "params": {"MESSAGES": [2, "3 * SLOTS"]}}
     (tmp_path / "m.json").write_text(json.dumps({"jobs": [job]}))
     junit = run("check", tmp_path / "m.json", "--junit", "-", status=0).stdout
     assert junit.count("<testcase") == junit.count("proved for SLOTS=1 and 2") == 2
 
 
 @pytest.mark.parametrize("arguments, error", [
-    (["--grow=SLOTS=4..1"], "not a rising range"), (["--grow=SLOTS=1..4", "-DSLOTS=2"], "both grow and be set"),
+    (["--grow=SLOTS=4..1"], "not a rising range"),
+    (["--grow=SLOTS=1..4", "-DSLOTS=2"], "both grow and be set"),
     (["--grow=SLOTS=1..4", "-DMESSAGES=SLOTS/0"], "must give a whole number"),
     (["--grow=SLOT=1..4"], "unknown parameter")])
 def test_a_bad_ladder_is_refused(arguments, error):

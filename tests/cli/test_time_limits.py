@@ -1,4 +1,4 @@
-"""Limits on time, for searches that would take far longer than any test. None depends on a machine's speed."""
+"""Limits on time, for searches that would take far longer than any test."""
 import json
 
 import pytest
@@ -25,7 +25,8 @@ def test_the_reference_checker_heeds_it_too():
 
 
 def test_the_first_trace_ends_the_search(tmp_path):
-    [result] = run_json("check", *HOPELESS, "-DSETTLE=0", "--trace=first", "--trace-out", tmp_path / "t", status=1)
+    [result] = run_json("check", *HOPELESS, "-DSETTLE=0", "--trace=first", "--trace-out", tmp_path / "t",
+                        status=1)
     assert (result["cause"], result["violation"]["minimal"]) == ("first_trace", False)
     run("replay", tmp_path / "t", status=1)
 

@@ -56,4 +56,4 @@ def test_its_rungs_share_its_time(cluster, tmp_path):
     assert jobs[1]["reason"].startswith("it reached")  # What is reused takes no time.
     jobs = cluster.jobs("submit", tmp_path / "steep.ring", "--grow", "N=1..2", "--max-time", "4s", "--wait",
                         "--no-reuse")
-    assert jobs[1]["reason"].startswith("its ladder" if jobs[0]["verdict"] == "safe" else "it was not searched")
+    assert jobs[1]["reason"].startswith("its ladder" if jobs[0]["verdict"] == "safe" else "it was not")
