@@ -185,7 +185,7 @@ class LateLoads {
   std::span<const Instruction> rest_of(const Item& item) const {
     return std::span(code_).subspan(item.pc, item.last - item.pc + 1);
   }
-  Cell cell(const Instruction& at) const { return cell_of(program_, thread_, at); }
+  Touched cell(const Instruction& at) const { return cell_of(program_, thread_, at); }
   std::vector<uint32_t> scalars(const Instruction& at) const { return scalars_read(program_, thread_, at); }
 
   bool has_late_load(const Item& item) const {
@@ -212,7 +212,7 @@ class LateLoads {
     return found;
   }
 
-  bool may_clash(const Item& item, const Cell& touched) const {
+  bool may_clash(const Item& item, const Touched& touched) const {
     return std::ranges::any_of(
         rest_of(item), [&](const Instruction& at) { return clash(program_, cell(at), touched) != false; });
   }
@@ -392,7 +392,7 @@ class LateLoads {
     // A post writes what `has_room` reads.
     for (size_t index = 0; at.code == kPost && index < place.backlog.items().size(); ++index) {
       const Item& item = place.backlog.items()[index];
-      const Cell room = tested_cell(program_, kHasRoom, at);
+      const Touched room = tested_cell(program_, kHasRoom, at);
       if (may_clash(item, room)) {
         return wait_for(place, index,
                         item.is_selection || clash(program_, cell(code_[item.pc]), room) != true);
@@ -490,7 +490,7 @@ class LateLoads {
     const Location where = code_[place.backlog.items()[index].pc].where;
     const auto index_of = [&](size_t each) {
       const Item& item = place.backlog.items()[each];
-      const Cell touched = cell(code_[item.pc]);
+      const Touched touched = cell(code_[item.pc]);
       const ExprId first = out_.constant(touched.first, where);
       return touched.index == kNone ? first
                                     : out_.add({.op = Op::kAdd,

@@ -8,7 +8,7 @@
 namespace ringcheck::language {
 
 // The queue pairs of a pick follow each other, and the first end of a completion queue stands for it.
-Cell tested_cell(const Program& program, Code test, const Instruction& at) {
+Touched tested_cell(const Program& program, Code test, const Instruction& at) {
   return {.is_word = true,
           .array = static_cast<uint32_t>(program.arrays.size()) + static_cast<uint32_t>(test),
           .index = at.pick.index,
@@ -16,7 +16,7 @@ Cell tested_cell(const Program& program, Code test, const Instruction& at) {
           .count = at.pick.index == kNone ? 1 : static_cast<uint32_t>(at.pick.ids.size())};
 }
 
-Cell cell_of(const Program& program, const Thread& thread, const Instruction& at) {
+Touched cell_of(const Program& program, const Thread& thread, const Instruction& at) {
   if (is_test(at.code)) {
     return tested_cell(program, at.code, at);
   }
@@ -30,11 +30,12 @@ Cell cell_of(const Program& program, const Thread& thread, const Instruction& at
     return {false, at.variable, at.index, true};
   }
   const Expr& value = program.exprs[at.value];
-  return value.op == Op::kVar && value.a != kNone ? Cell{false, static_cast<uint32_t>(value.value), value.a}
-                                                  : Cell{};
+  return value.op == Op::kVar && value.a != kNone
+             ? Touched{false, static_cast<uint32_t>(value.value), value.a}
+             : Touched{};
 }
 
-std::optional<bool> clash(const Program& program, const Cell& a, const Cell& b) {
+std::optional<bool> clash(const Program& program, const Touched& a, const Touched& b) {
   // Others can write a word between two loads, so those keep their order too.
   if (a.array == kNone || a.array != b.array || a.is_word != b.is_word ||
       !(a.is_word || a.is_written || b.is_written) || a.first >= b.first + b.count ||

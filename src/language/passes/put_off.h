@@ -18,7 +18,7 @@ namespace ringcheck::language {
 
 // The word, or the element of an array variable, that an instruction touches. Each kind of test reads an
 // array of words of its own, with one for each queue pair.
-struct Cell {
+struct Touched {
   bool is_word = false;
   uint32_t array = kNone;  // kNone if it touches none.
   ExprId index = kNone;    // kNone for a single word, or for every element.
@@ -29,11 +29,11 @@ struct Cell {
 };
 
 // What that kind of test would read on the ends that `at` names.
-Cell tested_cell(const Program& program, Code test, const Instruction& at);
+Touched tested_cell(const Program& program, Code test, const Instruction& at);
 
-Cell cell_of(const Program& program, const Thread& thread, const Instruction& at);
+Touched cell_of(const Program& program, const Thread& thread, const Instruction& at);
 // Whether steps on the two must keep their order. Nothing, if only a run can tell.
-std::optional<bool> clash(const Program& program, const Cell& a, const Cell& b);
+std::optional<bool> clash(const Program& program, const Touched& a, const Touched& b);
 
 std::vector<uint32_t> scalars_read(const Program& program, const Thread& thread, const Instruction& at);
 

@@ -73,7 +73,7 @@ bool Surroundings::is_seen_store(const Instruction& at) const {
 }
 
 bool Surroundings::store_can_pass(Pc load) const {
-  const Cell word = cell_of(program_, self_, self_.code[load]);
+  const Touched word = cell_of(program_, self_, self_.code[load]);
   bool found = false;
   walk(self_, load, [&](Pc pc) {
     const Instruction& at = self_.code[pc];
