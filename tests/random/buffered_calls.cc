@@ -59,7 +59,7 @@ Variant random_buffered_calls(uint64_t seed) {
                    "frees = ack;", "notice = early;", "placement = any;"});
   CallScene scene{.polls = dice.chance(45), .is_rc = !kind.starts_with("transport")};
   scene.has_pool = !scene.polls && dice.chance(20);
-  scene.queue = scene.polls && dice.chance(25) ? "c" : "q";
+  scene.queue = std::string(scene.polls && dice.chance(25) ? "c" : "q");
   const std::string text = fill(
       "fabric { $1 }\n"
       "host a { mem x: mod 4; mem y: mod 4; mem z: mod 4; mem own: mod 4; mem first: 0..4; mem second: "
