@@ -8,7 +8,7 @@
 // expect with VIA=1 BEFORE=1: safe
 // expect with VIA=1 BEFORE=1 SENDS=2: violation assertion
 // expect with USED=true: violation assertion
-// expect with USED=true BEFORE=1: safe
+// expect with USED=true BEFORE=1 fabric.late_receives.link=1 fabric.stores=8: safe
 param BEFORE = 0;    // How many of the two receives come before the message.
 param SENDS = 1;     // How many the sender counts on.
 param VIA = 0;       // The message goes by RC, or by `srd`.
