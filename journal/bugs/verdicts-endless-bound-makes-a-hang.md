@@ -27,6 +27,7 @@ That cost a hang beside a heartbeat up to 2 s, and still missed a way out that n
 The same reading showed a second guess. If a hang's states passed 16 MiB, seeded runs stood in for the rest in telling whether a bound waits. Such a hang is now listed whole, unless loose runs settle it.
 
 Tests: `tests/cli/test_hangs_with_any_room.py`. Its variants with a long way out were `stuck`.
+A tester (a model) held loose runs against random real ones, from 72,783 quiet states of 4,000 variants, and found no place that they miss. Each of 13 planted bugs showed within 260 seeds.
 
 **What it costs.** Loose runs know no order. A true hang that rests on the order of values which keep changing, and in which an endless bound waits, is `incomplete` until that bound is stated.
 To measure that, 123 true hangs of the test variants each got a heartbeat that their first process reads. 115 stayed violations, six became `incomplete`, one took over 15 s, and one did so before too.

@@ -7,6 +7,7 @@
 #include "job/loose_runs.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "job/loose_fabric.h"
@@ -24,22 +25,30 @@ constexpr uint64_t kBytesOfLoosePlace = 64;  // Besides its variables.
 
 class LooseRuns {
  public:
-  LooseRuns(const Fabric& fabric, const State& start, uint32_t goal)
-      : fabric_(fabric), program_(fabric.program()), start_(start), goal_(goal), state_(start) {}
+  LooseRuns(const Fabric& fabric, const State& start, uint32_t goal, PlaceVisitor visit = {})
+      : fabric_(fabric),
+        program_(fabric.program()),
+        start_(start),
+        goal_(goal),
+        visit_(std::move(visit)),
+        state_(start) {}
 
   Outlook run(const std::vector<uint32_t>& threads) {
-    for (uint64_t facts = UINT64_MAX; facts != loose_.facts() && outlook_ != Outlook::kProgress;) {
+    for (uint64_t facts = UINT64_MAX; facts != loose_.facts() && goes_on();) {
       facts = loose_.facts();
       loose_.resume_waiting_requests();
       for (const uint32_t thread : threads) run_thread(thread);
     }
-    return outlook_;
+    return has_given_up_ ? Outlook::kProgress : outlook_;
   }
+
+  bool has_given_up() const { return has_given_up_; }
 
  private:
   using Place = std::pair<Pc, std::vector<int64_t>>;
 
   ThreadState& self() { return state_.threads[thread_]; }
+  bool goes_on() const { return !has_given_up_ && (visit_ || outlook_ != Outlook::kProgress); }
   void may_come_to(Outlook outlook) { outlook_ = std::max(outlook_, outlook); }
 
   void run_thread(uint32_t thread) {
@@ -48,9 +57,10 @@ class LooseRuns {
     seen_.clear();
     self() = start_.threads[thread];
     go_to(self().pc);
-    while (!open_.empty() && outlook_ != Outlook::kProgress) {
+    while (!open_.empty() && goes_on()) {
       std::tie(self().pc, self().variables) = *open_.back();
       open_.pop_back();
+      has_given_up_ = visit_ && !visit_(thread, self());
       run(fabric_.instruction(state_, thread));
     }
     open_.clear();
@@ -59,8 +69,8 @@ class LooseRuns {
 
   void go_to(Pc pc) {
     const uint64_t bytes = seen_.size() * (kBytesOfLoosePlace + sizeof(int64_t) * self().variables.size());
-    if (++work_ + loose_.work() > kMostLooseWork || bytes > kMostLooseBytes)
-      return may_come_to(Outlook::kProgress);
+    has_given_up_ |= ++work_ + loose_.work() > kMostLooseWork || bytes > kMostLooseBytes;
+    if (has_given_up_) return;
     Place place(pc, self().variables);
     const std::vector<Variable>& variables = program_.threads[thread_].variables;
     for (uint32_t id = 0; id < variables.size(); ++id) {
@@ -94,7 +104,7 @@ class LooseRuns {
       case kAssign: case kEvaluate: case kBranch: case kAssert: return compute(at);
       case kFail: return;
       case kProgress: case kEnd: return serve_goals(at);
-      case kDeliver: return may_come_to(Outlook::kProgress);
+      case kDeliver: may_come_to(Outlook::kProgress); break;
       case kAbort: case kCut: return end_run();
       case kLoad: case kCpuFetchAdd: case kCpuCompareSwap: case kAcquire: return load(at);
       case kPost: return post(at);
@@ -198,7 +208,7 @@ class LooseRuns {
 
   void pick_any(const Instruction& at) {
     const int64_t last = operand(at.last);
-    for (int64_t value = operand(at.value); outlook_ != Outlook::kProgress; ++value) {
+    for (int64_t value = operand(at.value); goes_on(); ++value) {
       give(at, value);
       if (value == last) return;
     }
@@ -208,12 +218,14 @@ class LooseRuns {
   const Program& program_;
   const State& start_;
   const uint32_t goal_;
+  const PlaceVisitor visit_;
   LooseFabric loose_{program_, start_};
   State state_;  // The start, but for the place of the thread that runs.
   uint32_t thread_ = 0;
   std::set<Place> seen_;
   std::vector<const Place*> open_;
   uint64_t work_ = 0;
+  bool has_given_up_ = false;
   Outlook outlook_ = Outlook::kNothing;
 };
 
@@ -222,6 +234,14 @@ class LooseRuns {
 Outlook outlook_with_any_room(const Fabric& fabric, const State& start, const std::vector<uint32_t>& threads,
                               uint32_t goal) {
   return LooseRuns(fabric, start, goal).run(threads);
+}
+
+bool visit_loose_places(const Fabric& fabric, const State& start, const PlaceVisitor& visit) {
+  std::vector<uint32_t> threads(start.threads.size());
+  std::iota(threads.begin(), threads.end(), 0);
+  LooseRuns runs(fabric, start, kAnyGoal, visit);
+  runs.run(threads);
+  return !runs.has_given_up();
 }
 
 }  // namespace ringcheck

@@ -1,1 +1,8 @@
-ringcheck_test(job THREADED rc_job rc_reference rc_generator SHARDS 2)
+add_library(rc_loose_comparison STATIC loose_comparison.cc)
+target_include_directories(rc_loose_comparison PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rc_loose_comparison PUBLIC rc_job rc_reference rc_generator rc_expectations)
+
+ringcheck_test(job THREADED rc_loose_comparison SHARDS 2)
+
+add_executable(compare_loose_runs compare_loose_runs.cc)
+target_link_libraries(compare_loose_runs PRIVATE rc_loose_comparison)
