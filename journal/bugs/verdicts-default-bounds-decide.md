@@ -19,9 +19,12 @@ Found by testers who did not write the code (models). [The decision](../default-
 |---|---|
 | Freeze only the end that asks | Mends the first case, and leaves the sender that awaits `has_room` itself. |
 | Double it, like the others | Misses a batch that fails with exactly 5, 6 or 7 posts, since room takes the runs with a "no" away. Refused notices were doubled, and had that very hole: a sender that fails at its seventh refused send was `safe`. |
-| Every mix of sizes | 3 sizes on 8 queue pairs are 6,561 searches. Not built. |
-| **Each size from 4 up, all visible bounds in step** | One search a size. It covers each value of one line in `fabric { }`. |
+| Each size from 4 up, all visible bounds in step | Built first. One search a size, but a bug that needs 6 places on one queue pair and 4 on another was `safe`. |
+| **Every mix, where only a queue that was full grows** | Two queue pairs with three sizes each take 9 searches, not 3. Eight would take 6,561, so [256 is the limit](verdicts-new-too-many-mixes-of-sizes.md). |
+
+A tester (a model) built the last, and mended two more faults of the first. A size that an endless bound or a failed proof had left undecided was forgotten once a larger one was safe.
+And the result had only the coverage of the largest size, so the code behind a "no" of `has_room` was said to be never reached.
 
 Tests: `tests/cli/test_visible_bounds.py`. An endless sender that polls only when it has no room is now `incomplete` until it states `depth`.
 
-**What is left.** Visible bounds of unlike sizes, or below 4, are tried only if they are stated. `stores` and a send queue end at 255.
+**What is left.** Visible bounds below 4 are tried only if they are stated. `stores` and a send queue end at 255.

@@ -122,16 +122,24 @@ bool is_endless(const Program& written, const std::string& name) {
     const std::optional<Program> fixed = program_at_length(written, kLongLength);
     return !fixed || is_endless(*fixed, name);
   }
-  // The other defaults have as much room, so that none of them holds the run back.
+  const auto fills_with = [&](const Bounds& room) {
+    const Program program = with_bounds(written, room);
+    const Fabric fabric(program);
+    State start;
+    return fabric.start(start).ok() &&
+           std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
+             return bound.name == name && some_run_fills(fabric, start, bound);
+           });
+  };
+  // The other defaults have as much room, so that none of them holds the run back. But a run may need to see
+  // one full.
   Bounds most;
-  for (const DefaultBound& bound : default_bounds(written, written)) most[bound.name] = most_of(bound.name);
-  const Program program = with_bounds(written, most);
-  const Fabric fabric(program);
-  State start;
-  return fabric.start(start).ok() &&
-         std::ranges::any_of(default_bounds(written, program), [&](const DefaultBound& bound) {
-           return bound.name == name && some_run_fills(fabric, start, bound);
-         });
+  Bounds unseen;
+  for (const DefaultBound& bound : default_bounds(written, written)) {
+    most[bound.name] = most_of(bound.name);
+    if (!bound.is_visible || bound.name == name) unseen[bound.name] = most_of(bound.name);
+  }
+  return fills_with(most) || (unseen != most && fills_with(unseen));
 }
 
 }  // namespace ringcheck

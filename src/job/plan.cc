@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "base/build_id.h"
@@ -46,6 +47,16 @@ void cast_doubt(JobVerdict& verdict, Violated::Doubt doubt) {
   for (Violated& violation : verdict.violations) {
     if (violation.doubt == Violated::kNoDoubt) violation.doubt = doubt;
   }
+}
+
+// A default that was full is left out, since another mix has more room there.
+std::vector<uint8_t> reached_by_all_mixes(const Program& written, const JobVerdict& last,
+                                          const std::vector<uint8_t>& earlier) {
+  std::vector<uint8_t> reached = last.outcome.coverage;
+  if (earlier.size() == reached.size())
+    std::ranges::transform(reached, earlier, reached.begin(), std::bit_or());
+  for (const DefaultBound& bound : default_bounds(written, *last.program)) reached.at(bound.point) = 0;
+  return reached;
 }
 
 JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& found) {
@@ -332,18 +343,25 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
   }
-  if (!open.empty() && (verdict.is(Verdict::kSafe) || cause == Cause::kNoProof)) {
+  const bool is_safe = verdict.is(Verdict::kSafe);
+  if (open.empty() ? is_safe && !next.room.mixes.due.empty() : is_safe || cause == Cause::kNoProof) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
-    if (next.phase == Phase::kLastResort || !next.room.raise(due_, open, errands))
+    if (next.phase == Phase::kLastResort || !next.room.raise_after_round(due_, is_safe, open, errands))
       return undecided(std::move(verdict), open.waiting);
     if (open.late_receives.empty()) next.waiting = open.waiting;
+    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes)
+      next.reached = reached_by_all_mixes(*due_.written, verdict, next.reached);
     return go_on(next);
   }
-  if (!verdict.is(Verdict::kSafe)) return verdict;
+  if (!is_safe) return verdict;
+  if (!next.room.skipped.empty()) return undecided(std::move(verdict), next.room.skipped);
   if (options_.second_search) verdict = after_second_search(std::move(verdict));
   if (!verdict.is(Verdict::kSafe)) return verdict;
   if (chosen_) return *chosen_;
+  if (!next.reached.empty())
+    verdict.outcome.coverage = reached_by_all_mixes(*due_.written, verdict, next.reached);
   if (ends.speaks_for_larger) verdict.larger = try_larger_bounds(*job_, verdict, errands);
+  for (LargerSearch& larger : verdict.larger) larger.clears &= next.reached.empty();  // It had only one mix.
   return verdict;
 }
 

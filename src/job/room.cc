@@ -23,7 +23,8 @@ void ask_if_endless(Room& room, const Search& search, const std::string& bound, 
     answers[bound] = errands.is_endless(search.written->variant, bound);
 }
 
-// They keep in step, so that each size is tried that one line in `fabric { }` could give them.
+// Where only a violation is sought they keep in step, so that each size is tried that one line in `fabric {
+// }` could give them.
 std::optional<Bounds> with_visible_at(const Search& search, Bounds raised, uint32_t size) {
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
     if (bound.is_visible && bound.value < size) raised[bound.name] = std::max(raised[bound.name], size);
@@ -92,6 +93,24 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   }
   endless_raises += raises_endless ? 1 : 0;
   return true;
+}
+
+bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands) {
+  const auto is_seen = [&](const auto& bound) { return is_visible(*search.written, bound.first); };
+  if (!needs.late_receives.empty() || (!needs.empty() && std::ranges::none_of(needs.waiting, is_seen)))
+    return raise(search, needs, errands);
+  for (const auto& bound : needs.waiting) {
+    ask_if_endless(*this, search, bound.first, errands);
+    if (!is_seen(bound) || is_endless(search, bound.first)) skipped.insert(bound);
+  }
+  if (skipped.empty() && (!was_safe || !mixes.follow(needs.waiting))) skipped = needs.waiting;
+  if (!skipped.empty()) {
+    mixes.due.clear();
+    return raise(search, needs, errands);
+  }
+  mixes.move_on(raised);
+  needs.waiting = mixes.now.sizes;
+  return can_be_searched(*search.written, raised);
 }
 
 }  // namespace ringcheck

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "job/errands.h"
+#include "job/size_mixes.h"
 
 namespace ringcheck {
 
@@ -20,6 +21,9 @@ struct Room {
   std::map<std::string, bool> endless_in_forms;
   uint32_t endless_raises = 0;  // How often endless ones were raised, only to look for a violation.
   uint64_t first_states = 0;    // Of the largest search before that.
+  SizeMixes mixes;
+  // What was full when some mix was left undecided. The job can then only find a violation.
+  Bounds skipped;
 
   bool is_endless(const Search& search, const std::string& bound) const;
 
@@ -36,6 +40,9 @@ struct Room {
   // False if one of them cannot be raised, or is endless and has been raised enough. It is then all that is
   // left in `needs`.
   bool raise(const Search& search, Needs& needs, const Errands& errands);
+
+  // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
+  bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
 };
 
 }  // namespace ringcheck

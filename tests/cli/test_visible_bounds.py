@@ -75,3 +75,43 @@ def test_each_number_of_receives_is_tried_where_a_notice_is_refused(tmp_path):
           for (n in 0..8) { send(link, 0); if (poll(link) != OK) { assert(n != 6); break; } }
         }"""
     assert check(tmp_path, text, status=1)["raised"]["notices.link"] == 6
+
+
+TWO_BATCHES = """fabric { } host tx { mem short: bool; } host rx { mem x: bool; } qp link[2]: tx <-> rx;
+    cover "a short batch": tx.short;
+    process p on tx {
+      var posted[2]: 0..6;
+      for (i in 0..1) {
+        while (posted[i] < 6 && has_room(link[i])) { write(link[i], rx.x, true); posted[i] += 1; }
+      }
+      %s
+    }"""
+
+
+@pytest.mark.parametrize("sizes", [(4, 5), (6, 4), (5, 6), (6, 5)])
+def test_each_mix_of_depths_is_tried(tmp_path, sizes):
+    result = check(tmp_path, TWO_BATCHES % "assert(posted[0] != %d || posted[1] != %d);" % sizes, status=1)
+    assert tuple(result["raised"].get(f"posts.link[{i}]", 4) for i in (0, 1)) == sizes
+
+
+def test_a_queue_that_fills_only_beside_a_larger_one_is_tried_from_4(tmp_path):
+    second = """if (posted == 7) { for (n in 1..5) { assert(has_room(link[1])); write(link[1], rx.x, true); } }"""
+    assert check(tmp_path, BATCH % second, status=1)["raised"] == {"posts.link[0]": 7}
+
+
+def test_what_only_a_smaller_mix_reaches_is_covered(tmp_path):
+    result = check(tmp_path, TWO_BATCHES % "if (posted[0] == 5 && posted[1] == 4) { short = true; }", status=0)
+    assert (result["coverage"]["covers"][0]["reached"], result["coverage"]["unreached_statements"]) == (True, [])
+    assert result["bounds"]["waited"] == []
+
+
+def test_a_larger_size_makes_up_for_no_undecided_one(tmp_path):
+    """Only a queue of four leads to the heartbeat, and so no search sees all of that size."""
+    text = """fabric { cpu = sc; } host tx { } host rx { mem x: bool; mem beat: bool; }
+        qp link: tx <-> rx; qp side: tx <-> rx;
+        service p on tx {
+          for (n in 1..4) { write(link, rx.x, true); }
+          if (!has_room(link)) { loop { write(side, rx.beat, true); poll(side); } }
+        }
+        process c on rx { var seen: bool = beat; x = seen; }"""
+    assert "`unplaced = " in check(tmp_path, text, "--max-states=5000", status=3)["reason"]

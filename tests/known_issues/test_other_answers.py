@@ -46,3 +46,23 @@ def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
     result = check(tmp_path, text)
     expect((result["verdict"], "after a reset of q" in str(result["reason"])),
            right=("safe", False), known=("incomplete", True))
+
+
+@known_bug("verdicts-new-hang-beside-a-heartbeat-rests-on-order")
+def test_a_hang_that_rests_on_order_beside_a_heartbeat_is_stuck(tmp_path):
+    text = """fabric { cpu = sc; } host tx { } host rx { mem beat: mod 2; mem x: bool; } qp link: tx <-> rx;
+        service heart on tx { var n: mod 2; loop { n += 1; write(link, rx.beat, n); poll(link); } }
+        process listener on rx { loop { await (beat == 1); x = true; x = false; if (x) { break; } } }"""
+    assert check(tmp_path, text, "-Dfabric.unplaced=5")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text, "--max-states=5000")["verdict"], right="violation", known="incomplete")
+
+
+@known_bug("verdicts-new-too-many-mixes-of-sizes")
+def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
+    text = """fabric { cpu = sc; } host tx { } host rx { } qp link[9]: tx <-> rx;
+        process sender on tx {
+          var i: 0..8 = any(0, 8);
+          for (n in 1..5) { if (has_room(link[i])) { flush(link[i]); } }
+        }"""
+    assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
+    expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
