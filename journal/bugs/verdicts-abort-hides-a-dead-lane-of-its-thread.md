@@ -23,7 +23,8 @@ That is one test in `HangGraph`, which both engines and the replay share. It onl
 **Cost.** No state has a new bit, and no example or benchmark has both statements. A ring that aborts on its polls no longer needs the search for fair runs.
 A process with a `progress`, or a service with all of several goals, now needs it for any other `abort`.
 
-**Outside the rule.** A loop that goes on with one lane is `stuck` if the other's arm aborts on `failed`, or after a count of errors: it may always prefer the live arm.
-And the exception goes by the code, so an optional arm that tries the dead lane again and aborts on its `poll` is a way out.
+**The exception was too wide and too narrow.** Found by a tester (a model), with 17 loops. An optional probe gave a false `safe` if it used the dead lane's own queue pair, or one that the live arm merely tested.
+A lane that began with `if (failed(q)) { abort; }` was `stuck`. Now only posts, polls and receives make a `progress` need a queue pair. And an `OK` must lead to that `progress` within the arm, or be noted, or answer a request of that work.
+`failed` counts in the first case. The test is `progress-is-not-rescued-by-a-probe.ring`. [Two shapes are left](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md).
 
 **Tests.** `progress-of-one-lane-puts-an-abort-off` and `progress-or-abort-ends-each-attempt` in `tests/litmus`, the event loops of `scripts/compare --excuses`, and four planted bugs.

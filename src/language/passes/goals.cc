@@ -170,25 +170,55 @@ void find_work_given_up(const Program& program, Thread& thread, const std::vecto
   }
 }
 
-// Whether some `progress` of the thread comes round again, but only by way of a step on those ends.
-bool work_needs(const Thread& thread, const std::vector<uint32_t>& ends) {
+bool is_on_all(const Instruction& at, const std::vector<EndId>& ends) {
+  return std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
+}
+
+bool leads_to(const Thread& thread, Pc from, const auto& is_target, const auto& stops) {
+  bool arrives = false;
+  walk(thread, from, [&](Pc pc) {
+    arrives = arrives || is_target(pc);
+    return !arrives && !stops(thread.code[pc]);
+  });
+  return arrives;
+}
+
+// Each `progress` of the thread that comes round again, but only by way of traffic on those ends.
+std::set<Pc> work_that_needs(const Thread& thread, const std::vector<EndId>& ends) {
   const auto uses_them = [&](const Instruction& at) {
-    return is_on_end(at.code) &&
-           std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
+    return (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv) &&
+           is_on_all(at, ends);
   };
-  const auto comes_round = [&](Pc start, bool may_use_them) {
-    bool is_back = false;
-    walk(thread, thread.code[start].next, [&](Pc pc) {
-      is_back = is_back || pc == start;
-      return !is_back && (may_use_them || !uses_them(thread.code[pc]));
-    });
-    return is_back;
-  };
+  std::set<Pc> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    if (thread.code[pc].code == Code::kProgress && comes_round(pc, true) && !comes_round(pc, false))
-      return true;
+    const auto comes_round = [&](const auto& stops) {
+      return leads_to(thread, thread.code[pc].next, [&](Pc other) { return other == pc; }, stops);
+    };
+    if (thread.code[pc].code == Code::kProgress && comes_round([](const Instruction&) { return false; }) &&
+        !comes_round(uses_them))
+      work.insert(pc);
   }
-  return false;
+  return work;
+}
+
+// Whether the `poll` or `failed` at `look` belongs to some work that needs its ends. It does if good news
+// leads straight to that work. A `poll` also does if the thread notes the news, or if the request can be the
+// work's.
+bool is_part_of_work(const Thread& thread, Pc look, Pc if_ok) {
+  const std::vector<EndId>& ends = thread.code[look].pick.ids;
+  const std::set<Pc> work = work_that_needs(thread, ends);
+  const auto chooses = [](const Instruction& at) { return at.code == Code::kChoose; };
+  if (leads_to(thread, if_ok, [&](Pc pc) { return work.contains(pc); }, chooses)) return true;
+  if (work.empty() || thread.code[look].code != Code::kPoll) return false;
+  const auto takes_note = [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    return at.code == Code::kStore ||
+           (at.code == Code::kAssign && !thread.variables[at.variable].name.empty());
+  };
+  const auto posts = [&](const Instruction& at) { return at.code == Code::kPost && is_on_all(at, ends); };
+  return leads_to(thread, if_ok, takes_note, chooses) || std::ranges::any_of(work, [&](Pc done) {
+           return leads_to(thread, done, [&](Pc pc) { return pc == look; }, posts);
+         });
 }
 
 struct Fork {
@@ -196,7 +226,7 @@ struct Fork {
   Pc otherwise = kNone;
 };
 
-// The first branch after a `poll`, if it asks about the status and nothing else.
+// The first branch after a `poll` or a `failed`, if it asks about the status and nothing else.
 std::optional<Fork> test_of_status(const Program& program, const Thread& thread, const Instruction& poll) {
   std::map<uint32_t, std::optional<int64_t>> if_ok = {{poll.variable, 0}};
   const auto value_if_ok = [&](ExprId id) {
@@ -228,8 +258,10 @@ std::vector<bool> reached_unless_work_fails(const Program& program, const Thread
       if (reached[pc]) return false;
       reached[pc] = true;
       const Instruction& at = thread.code[pc];
-      const auto fork = at.code == Code::kPoll ? test_of_status(program, thread, at) : std::nullopt;
-      if (!fork || !winds_down(program, thread, fork->otherwise) || !work_needs(thread, at.pick.ids))
+      const auto fork = at.code == Code::kPoll || at.code == Code::kFailed
+                            ? test_of_status(program, thread, at)
+                            : std::nullopt;
+      if (!fork || !winds_down(program, thread, fork->otherwise) || !is_part_of_work(thread, pc, fork->if_ok))
         return true;
       starts.push_back(fork->if_ok);
       return false;
