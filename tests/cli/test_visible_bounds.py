@@ -95,13 +95,16 @@ def test_each_mix_of_depths_is_tried(tmp_path, sizes):
 
 
 def test_a_queue_that_fills_only_beside_a_larger_one_is_tried_from_4(tmp_path):
-    second = """if (posted == 7) { for (n in 1..5) { assert(has_room(link[1])); write(link[1], rx.x, true); } }"""
+    second = """if (posted == 7) {
+        for (n in 1..5) { assert(has_room(link[1])); write(link[1], rx.x, true); } }"""
     assert check(tmp_path, BATCH % second, status=1)["raised"] == {"posts.link[0]": 7}
 
 
 def test_what_only_a_smaller_mix_reaches_is_covered(tmp_path):
-    result = check(tmp_path, TWO_BATCHES % "if (posted[0] == 5 && posted[1] == 4) { short = true; }", status=0)
-    assert (result["coverage"]["covers"][0]["reached"], result["coverage"]["unreached_statements"]) == (True, [])
+    text = TWO_BATCHES % "if (posted[0] == 5 && posted[1] == 4) { short = true; }"
+    result = check(tmp_path, text, status=0)
+    assert result["coverage"]["covers"][0]["reached"]
+    assert result["coverage"]["unreached_statements"] == []
     assert result["bounds"]["waited"] == []
 
 
