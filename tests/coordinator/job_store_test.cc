@@ -582,6 +582,17 @@ TEST_F(Store, ABookmarkCarriesTheLastRevocationsThatFitAndUndoesNoUndo) {
       299);
 }
 
+TEST_F(Store, ABookmarkCarriesANameThatHasHadMoreIdsThanFit) {
+  submit("first");
+  WorkerRevocation order{.name = "w7:7420"};
+  for (int i = 0; i < 300; ++i) order.ids.push_back(content_hash(std::to_string(i)));
+  store(0).revoke(std::vector{order});
+  const std::string bars = replicas_[0]->log.bookmark().bars;
+  ASSERT_NE(bars, "");
+  EXPECT_EQ(decode_entry(bars).change.revoked_workers.back().name, order.name);
+  EXPECT_TRUE(Bookmarks("key", replicas_[0]->log, {}).holds(bars));
+}
+
 TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {
   submit("first");
   const std::string bookmark = Bookmarks("key", replicas_[0]->log, {}).exchange("", "ada");

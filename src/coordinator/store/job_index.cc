@@ -1,6 +1,7 @@
 #include "coordinator/store/job_index.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/error.h"
@@ -132,9 +133,12 @@ void JobIndex::note_restore() {
 }
 
 void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
-  for (const WorkerRevocation& revocation : revocations) {
-    const auto& [name, ids, undo, at_ms] = revocation;
-    if (!undo) bars_.push_back(revocation);
+  constexpr size_t kMostIdsInABar = 8;
+  for (const auto& [name, ids, undo, at_ms] : revocations) {
+    for (size_t first = 0; !undo && (first == 0 || first < ids.size()); first += kMostIdsInABar) {
+      const auto some = std::span(ids).subspan(first, std::min(kMostIdsInABar, ids.size() - first));
+      bars_.push_back({name, {some.begin(), some.end()}, false, at_ms});
+    }
     revoked_workers_.ids.insert(ids.begin(), ids.end());
     if (undo) revoked_workers_.names.erase(name);
     if (!undo && !name.empty()) revoked_workers_.names.insert(name);

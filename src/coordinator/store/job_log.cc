@@ -238,7 +238,8 @@ void JobLog::show_losses() {
     if (Duration(unix_time_ms() - at_ms) > kLossShownFor) {
       troubles_.clear(what);
     } else {
-      troubles_.note(what, "all earlier tokens are void; submit missing jobs again", 0s);
+      troubles_.note(
+          what, "all earlier tokens are void; submit missing jobs again, and check the revoked workers", 0s);
     }
   }
 }
