@@ -22,6 +22,6 @@ If no disk holds everything, no refusal names a `restore`, and none is obeyed.
 
 **Cost.** A cold round whose disks have noted different rounds reads each database and log once. After a power cut they have noted the same. A warm round after a cold one makes two more reads through Raft.
 
-**What stays.** A disk from before a `restore` counts as lost, whatever it holds, since the operator has given it up. A damaged disk is not compared either.
+**What stays.** A disk that is damaged or from before a `restore` counts as lost, whatever it holds. It is [named and kept](store-new-lost-disk-is-given-up-untold.md).
 
 **Tests.** tests/cluster/test_forks.py. `GateRound.GoesOnWithAnyThreeDisksOfATreeOfHistories*` runs the real rounds on all 1,728 choices of three disks from a tree of 12.

@@ -15,3 +15,12 @@ Read by a tester (a model) who did not change them.
 - The deleted tests of `all_noted`, of a member that sends no length and of a raw `serial` served a rolling upgrade from 0.3.0, which is no longer supported. Stores without notes have two new tests, and a backup of 0.3.0 keeps its own.
 - rolling_upgrade.py: old clients now also send `--assumptions`, and the old fabric's version has no default. Stricter.
 - test_known_issues.py: both expected failures became ordinary tests.
+
+## With the comparison of forks
+
+Read by a second reader (a model).
+
+- `test_the_later_disks_can_be_put_back` moved to `test_forks.py` unchanged. Its setup awaits the refusal's new words, by design. It now also reads the job from all three first, which is right: the case with one later disk needs that disk to hold it.
+- `test_an_old_disk_that_has_served_does_not_outrank_later_ones` was an expected failure. It is stricter now: it allows no `restore` at all, and runs with the note on either kind of disk.
+- `job_store_test.cc`: only a callback's signature changed.
+- `records_test.cc`: it gained `at_ms`, and still pins every earlier field.

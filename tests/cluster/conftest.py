@@ -17,7 +17,7 @@ def started_clusters(request, folders):
     for cluster in clusters:
         cluster.down()
         # Each etcd sets 128 MB aside. The logs stay, for a look after a failure.
-        for folder in [*cluster.dir.glob("*/etcd*/member"), *cluster.dir.glob("worker-*")]:
+        for folder in [*cluster.dir.glob("*/etcd*/**/member"), *cluster.dir.glob("worker-*")]:
             shutil.rmtree(folder, ignore_errors=True)
 
 

@@ -81,11 +81,14 @@ def test_a_restore_on_an_old_disk_is_not_obeyed_beside_a_later_one(start_cluster
     assert_everyone_has(cluster, job)
 
 
-def test_a_later_disk_is_not_overwritten_by_two_old_ones_that_run(start_cluster, tmp_path):
+@pytest.mark.parametrize("has_mark", [True, False])
+def test_a_later_disk_is_not_overwritten_by_two_old_ones_that_run(start_cluster, tmp_path, has_mark):
     cluster = start_cluster(0)
     job, _ = serve_on_old_disks(cluster, tmp_path)
     cluster.kill(1)
     put_back(cluster, tmp_path, 1)
+    if not has_mark:
+        (folder(cluster, 1) / "etcd" / "high-water").write_text("damaged")
     start(cluster, 1)
     obey(cluster, await_words(cluster, f"restore --dir {folder(cluster, 1)}"))
     await_restore(cluster)

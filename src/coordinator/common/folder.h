@@ -18,6 +18,8 @@ class Folder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path data() const { return path_ / "etcd"; }
   std::filesystem::path damaged_data() const { return path_ / "etcd.damaged"; }
+  // It has a folder for each store that was set aside with jobs of its own. Only the operator deletes those.
+  std::filesystem::path given_up_data() const { return path_ / "etcd.given-up"; }
   std::filesystem::path etcd_log() const { return path_ / "etcd.log"; }
 
   // The folder of etcd's sockets, which only this user can enter. It is etcd's working directory.

@@ -6,21 +6,17 @@
 namespace ringcheck::coordinator {
 namespace {
 
-bool disk_lacks(const GateReport& one, LogPosition entry) {
-  return std::ranges::count(one.lacked, entry) > 0;
-}
-
 auto raft_rank(const GateReport& one) { return std::pair(one.disk.term, one.disk.index); }
 
 // Within one history, the better log holds what the other knows to be committed. A member that is failing
 // understates its log.
 bool outranks_without(const GateReport& one, const GateReport& other) {
-  return disk_lacks(one, other.end) && !other.failing && raft_rank(one) >= raft_rank(other);
+  return one.lacks(other.end) && !other.failing && raft_rank(one) >= raft_rank(other);
 }
 
 bool are_apart(const GateReport& one, const GateReport& other) {
   return one.end.length != 0 && other.end.length != 0 &&
-         ((disk_lacks(one, other.end) && disk_lacks(other, one.end)) || outranks_without(one, other) ||
+         ((one.lacks(other.end) && other.lacks(one.end)) || outranks_without(one, other) ||
           outranks_without(other, one));
 }
 
@@ -43,8 +39,8 @@ std::optional<Fork> find_fork(const GateReports& disks) {
   }
   if (pairs.empty()) return std::nullopt;
   const auto holds_all = [&](int member) {
-    return std::ranges::none_of(
-        disks, [&](const GateReport& other) { return disk_lacks(disks.at(member), other.saved); });
+    return std::ranges::none_of(disks,
+                                [&](const GateReport& other) { return disks.at(member).lacks(other.saved); });
   };
   // If either history would do, the one with two disks goes on, since that takes no restore.
   const auto [stray, heir] = std::ranges::max(pairs, {}, [&](const std::pair<int, int>& pair) {
@@ -54,7 +50,7 @@ std::optional<Fork> find_fork(const GateReports& disks) {
                       kept.restore_ms != 0);
   });
   if (!holds_all(heir)) return Fork{stray};
-  return Fork{stray, heir, disk_lacks(disks.at(heir), disks.at(stray).standing.missed)};
+  return Fork{stray, heir, disks.at(heir).lacks(disks.at(stray).standing.missed)};
 }
 
 }  // namespace ringcheck::coordinator

@@ -19,7 +19,8 @@ std::optional<GateOrder> GateRound::order() const {
   order.ticket = members_.at(order.member).ticket;
   order.round_ms = now_ms_;
   order.went_back = order.kind >= kStartFirst && went_back(order.member);
-  if (order.stamp) order.wanted = wanted_by_returning_disk();
+  order.gives_up = order.kind >= kStartFirst && std::ranges::count(sole_holders_, order.member) > 0;
+  if (order.stamp && plan_.back().kind == kStartWarm) order.wanted = wanted_by(plan_.back().member);
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
     if (one.disk.restored_ms <= order.restored_ms) continue;
@@ -51,29 +52,66 @@ void GateRound::advance(const GateReport& report) {
     plan_stops(Phase::kCompare);
   } else if (plan_.empty() && phase_ == Phase::kCompare) {
     plan_after_comparing();
-  } else if (std::ranges::count_if(
-                 members_, [](const GateReport& one) { return one.running && !one.lacked.empty(); }) == 2) {
-    plan_stops(Phase::kStopAll);
+  } else if (!plan_.empty() && plan_.front().kind == kStartWarm) {
+    plan_after_stamps();
   }
 }
 
-// A history forks only at a cold round.
-std::vector<LogPosition> GateRound::wanted_by_returning_disk() const {
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    const GateReport& one = members_.at(member);
-    if (one.end.length != 0 && !is_lost(member) &&
-        one.standing.cold_ms != members_.at((member + 1) % kCoordinatorCount).standing.cold_ms)
-      return {one.end};
-  }
+// A history forks only at a cold round. Going on without a disk from before a restore takes no further word.
+bool GateRound::may_have_forked(int returning) const {
+  const GateReport& one = members_.at(returning);
+  return one.end.length != 0 && !one.disk.empty() && !precedes_restore(returning) &&
+         one.standing.cold_ms != members_.at((returning + 1) % kCoordinatorCount).standing.cold_ms;
+}
+
+std::vector<LogPosition> GateRound::wanted_by(int returning) const {
+  const GateReport& one = members_.at(returning);
+  if (one.saved.length != 0) return {one.saved};
+  if (may_have_forked(returning)) return {one.end};
   return {};
+}
+
+void GateRound::plan_after_stamps() {
+  const auto lacks_it = [](const GateReport& one) { return one.running && !one.lacked.empty(); };
+  if (may_have_forked(plan_.front().member) && std::ranges::count_if(members_, lacks_it) == 2)
+    return plan_stops(Phase::kStopAll);
+  find_sole_holders();
+}
+
+void GateRound::find_sole_holders() {
+  std::vector<GateReport> sound;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (may_go_on(member)) sound.push_back(members_.at(member));
+  }
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const auto lacks_it = [&](const GateReport& one) { return one.lacks(members_.at(member).saved); };
+    // One whose files may not be read has said nothing.
+    const auto holds_it = [&](const GateReport& one) {
+      return (one.running || one.end.length != 0) && !lacks_it(one);
+    };
+    if (!may_go_on(member) && std::ranges::any_of(sound, lacks_it) && std::ranges::none_of(sound, holds_it))
+      sole_holders_.push_back(member);
+  }
 }
 
 bool GateRound::is_usable(int member) const {
   return !members_.at(member).disk.damaged && !members_.at(member).disk.empty();
 }
 
-bool GateRound::is_lost(int member) const {
-  return !is_usable(member) || members_.at(member).disk.restored_ms < last_restore_ms();
+bool GateRound::is_lost(int member) const { return !is_usable(member) || precedes_restore(member); }
+
+bool GateRound::precedes_restore(int member) const {
+  return members_.at(member).disk.restored_ms < last_restore_ms();
+}
+
+// A backup from before the last restore can be restored, if no later disk is usable.
+bool GateRound::may_go_on(int member) const {
+  const GateReport& one = members_.at(member);
+  const auto outranks_it = [&](int other) {
+    return (members_.at(other).running || is_usable(other)) &&
+           members_.at(other).disk.restored_ms > one.disk.restored_ms;
+  };
+  return one.running || (is_usable(member) && std::ranges::none_of(std::array{0, 1, 2}, outranks_it));
 }
 
 int64_t GateRound::last_restore_ms() const {
@@ -166,22 +204,30 @@ void GateRound::plan_stops(Phase phase) {
   for (int member = 0; member < kCoordinatorCount; ++member) {
     plan_.push_back({.kind = kStop,
                      .member = member,
-                     .compares = phase != Phase::kStopAll && !is_lost(member),
+                     .compares = phase != Phase::kStopAll,
                      .wanted = entries_to_compare(members_)});
   }
 }
 
 void GateRound::plan_after_stops() {
   std::set<int64_t> rounds;
+  bool has_lost_data = false;
   for (int member = 0; member < kCoordinatorCount; ++member) {
-    if (!is_lost(member)) rounds.insert(members_.at(member).standing.round_ms);
+    if (members_.at(member).disk.empty()) continue;
+    rounds.insert(members_.at(member).standing.round_ms);
+    has_lost_data |= is_lost(member);
   }
-  if (rounds.size() > 1) return plan_stops(Phase::kReadEnds);
+  if (rounds.size() > 1 || has_lost_data) return plan_stops(Phase::kReadEnds);
   plan_cold_start();
 }
 
 void GateRound::plan_after_comparing() {
-  const std::optional<Fork> fork = find_fork(members_);
+  find_sole_holders();
+  GateReports sound = members_;
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    if (!may_go_on(member)) sound.at(member) = {};
+  }
+  const std::optional<Fork> fork = find_fork(sound);
   if (!fork) return plan_cold_start();
   phase_ = Phase::kLast;
   if (fork->heir == kNoMember) {
@@ -218,7 +264,10 @@ void GateRound::plan_cold_start(int heir) {
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
-  const bool nothing_is_missed = !is_outlived() && std::ranges::any_of(ranking, [&](int member) {
+  const bool is_exposed = is_outlived() || std::ranges::any_of(sole_holders_, [&](int member) {
+                            return !precedes_restore(member);
+                          });
+  const bool nothing_is_missed = !is_exposed && std::ranges::any_of(ranking, [&](int member) {
     return is_usable(member) && reaches(member, furthest_seen());
   });
   // Only the operator can tell three backups of one moment from a cluster that was copied to other machines.

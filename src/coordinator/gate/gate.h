@@ -17,7 +17,8 @@
 //            The best starts only on the operator's word. From then on, a disk from before it counts as lost.
 //
 // Old disks that have served have a history of their own, and Raft's terms say nothing between two of those.
-// So disks that were last started by different rounds first compare their job logs (forks.h).
+// So disks that were last started by different rounds first compare their job logs (forks.h). So does a
+// lost disk that is not empty. If it alone holds something, the operator is told, and its data is kept.
 //
 // A member draws a new ticket whenever its process starts, its etcd starts or ends, or it is told to stop. It
 // obeys only an order that names its present ticket. So what a round has learnt of a stopped member is still
@@ -25,6 +26,7 @@
 // leaves are notes on the members' disks (common/standing.h).
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstdint>
@@ -81,6 +83,7 @@ struct GateOrder {
   bool compares = false;              // For kStop: it reads its job log.
   std::vector<LogPosition> wanted{};  // With that or `stamp`: it says which of these it lacks.
   bool sets_aside = false;            // For kStop: it moves its data away, and so is empty.
+  bool gives_up = false;              // For a start: the data that it sets aside has what the others lack.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -102,11 +105,12 @@ struct GateReport {
   uint64_t log_length = 0;  // After kStop. It is more than `disk` says, if it is failing.
   Sightings seen{};
   // As in History, after a stop that compares. A warm stop gives an `end`, unless a cold round has seen the
-  // disk.
+  // disk, and `saved` if the disk is lost.
   LogPosition end{};
   LogPosition saved{};
   std::vector<LogPosition> lacked{};
 
+  bool lacks(LogPosition entry) const { return std::ranges::count(lacked, entry) > 0; }
   auto operator<=>(const GateReport&) const = default;
 };
 
@@ -125,6 +129,8 @@ class GateRound {
   int source() const {
     return source_;
   }  // The disk for the operator's word, if any, or the odd one of a fork.
+  // The lost disks that have saved what the sound ones lack.
+  const std::vector<int>& sole_holders() const { return sole_holders_; }
 
   auto operator<=>(const GateRound&) const = default;
 
@@ -135,9 +141,14 @@ class GateRound {
   void plan_stops(Phase phase);
   void plan_after_stops();
   void plan_after_comparing();
-  std::vector<LogPosition> wanted_by_returning_disk() const;
+  void plan_after_stamps();
+  void find_sole_holders();
+  std::vector<LogPosition> wanted_by(int returning) const;
+  bool may_have_forked(int returning) const;
   bool is_usable(int member) const;
   bool is_lost(int member) const;
+  bool precedes_restore(int member) const;
+  bool may_go_on(int member) const;
   void plan_cold_start(int heir = kNoMember);
   void plan_founding(const std::array<int, kCoordinatorCount>& ranking);
   void plan_restore(int source);
@@ -158,6 +169,7 @@ class GateRound {
   Phase phase_ = Phase::kSurvey;
   GateObstacle obstacle_ = GateObstacle::kNone;
   std::vector<GateOrder> plan_;
+  std::vector<int> sole_holders_;
   std::array<GateReport, kCoordinatorCount> members_{};
 };
 

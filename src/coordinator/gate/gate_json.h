@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskReport, cluster, term, index
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Sighting, cluster, restored_ms, index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket, partner, seed, spends_word,
                                                 warm, stamp, round_ms, restored_ms, asked_ms, cold_ms,
-                                                moved_ms, went_back, compares, wanted, sets_aside)
+                                                moved_ms, went_back, compares, wanted, sets_aside, gives_up)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
                                                 restore_ms, found_ms, asked_ms, new_keys, standing,
                                                 log_length, seen, end, saved, lacked)

@@ -302,7 +302,9 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
   self_.lacked.clear();
   if (order.kind == GateOrder::Kind::kStop) {
     stop_etcd(order.warm);
-    if (order.compares) compare(order.wanted);
+    const bool is_lost = self_.disk.damaged || self_.disk.restored_ms < order.restored_ms;
+    if (order.warm && !self_.disk.empty()) name_last_entries(is_lost);
+    if (order.compares) compare(order.wanted, is_lost);
     if (order.sets_aside) give_way();
   } else if (order.kind == GateOrder::Kind::kBarrier) {
     change_leader_and_write(etcd_, order.partner);
@@ -359,7 +361,6 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
   const HighWaterMark mark = high_water_.on_disk();
-  if (!benched_) self_.end = {mark.entries, mark.last_id};
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -367,13 +368,32 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   }
 }
 
-void Gatekeeper::compare(const std::vector<LogPosition>& wanted) {
+const History& Gatekeeper::read_job_log(bool is_lost) {
   const WalReport log = read_disk();
-  if (disk_lost_ || !unreadable_.empty()) return;
+  if (history_ && history_->first == log) return history_->second;
   const HighWaterMark mark = high_water_.on_disk();
-  if (!history_ || history_->first != log)
-    history_.emplace(log, job_log_.read_stopped({mark.entries, mark.last_id}));
-  const History& history = history_->second;
+  const LogPosition vouched{mark.entries, mark.last_id};
+  try {
+    return history_.emplace(log, job_log_.read_stopped(vouched)).second;
+  } catch (const std::system_error&) {
+    if (!is_lost) throw;
+    // Its mark stands for a disk whose files are gone or closed to this user. All of that may have been
+    // saved.
+    return history_.emplace(WalReport(), History{vouched, vouched, {vouched}}).second;
+  }
+}
+
+// The mark spares most returning disks a reading of all their files.
+void Gatekeeper::name_last_entries(bool is_lost) {
+  if (is_lost) self_.saved = read_job_log(is_lost).saved;
+  if (benched_) return;
+  const HighWaterMark mark = high_water_.on_disk();
+  self_.end = mark.entries > 0 ? LogPosition{mark.entries, mark.last_id} : read_job_log(is_lost).end;
+}
+
+void Gatekeeper::compare(const std::vector<LogPosition>& wanted, bool is_lost) {
+  if (self_.disk.empty() || !unreadable_.empty()) return;
+  const History& history = read_job_log(is_lost);
   self_.end = history.end;
   self_.saved = history.saved;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
@@ -394,7 +414,9 @@ void Gatekeeper::move_data_to(const fs::path& aside) {
   spdlog::warn("this disk's job store cannot be used; it moves to {}, and the others will refill it",
                aside.string());
   fs::remove_all(aside);
+  fs::create_directory(aside.parent_path());
   fs::rename(folder_.data(), aside);
+  sync_path(aside.parent_path());
   process_.forget_failures();
   condemned_ = false;
 }
@@ -432,8 +454,13 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   // etcd would take a log without entries for that of a member with no peers, so that goes too. So does the
   // log of a first round that is being repeated, since it has another cluster's id.
   const bool is_blank = self_.disk.empty() || (order.kind == kStartFirst && !self_.disk.has_had_a_leader());
-  if ((discard || is_blank) && fs::exists(folder_.data()))
-    move_data_to(is_blank ? folder_.path() / "etcd.empty" : folder_.damaged_data());
+  // A damaged disk that has also lost its mark cannot tell how far it went.
+  const bool may_hold_more = order.gives_up || (self_.disk.damaged && self_.standing.round_ms == 0);
+  if ((discard || is_blank) && fs::exists(folder_.data())) {
+    move_data_to(is_blank        ? folder_.path() / "etcd.empty"
+                 : may_hold_more ? folder_.given_up_data() / std::to_string(order.round_ms)
+                                 : folder_.damaged_data());
+  }
   // The index in memory is ahead of a restored log, unless that log is this member's own.
   const HighWaterMark remembered = high_water_.mark();
   if (remembered.entries > 0 && remembered.restored_ms < order.restored_ms &&
@@ -524,6 +551,7 @@ void Gatekeeper::run_round(const std::stop_token& stop) {
   }
   std::unique_lock lock(status_mutex_);
   status_.source = round.source();
+  status_.sole_holders = round.sole_holders();
   const bool is_news = std::exchange(status_.obstacle, round.obstacle()) != round.obstacle();
   lock.unlock();
   if (is_news && round.obstacle() > GateObstacle::kNoLeaderYet) {

@@ -71,7 +71,9 @@ class Gatekeeper {
   void survey_etcd();
   void retry_if_shut_for_long();
   void stop_etcd(bool keeps_proof);
-  void compare(const std::vector<LogPosition>& wanted);
+  const History& read_job_log(bool is_lost);
+  void name_last_entries(bool is_lost);
+  void compare(const std::vector<LogPosition>& wanted, bool is_lost);
   void give_way();
   void move_data_to(const std::filesystem::path& aside);
   void read_words();

@@ -10,7 +10,7 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
-                                                release, checking, sighting, vouched)
+                                                release, checking, sighting, vouched, sole_holders)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -131,7 +131,8 @@ std::string Peers::advice_to_restore(int source) const {
            "or give up the jobs that only they held with " +
            command("restore", source);
   }
-  return "; all three disks are damaged or empty, so put a sound backup on one";
+  return "; all three disks are damaged or empty, so put a sound backup on one. A store that gave way to a "
+         "later disk is in etcd.damaged, and can be renamed to etcd";
 }
 
 std::string Peers::advice() const {
@@ -147,7 +148,19 @@ std::string Peers::advice() const {
         "Only one history can go on, so move either that folder or the other two to a safe place",
         rounds.source);
   }
-  if (obstacle == GateObstacle::kTwoDisksLost) return advice_to_restore(rounds.source);
+  if (obstacle == GateObstacle::kTwoDisksLost) {
+    std::string text = advice_to_restore(rounds.source);
+    for (const int member : rounds.sole_holders) {
+      text += fmt::format(
+          ". Coordinator {} has saved what a restore would give up, though it would keep the files in "
+          "etcd.given-up. Its disk is {}",
+          member,
+          status(member).disk_lost ? "damaged, so look for a sound copy first"
+                                   : "from before the last restore; to go on with it, move the folders that "
+                                     "were restored to a safe place");
+    }
+    return text;
+  }
   if (obstacle == GateObstacle::kNoCluster) {
     return "; they hold no job store, so put a backup on one and restore it, or found a new cluster, which "
            "voids all earlier tokens, with " +

@@ -28,6 +28,7 @@ struct PeerStatus {
   bool disk_lost = false;  // Its disk was last found empty or damaged.
   std::string folder;
   int source = kNoMember;  // As GateRound::source().
+  std::vector<int> sole_holders{};
   int64_t restored_ms = 0;
   uint64_t vouched = 0;  // Entries of the job log, by its high-water mark when the gate last read that.
   Standing standing;

@@ -27,6 +27,7 @@ std::string entry_trouble(uint64_t number) { return entry_key(number) + " is dam
 Scrubber::Scrubber(const Folder& folder, const KeptDatabases& kept, const Replicas& replicas,
                    const Gaps& gaps, JobLog& log, const Blobs& blobs)
     : place_file_(folder.path() / "scrubbed"),
+      given_up_(folder.given_up_data()),
       kept_(kept),
       replicas_(replicas),
       gaps_(gaps),
@@ -51,8 +52,16 @@ void Scrubber::keep_database() {
   }
 }
 
+void Scrubber::show_given_up_data() {
+  const std::string trouble = given_up_.string() + " may hold jobs or results that the cluster lacks";
+  std::error_code missing;
+  if (std::filesystem::is_empty(given_up_, missing) || missing) return log_.troubles().clear(trouble);
+  log_.troubles().note(trouble, "submit missing jobs again, and then move it away or delete it", 0s);
+}
+
 Duration Scrubber::step() {
   keep_database();
+  show_given_up_data();
   const auto began = Clock::now();
   try {
     const KeptDatabases::Paths replaced = kept_.replaced();

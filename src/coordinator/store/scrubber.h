@@ -39,12 +39,14 @@ class Scrubber {
   };
 
   void keep_database();
+  void show_given_up_data();
   void check_replacement(const KeptDatabases::Paths& replaced);
   void go_on_slowly();
   void advance(Turn& turn);
   std::optional<std::string> mend_entry(uint64_t number, uint64_t id);
 
   const std::filesystem::path place_file_;
+  const std::filesystem::path given_up_;
   const KeptDatabases& kept_;
   const Replicas& replicas_;
   const Gaps& gaps_;

@@ -1,0 +1,94 @@
+"""A disk that cannot be used, but holds jobs that no other does, is named to the operator and kept."""
+import shutil
+
+import pytest
+from local_cluster import COORDINATORS, eventually
+from test_bookmarks import await_refusal
+from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
+from test_gate import assert_everyone_has, flip_a_bit_in_the_log, obey, refusal, save_job, wreck_the_database
+from test_operator import await_restore, folder, put_in, start
+
+PORT = 24400
+
+
+def given_up(cluster, index):
+    return sorted(folder(cluster, index).glob("etcd.given-up/*"))
+
+
+def shows_given_up(cluster, index):
+    return "etcd.given-up may hold jobs" in str(cluster.call(index, "/cluster")["troubles"])
+
+
+def lose_the_log(data):
+    shutil.rmtree(data / "member" / "wal")
+
+
+@pytest.mark.parametrize("harm,stopped", [(flip_a_bit_in_the_log, COORDINATORS), (lose_the_log, (1,))])
+def test_a_damaged_later_disk_is_named_before_it_is_given_up_and_is_kept(start_cluster, tmp_path, harm,
+                                                                         stopped):
+    cluster = start_cluster(0)
+    serve_on_old_disks(cluster, tmp_path)
+    cluster.kill(*stopped)
+    put_back(cluster, tmp_path, 1)
+    harm(folder(cluster, 1) / "etcd")
+    database = (folder(cluster, 1) / "etcd/member/snap/db").read_bytes()
+    start(cluster, *stopped)
+    obey(cluster, await_words(cluster, "Coordinator 1 has saved what a restore would give up"))
+    await_restore(cluster)
+
+    cluster.kill(1)  # Damage that costs nothing is not kept, and replaces nothing that is.
+    harm(folder(cluster, 1) / "etcd")
+    cluster.up()
+    assert [len(given_up(cluster, index)) for index in COORDINATORS] == [0, 1, 0]
+    assert (given_up(cluster, 1)[0] / "member/snap/db").read_bytes() == database
+    eventually(lambda: shows_given_up(cluster, 1))
+
+
+@pytest.mark.parametrize("later", [(1,), (1, 2)])
+def test_a_disk_from_before_a_restore_is_kept_and_can_be_restored(start_cluster, tmp_path, later):
+    cluster = start_cluster(0)
+    job = set_later_disks_aside(cluster, tmp_path)
+    start(cluster, *COORDINATORS)
+    obey(cluster, await_refusal(cluster))
+    await_restore(cluster)
+    cluster.kill(*(later if len(later) == 1 else COORDINATORS))
+    put_back(cluster, tmp_path, *later)
+    if len(later) == 2:
+        start(cluster, *COORDINATORS)
+        message = refusal(cluster, 0, "ringcheck restore")
+        assert "Coordinator 1 has saved" in message and "Coordinator 2 has saved" in message
+        obey(cluster, message)
+        await_restore(cluster)
+    cluster.up()
+    eventually(lambda: all(shows_given_up(cluster, index) for index in later))
+
+    (tmp_path / "kept").mkdir()
+    given_up(cluster, 1)[0].rename(tmp_path / "kept" / "etcd")
+    eventually(lambda: not shows_given_up(cluster, 1))
+    cluster.kill(*COORDINATORS)
+    for index in COORDINATORS:
+        put_in(cluster, index, tmp_path / "kept" if index == 1 else None)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+
+
+def test_old_disks_that_gave_way_to_a_wrecked_one_can_be_put_back(start_cluster, tmp_path):
+    """Only a start of etcd shows this damage."""
+    cluster = start_cluster(0)
+    first = save_job(cluster, *COORDINATORS)
+    set_later_disks_aside(cluster, tmp_path)
+    put_back(cluster, tmp_path, 1)
+    wreck_the_database(folder(cluster, 1) / "etcd")
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 1, f"restore --dir {folder(cluster, 1)}"))
+    assert "etcd.damaged" in refusal(cluster, 1, "all three disks are damaged or empty")
+    cluster.kill(*COORDINATORS)
+    shutil.rmtree(folder(cluster, 2) / "etcd", ignore_errors=True)
+    (folder(cluster, 2) / "etcd.damaged").rename(folder(cluster, 2) / "etcd")
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 1, "Coordinator 1 has saved"))
+    await_restore(cluster)
+    assert_everyone_has(cluster, first)
+    assert len(given_up(cluster, 1)) == 1
