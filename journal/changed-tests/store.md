@@ -24,3 +24,4 @@ Read by a second reader (a model).
 - `test_an_old_disk_that_has_served_does_not_outrank_later_ones` was an expected failure. It is stricter now: it allows no `restore` at all, and runs with the note on either kind of disk.
 - `job_store_test.cc`: only a callback's signature changed.
 - `records_test.cc`: it gained `at_ms`, and still pins every earlier field.
+- `reuse_is_as_asked` in the campaign demanded the reuse of a `safe` from before a restore, and now forbids it. All other reuse is demanded as before. This reader made that change, so it awaits another.

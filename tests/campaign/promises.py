@@ -180,19 +180,28 @@ def endless_jobs_get_no_verdict(evidence, answers):
 
 def reuse_is_as_asked(evidence, answers):
     """That a reused result is right is for results_are_exact to say."""
-    decided_at = {}
+    def restores_before(time):
+        return sum(restore["since"] < time for restore in evidence.records["restore"])
+
+    def is_spent_at(result, time):
+        return result["verdict"] == "safe" and restores_before(result["finished_at"]) < restores_before(time)
+
+    decided = defaultdict(list)
     for job, variant in evidence.searched():
         if job["verdict"] != "incomplete":
-            decided_at[variant] = min(decided_at.get(variant, math.inf), evidence.finished_at[job["job"]])
+            decided[variant].append(job)
     for job in evidence.results.values():
         variant, allowed = evidence.variant(job), evidence.entry(job).get("reuse")
         if job["reused_from"] is None:
-            if allowed and evidence.sent_at(job) > decided_at.get(variant, math.inf):
+            if allowed and any(evidence.sent_at(job) > evidence.finished_at[known["job"]]
+                               and not is_spent_at(known, job["submitted_at"]) for known in decided[variant]):
                 yield f"job {job['job']} ({variant}) was searched, though its result was known"
         elif not allowed or job["verdict"] == "incomplete":
             yield f"job {job['job']} ({variant}) should not have taken the result of {job['reused_from']}"
         elif (source := evidence.jobs.get(job["reused_from"])) and evidence.variant(source) != variant:
             yield f"job {job['job']} ({variant}) took the result of {evidence.variant(source)}"
+        elif (source := evidence.results.get(job["reused_from"])) and is_spent_at(source, job["finished_at"]):
+            yield f"job {job['job']} ({variant}) took the `safe` of {source['job']}, from before a restore"
 
 
 def reports_show_the_last_submission(evidence, answers):

@@ -277,6 +277,17 @@ def test_overlapping_calls_may_disagree():
     assert broken(history.values()) == set()
 
 
+@pytest.mark.parametrize("variant, restored_at, reused_from, is_right", [
+    (SAFE, 150, "1", False), (SAFE, 150, None, True), (SAFE, 50, "1", True), (SAFE, 50, None, False),
+    (SAFE, 165, "1", True), (SAFE, 165, None, False), (BROKEN, 150, "2", True), (BROKEN, 150, None, False)])
+def test_a_restore_ends_the_reuse_of_earlier_safes_only(variant, restored_at, reused_from, is_right):
+    history = sound_history()
+    history["known"] = {**history["status"], "ids": ["2"], "jobs": [finished("2")]}
+    both(add("restore", since=restored_at, time=restored_at + 1), change_entry("6", variant=variant),
+         change_result("6", submitted_at=157, finished_at=157, reused_from=reused_from))(history)
+    assert ("reuse_is_as_asked" not in broken(history.values())) == is_right
+
+
 def test_a_cancel_may_wait_for_the_coordinators():
     history = sound_history()
     both(change_result("3", finished_at=98), change("read 1", outcome="refused", time=80, sent=79))(history)
