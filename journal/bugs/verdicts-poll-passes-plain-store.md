@@ -24,6 +24,6 @@ Both waits that stood in for this are gone, and so is the assumption about a que
 **Cost.** Of 83 jobs from the examples and the two middling nights, each cut off at 200,000 states, 74 have the same count as before. The rest are `cursor-rewind` and one of `faa-revoke`; those that end differ by -7% to +2%.
 A variant in which a notice does lack a receive, and whose `recv` can follow a store, starts again at that level. At first it finished its round, which searched `cursor-rewind` twice; the counts above are of last rounds, and hid that.
 
-**What is left.** With no earlier store, a call shows at once, except for that room. So no load passes a `recv` as another thread's `has_notice` sees it, or a `poll` under `arm`.
+**What is left.** With no earlier store, a call shows at once, except for that room and [a receive that can be missed](verdicts-nothing-passed-a-recv.md). So no load passes a `recv` as another thread's `has_notice` sees it, or a `poll` under `arm`.
 
 **Tests.** `takes-follow-stores.ring` and `returned-receive-follows-stores.ring` for false violations, `shared-take-is-no-fence.ring` and `returned-receive-can-be-missed.ring` for lost runs, and `scripts/compare --calls`.

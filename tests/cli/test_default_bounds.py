@@ -144,6 +144,13 @@ def test_a_job_makes_the_receive_of_a_recv_late_where_that_matters(name, status,
     assert result["raised"]["late_receives.q"] == 1
 
 
+@pytest.mark.parametrize("srd", ["false", "true"])
+def test_a_job_lets_a_load_pass_a_recv_that_follows_no_store(srd):
+    command = [ROOT / "tests/litmus/returned-receive-can-be-missed.ring", "-DSTORES=false", f"-DSRD={srd}"]
+    assert check(*command, status=1)["raised"]["late_receives.q"] == 1
+    check(*command, "-DFENCE=true", status=0)
+
+
 def test_a_pool_that_is_never_missed_needs_late_receives_only_on_arm():
     path = ROOT / "tests/litmus/credit-follows-late-receive.ring"
     assert "raised" not in check(path, "-DSTORE=1", status=0)

@@ -1,7 +1,9 @@
-// A load passes the receive that a `recv` gives back behind a store. So the taker can read that the peer has not
-// started, and the peer's notice still find no receive.
-// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm: violation final
-// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm FENCE=true: safe
+// A load passes the receive that a `recv` gives back, with or without an earlier store. So the taker can read that
+// the peer has not started, and the peer's notice still find no receive.
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm STORES=false,true: violation final
+// expect with fabric.late_receives.q=1 fabric.cpu=tso,arm STORES=false,true FENCE=true: safe
+param STORES = true;
+param SRD = false;
 param FENCE = false;
 
 fabric { }
@@ -9,11 +11,11 @@ fabric { }
 host a { mem data: bool; mem coming: bool; mem was_first: bool; }
 host b { mem missed: bool; mem copy: bool; }
 
-qp q: a <-> b { depth = 1; rnr = fail; }
+qp q: a <-> b { depth = 1; rnr = fail; transport = SRD ? srd : rc; }
 qp p: a <-> b;
 
 process taker on a {
-  data = true;
+  if (STORES) { data = true; }
   recv(q);
   if (FENCE) { mfence; }
   was_first = !coming;

@@ -50,10 +50,31 @@ std::string peer_of_calls(Dice& dice, const CallScene& scene) {
        dice.maybe(30, send), dice.maybe(50, "read(p, a.x, copy);")});
 }
 
+// A post follows only stores that nobody else sees, but a call that another does see is behind them.
+std::string post_behind_unseen_store(Dice& dice) {
+  const bool polls = dice.chance(50);
+  return fill(
+      "fabric { }\n"
+      "host a { mem started: bool; mem y: bool; mem own: bool; mem first: bool; mem second: bool; }\n"
+      "host b { mem flag: bool; mem missed: bool; }\n"
+      "qp q: a <-> b { depth = 1; rnr = fail; }\nqp p: a <-> b;\n"
+      "service taker on a { $1 $2 $3 write(p, b.flag, true); first = !y; }\n$4\n"
+      "final !a.first || (!a.second && !b.missed);\n",
+      {polls ? "flush(q); started = true; mfence;" : "", dice.maybe(50, "own = true;"),
+       polls ? "poll(q);" : "recv(q);",
+       polls ? "service watcher on a { await (started); y = true; mfence; second = !has_room(q); } process "
+               "idle on b { }"
+             : "process peer on b { send(q, 0); poll(q); write(p, a.y, true, signaled = false); flush(p); "
+               "poll(p); "
+               "send(q, 0); missed = poll(q) != OK; }"});
+}
+
 }  // namespace
 
 Variant random_buffered_calls(uint64_t seed) {
   Dice dice(seed);
+  if (seed % 16 == 7)
+    return {{{"random.ring", post_behind_unseen_store(dice)}}, {{"fabric.late_receives.q", "1"}}};
   const std::string kind =
       dice.one_of({"", "", "", "rnr = fail;", "rnr = fail;", "transport = srd;", "transport = ud;",
                    "frees = ack;", "notice = early;", "placement = any;"});
@@ -77,13 +98,13 @@ Variant random_buffered_calls(uint64_t seed) {
              dice.maybe(75, "when_full = wait;"), scene.has_pool ? "receives = pool;" : "",
              scene.queue == "c" ? "completions = c;" : ""}),
        dice.one_of({"service", "service", "process"}),
-       fill("$1 x = 1; $2 $3 $4 $5 $6",
+       fill("$1 $2 $3 $4 $5 $6 $7",
             {scene.polls ? fill(dice.one_of({"send(q, 0);", "send(q, 0);", "send(q, 0); send(q, 0$1);",
                                              "send(q, 0$1); send(q, 0);"}),
                                 {scene.is_rc ? ", signaled = false" : ""})
                          : "",
-             step_beside_call(dice), taking_call(dice, scene), step_beside_call(dice),
-             dice.maybe(35, taking_call(dice, scene)),
+             dice.maybe(70, "x = 1;"), step_beside_call(dice), taking_call(dice, scene),
+             step_beside_call(dice), dice.maybe(35, taking_call(dice, scene)),
              dice.one_of({"r = y;", "r = y;", "await (y != 0);", ""})}),
        fill("$1 $2 $3", {dice.maybe(50, "y = 1; mfence;"), look_at_call(dice, scene),
                          dice.maybe(35, look_at_call(dice, scene))}),

@@ -1,7 +1,7 @@
 // Some calls act at once in the fabric, though in real code they end in a store, which cannot pass the
 // thread's earlier ones. A `close` gets a wait for the store buffer, which orders no loads under `cpu = arm`.
-// The others are no fences, so this pass only lists those whose place in the buffer could show.
-// docs/fabric.md, "Calls behind stores", has the rules.
+// The others are no fences, so this pass lists those whose place in the buffer could show, and gives a store
+// of their own to those that another can find missing. docs/fabric.md, "Calls behind stores", has the rules.
 #include <algorithm>
 #include <utility>
 
@@ -12,8 +12,6 @@
 
 namespace ringcheck::language {
 namespace {
-
-constexpr std::string_view kOfPoll = "begins a poll";  // As the text of a store.
 
 void put_before(Thread& thread, Pc pc, Instruction added) {
   added.where = thread.code[pc].where;
@@ -60,8 +58,7 @@ bool shows_to_threads(const Program& program, const Thread& self, Code call, End
 // raised instead.
 bool shows_receives(const Program& program, EndId end) {
   const QueuePair& pair = program.queue_pair_of(end);
-  return program.pool_of(end) == kNone &&
-         (pair.rnr_fails || pair.is_ud() || pair.states_depth || pair.states_notices);
+  return program.pool_of(end) == kNone && (pair.rnr_fails || pair.states_depth || pair.states_notices);
 }
 
 // Whether another thread can act on finding no room on one of the ends.
@@ -74,52 +71,9 @@ bool can_miss_room(const Program& program, const Thread& self, const std::vector
   });
 }
 
-// A `poll` makes room by a store, which others read without a lock, and a later load can pass. Where that
-// could show, the `poll` gets a store to wait behind, to a word that nothing reads.
-void let_loads_pass_polls(Program& program, Thread& thread) {
-  std::vector<bool> leads_to_load(thread.code.size());
-  for (Pc pc = 0; program.cpu == Cpu::kTso && pc < thread.code.size(); ++pc) {
-    leads_to_load[pc] = thread.code[pc].code == Code::kLoad || is_test(thread.code[pc].code);
-  }
-  spread(thread, false, of(Condition::kStoresCommitted), leads_to_load);
-  const WordRef tail{static_cast<uint32_t>(program.arrays.size())};
-  for (Pc pc = 0; pc < leads_to_load.size(); ++pc) {
-    const Instruction& at = thread.code[pc];
-    if (!leads_to_load[pc] || at.code != Code::kPoll || !can_miss_room(program, thread, at.pick.ids))
-      continue;
-    if (tail.array == program.arrays.size()) {
-      program.arrays.push_back(
-          {.name = "(poll of " + thread.name + ")", .host = thread.host, .first = program.words++});
-    }
-    const ExprId zero = Appender(program, thread).constant(0, at.where);
-    put_before(thread, pc, {.code = Code::kStore, .value = zero, .word = tail, .text = std::string(kOfPoll)});
-  }
-}
-
-// If no call can follow a store that others use, none needs to be buffered. Else all are, so that they keep
-// their order among themselves.
-std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thread& thread,
-                                              const std::vector<bool>& is_shared_write) {
-  const std::vector<bool> follows = behind_stores(
-      program, thread, [&](Pc pc) { return is_shared_write[pc] || thread.code[pc].text == kOfPoll; });
-  std::map<std::pair<Code, EndId>, bool> can_follow;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const Instruction& at = thread.code[pc];
-    if (!is_on_end(at.code)) continue;
-    for (const EndId end : at.pick.ids) can_follow[{at.code, end}] |= follows[pc];
-  }
-  std::vector<BufferedCall> calls;
-  bool can_show = false;
-  for (const auto& [call, follows_store] : can_follow) {
-    const auto [code, end] = call;
-    // On Arm no barrier comes before what another thread sees of a call, but one does before a doorbell.
-    const bool is_shared = program.cpu == Cpu::kTso && shows_to_threads(program, thread, code, end);
-    if (is_shared || (code == Code::kRecv && shows_receives(program, end))) {
-      calls.push_back({code, end, is_shared});
-      can_show = can_show || follows_store;
-    }
-  }
-  return can_show ? calls : std::vector<BufferedCall>();
+// On Arm no barrier comes before what another thread sees of a call, but one does before a doorbell.
+BufferedCall call_of(const Program& program, const Thread& thread, Code code, EndId end) {
+  return {code, end, program.cpu == Cpu::kTso && shows_to_threads(program, thread, code, end)};
 }
 
 // Whether the call is left to a search with late receives. See docs/design/methods.md.
@@ -127,6 +81,77 @@ bool is_prompt(const Program& program, const Thread& thread, const BufferedCall&
   return program.cpu == Cpu::kTso && !call.is_shared && !program.queue_pair_of(call.end).late_receives &&
          std::ranges::none_of(thread.code,
                               [&](const Instruction& at) { return pool_rung_by(program, at) != kNone; });
+}
+
+// By pc: a step that can pass a buffered store may follow.
+std::vector<bool> before_passing_steps(const Program& program, const Thread& thread) {
+  std::vector<bool> passes(thread.code.size());
+  for (Pc pc = 0; program.cpu != Cpu::kSc && pc < thread.code.size(); ++pc) {
+    const Code code = thread.code[pc].code;
+    passes[pc] =
+        code == Code::kLoad || is_test(code) || (program.cpu == Cpu::kArm && buffers_store(program, code));
+  }
+  spread(thread, false, of(Condition::kStoresCommitted), passes);
+  return passes;
+}
+
+// A `poll` makes room by a store, and a `recv` gives its receive back by one. Others read those without a
+// lock. Where a later step can pass that store, and another can act on its absence, the call gets a store to
+// wait behind, to a word that nothing reads. Gives whether any call has one, or would with late receives.
+bool give_calls_stores(Program& program, Thread& thread) {
+  const std::vector<bool> can_be_passed = before_passing_steps(program, thread);
+  const WordRef word{static_cast<uint32_t>(program.arrays.size())};
+  bool needs_one = false;
+  for (Pc pc = 0; pc < can_be_passed.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (!can_be_passed[pc]) continue;
+    bool is_late =
+        at.code == Code::kPoll && program.cpu == Cpu::kTso && can_miss_room(program, thread, at.pick.ids);
+    for (const EndId end : at.pick.ids) {
+      if (at.code != Code::kRecv || program.pool_of(end) != kNone || !program.queue_pair_of(end).rnr_fails)
+        continue;
+      needs_one = true;
+      is_late = is_late || !is_prompt(program, thread, call_of(program, thread, at.code, end));
+    }
+    if (!is_late) continue;
+    needs_one = true;
+    if (word.array == program.arrays.size()) {
+      program.arrays.push_back(
+          {.name = "(call of " + thread.name + ")", .host = thread.host, .first = program.words++});
+    }
+    const ExprId zero = Appender(program, thread).constant(0, at.where);
+    put_before(thread, pc,
+               {.code = Code::kStore,
+                .value = zero,
+                .word = word,
+                .text = at.code == Code::kPoll ? "begins a poll" : "begins a recv"});
+  }
+  return needs_one;
+}
+
+// If no call can follow a store that others use, or that of a call, none needs to be buffered. Else all are,
+// so that they keep their order among themselves.
+std::vector<BufferedCall> find_buffered_calls(const Program& program, const Thread& thread,
+                                              const std::vector<bool>& is_shared_write,
+                                              bool has_storing_call) {
+  const std::vector<bool> follows =
+      behind_stores(program, thread, [&](Pc pc) { return is_shared_write[pc]; });
+  std::map<std::pair<Code, EndId>, bool> can_follow;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (!is_on_end(at.code)) continue;
+    for (const EndId end : at.pick.ids) can_follow[{at.code, end}] |= follows[pc];
+  }
+  std::vector<BufferedCall> calls;
+  bool can_show = has_storing_call;
+  for (const auto& [kind, follows_store] : can_follow) {
+    const BufferedCall call = call_of(program, thread, kind.first, kind.second);
+    if (call.is_shared || (call.code == Code::kRecv && shows_receives(program, call.end))) {
+      calls.push_back(call);
+      can_show = can_show || follows_store;
+    }
+  }
+  return can_show ? calls : std::vector<BufferedCall>();
 }
 
 }  // namespace
@@ -139,11 +164,14 @@ void keep_closes_behind_receives(Program& program) {
 }
 
 void keep_verbs_behind_stores(Program& program) {
-  for (Thread& thread : program.threads) let_loads_pass_polls(program, thread);
+  std::vector<bool> has_storing_call(program.threads.size());
+  for (uint32_t id = 0; id < program.threads.size(); ++id)
+    has_storing_call[id] = give_calls_stores(program, program.threads[id]);
   const std::vector<std::vector<bool>> shared_writes = find_shared_writes(program);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
-    for (const BufferedCall& call : find_buffered_calls(program, thread, shared_writes[id])) {
+    for (const BufferedCall& call :
+         find_buffered_calls(program, thread, shared_writes[id], has_storing_call[id])) {
       (is_prompt(program, thread, call) ? thread.prompt_receives : thread.buffered_calls).push_back(call);
     }
     keep_closes_behind(program, thread, [](Pc) { return true; });
