@@ -16,6 +16,8 @@ def test_an_early_load_is_blamed_on_its_own_setting(name, defines, reason):
     ("read-returns-early", "returned a word before it had read them all"),
     ("relaxed-results-swap", "with placement = any, results keep no order"),
     ("result-lands-then-error", "returned its result after its end had gone into error"),
+    ("closed-end-still-succeeds", "was acknowledged after its end had gone into error"),
+    ("srd-request-arrives-late-and-succeeds", "was acknowledged after its end had gone into error"),
     ("srd-repeat-reads-source-again", "read its source again after that had changed"),
     ("write-beats-remote-revoke", "was accepted with a key that an earlier send revokes"),
     ("write-passes-notice", "took effect before an earlier notice could be received"),

@@ -57,6 +57,7 @@ class Summary {
     kPassedRevocation,
     kPassedNotice,
     kLandedEarly,
+    kSucceededLate,
     kOvertook,
     kFenceLifted,
     kReadTooSoon,

@@ -279,10 +279,14 @@ void Summary::watch_landing(const State& before, const Event& event, uint32_t in
     found_[hazard] = {index, fmt::format("{} {}: {}.", named(event.request), did, because),
                       hazard == Hazard::kLandedEarly ? event.request : kNone};
   };
-  if (step.kind == StepKind::kAcknowledge && before.ends[id].error && !facts_[event.request].landed) {
-    tell(Hazard::kLandedEarly, "was acknowledged after its end had gone into error",
-         "what was served before can still succeed");
-  } else if (step.kind == StepKind::kLand) {
+  const bool succeeds =
+      step.kind == StepKind::kAcknowledge || (step.kind == StepKind::kCompleteAny && event.failed.empty());
+  const bool succeeds_late = succeeds && before.ends[id].error;
+  if (succeeds_late) {
+    tell(Hazard::kSucceededLate, "was acknowledged after its end had gone into error",
+         "what was served can still succeed");
+  }
+  if (step.kind == StepKind::kLand || (succeeds_late && !event.writes.empty())) {
     facts_[event.request].landed = true;
     const std::span requests(before.ends[id].requests);
     if (before.ends[id].error) {
