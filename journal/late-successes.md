@@ -13,7 +13,7 @@ An end in error acknowledged nothing, which was a [false `safe`](bugs/verdicts-o
 Under `landing = ordered` an acknowledgement lands the result, so that setting no longer keeps a result from landing on a closed end.
 
 `srd` has no order, and we have no source on how EFA closes an end. So its rule is the widest: a request can be acknowledged for as long as it can fetch and return.
-That ends when the end is `drained`, which is narrower than on RC.
+That ends when the end is `drained`, which is [narrower than on RC](bugs/verdicts-drained-srd-end-makes-no-ok.md).
 
 A dead adapter still makes no `OK`, and `Assumes` says so where a test could tell.
 
@@ -37,7 +37,7 @@ The middling `cursor-rewind` with a death was not run to its end, before or afte
 | that of the wide night, likewise | 57,847 | 59,992 |
 
 The engines agree on 1,120 variants of `scripts/compare --failures`, and on 432 of other kinds. Those of `--failures` catch the 8 new planted bugs, the last at seed 447.
-The one about `has_room` lived until it got variants of its own. The condition on `ud` has none, since only a run that meets a bound could tell.
+The one about `has_room` lived until it got variants of its own. The one on `ud` came later, with variants that meet its bound.
 
 ## Wrong guesses
 

@@ -9,3 +9,10 @@ Read by a tester (a model) who did not change them.
 - `TraceFile.AStepThatIsNotEnabledDoesNotReplay` and `ItMustEndExactlyAtItsViolation`: one more step in a count. As strict.
 - `MakeTrace.ShowsALateArrivalOnlyWhenItMatters`: a `poll` needs its completion first. The late arrival is still moved in one case and kept in the other. As strict.
 - The planted bug `pull-time-out-fetches-nothing`, deleted: a time-out no longer ends fetching, so its line is gone. The completion does, and `pull-completion-needs-no-fetch` takes its place.
+
+For [late successes](../late-successes.md), read by a tester (a model):
+
+- `closed-end-lands-its-result.ring` with `ORDERED=true`: outdated by design, since an acknowledgement lands the result. Two new lines keep what is still safe.
+- `Grounds.WhatAFailedRequestCannotDoIsNamedWhereItCanFail`: two phrases went with their rules, and it now asks that one is absent. As strict.
+- The expected failures for an `OK` after a `close`, and for an old packet that shows a doorbell, are now litmus tests.
+- `--failures` has 16 themes for 11, so each old one gets fewer of the same seeds.

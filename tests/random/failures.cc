@@ -158,8 +158,16 @@ FailureTheme failure_theme_of(uint64_t seed) {
               "",
               {"", "loss = 1;"},
               {"close(q); note(has_room(q));"}};
+    case 13:  // Only a `close` lets a datagram complete that a bound holds up, and that is yet to be
+              // received.
+      return {{"transport = ud; unplaced = 1; receives = pool;"},
+              {"send(q, 1); send(q, 2);", "send(q, 3);"},
+              {"note(poll(q)); note(poll(q)); write(side, b.x, 2);"},
+              {"await (x == 2); post_recv(pool); post_recv(pool); note(recv(q)); note(recv(q));"},
+              "receives pool on b: 4 = 0;",
+              {""},
+              {"close(q);"}};
     case 11:
-    case 13:
     case 14:
       return theme_of_successes(results, reuses, seed % 16 == 14);
     case 15:

@@ -14,7 +14,7 @@ struct Unpolled {
   bool operator==(const Unpolled&) const = default;
 };
 
-// No poll of an end that has failed gives `OK`, so whatever is claimed of such a poll holds for it too.
+// No poll behind an error completion gives `OK`, so whatever is claimed of such a poll holds for it too.
 Unpolled either(const Unpolled& a, const Unpolled& b) {
   if (std::min(a.kind, b.kind) <= Unpolled::kFailed) {
     return a.kind < b.kind ? b : a;
