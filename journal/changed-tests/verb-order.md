@@ -18,3 +18,9 @@ When [calls joined the store buffer](../bugs/verdicts-poll-passes-plain-store.md
 - `Grounds.APollThatWaitsForALateReceiveIsNamed` went with the wait that it named. `shared-take-is-no-fence.ring` has the run that this wait hid.
 - `takes-follow-stores.ring` now has a load behind each call. Its cases for the peer moved to `returned-receive-follows-stores.ring`.
 - `Chain.PartsAreSearchedAloneWithAnyNumberOfThreads` states the late receives that its job would now raise, so that its list of searches stays the same.
+
+A second reader (a model) found the first outdated by design, and the second as strict: each old case is in one of the two files. The third has the same assertions, but left no test of that job as written. `Chain.PartsGoOnOnceTheirReceivesAreLate` is one.
+
+Changed by that reader, when [a `recv` got a store](../bugs/verdicts-nothing-passed-a-recv.md), and yet to be read by another:
+
+- `test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothing` asked that nothing is raised. Its receives are now late, so it asks that only they and the store buffer that holds them are raised, and no queue.

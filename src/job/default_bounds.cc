@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
+#include "language/doorbells.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "merge/usage.h"
@@ -86,8 +87,8 @@ Bounds late_receives_where(const Program& searched, const std::vector<bool>& rea
                               : reached[searched.points.full(end / 2, Points::kEmptyPool)];
     // A reset empties a pool, and waits only for its own thread's receives.
     const auto can_matter = [&](uint32_t thread) {
-      return can_miss || has_other(usage.ends[end].resetters(), thread) ||
-             matters(searched.pools[searched.pool_of(end)]);
+      return can_miss || late_receives_stay_unseen(searched, end) ||
+             has_other(usage.ends[end].resetters(), thread) || matters(searched.pools[searched.pool_of(end)]);
     };
     if (std::ranges::any_of(filling_at_once(searched, searched.pool_of(end)), can_matter))
       needed.emplace(bound_of(kLateReceivesOfPair, pair), 1);

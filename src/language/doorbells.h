@@ -19,6 +19,12 @@ inline uint32_t doorbell_at(const Program& program, EndId end) {
   return found == program.doorbells.end() ? kNone : found - program.doorbells.begin();
 }
 
+// Whether a late receive of the end can stay unseen where a prompt one would have been seen.
+inline bool late_receives_stay_unseen(const Program& program, EndId end) {
+  const uint32_t doorbell = doorbell_at(program, end);
+  return doorbell != kNone && program.doorbells[doorbell].is_seen_out_of_turn;
+}
+
 // Whether the end is on the doorbell's adapter.
 inline bool is_behind(const Program& program, const Doorbell& doorbell, EndId end) {
   return std::ranges::any_of(doorbell.ends, [&](EndId own) { return same_adapter(program, own, end); });

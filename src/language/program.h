@@ -197,6 +197,8 @@ struct SharedQueue {
 struct Doorbell {
   std::vector<EndId> ends;
   uint32_t receives = 0;  // At most.
+  // Its adapter can see it while a thread that rings it has the next ring in its store buffer.
+  bool is_seen_out_of_turn = false;
 };
 
 // Arrays that share a key. As in a real key, only the lowest 8 bits can change.

@@ -151,6 +151,14 @@ def test_a_job_lets_a_load_pass_a_recv_that_follows_no_store(srd):
     check(*command, "-DFENCE=true", status=0)
 
 
+@pytest.mark.parametrize("pool", ["false", "true"])
+@pytest.mark.parametrize("by_read", ["false", "true"])
+def test_a_job_lets_a_late_receive_ring_after_its_adapter_has_seen_the_doorbell(pool, by_read):
+    command = [ROOT / "tests/litmus/efa-late-receive-stays-unseen.ring", f"-DPOOL={pool}", f"-DBY_READ={by_read}"]
+    check(*command, status=1)
+    check(*command, "-DFENCE=true", status=0)
+
+
 def test_a_pool_that_is_never_missed_needs_late_receives_only_on_arm():
     path = ROOT / "tests/litmus/credit-follows-late-receive.ring"
     assert "raised" not in check(path, "-DSTORE=1", status=0)

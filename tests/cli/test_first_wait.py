@@ -33,8 +33,9 @@ def test_stated_receives_do(tmp_path, settings):
 
 
 def test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothing(tmp_path):
-    assert "raised" not in check(tmp_path, (OVERRUN % "rnr = fail; unplaced = 5;").replace(
+    refused = check(tmp_path, (OVERRUN % "rnr = fail; unplaced = 5;").replace(
         "poll(link);", "assert(poll(link) == OK);"), status=1)
+    assert refused["raised"] == {"late_receives.link": 1, "stores": 8}
     retried = (OVERRUN % "transport = srd;").replace(
         "write(link, rx.slot[n % SLOTS], n + 1, imm = 0); poll(link);",
         "loop { send(link, 0); if (poll(link) == OK) { break; } } write(link, rx.ahead, n); poll(link);"

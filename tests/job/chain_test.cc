@@ -72,6 +72,14 @@ TEST(Chain, ASmallVariantIsDecidedWhole) {
   EXPECT_EQ(chain.result.at("method"), "breadth-first");
 }
 
+TEST(Chain, PartsGoOnOnceTheirReceivesAreLate) {
+  const Chain chain =
+      run_chain(frozen("cursor-rewind", {{"RINGS", "3"}, {"SLOTS", "1"}, {"WINDOW", "1"}}), 1);
+  EXPECT_THAT(chain.searches.back(), testing::StartsWith("part 3 of 3"));
+  EXPECT_EQ(chain.result.at("verdict"), "safe");
+  EXPECT_EQ(chain.result.at("raised").size(), 3U);
+}
+
 TEST(Chain, PartsAreSearchedAloneWithAnyNumberOfThreads) {
   const auto program = frozen("cursor-rewind", {{"RINGS", "3"},
                                                 {"SLOTS", "1"},

@@ -10,17 +10,19 @@
 namespace ringcheck::language {
 namespace {
 
-// Null if no step rings it.
-const Instruction* first_to_ring(const Program& program, const Doorbell& doorbell) {
+bool rings(const Program& program, const Doorbell& doorbell, const Instruction& at) {
   const EndId first = doorbell.ends.front();
   const uint32_t pool = program.pool_of(first);
-  const auto rings = [&](const Instruction& at) {
-    return pool != kNone ? at.code == Code::kPostRecv && at.number == pool
-                         : at.code == Code::kRecv && std::ranges::count(at.pick.ids, first) != 0;
-  };
+  return pool != kNone ? at.code == Code::kPostRecv && at.number == pool
+                       : at.code == Code::kRecv && std::ranges::count(at.pick.ids, first) != 0;
+}
+
+// Null if no step rings it.
+const Instruction* first_to_ring(const Program& program, const Doorbell& doorbell) {
   for (const Thread& thread : program.threads) {
-    if (const auto found = std::ranges::find_if(thread.code, rings); found != thread.code.end())
-      return &*found;
+    for (const Instruction& at : thread.code) {
+      if (rings(program, doorbell, at)) return &at;
+    }
   }
   return nullptr;
 }
@@ -38,8 +40,30 @@ bool can_be_outrun(const Program& program, const Doorbell& doorbell) {
          first_to_ring(program, doorbell) != nullptr;
 }
 
+// One thread's rings, posts, closes and resets keep their order. The adapter's reads of memory keep none.
+bool is_seen_out_of_turn(const Program& program, const Doorbell& doorbell) {
+  uint32_t users = 0;
+  for (const Thread& thread : program.threads) {
+    bool uses = false;
+    for (const Instruction& at : thread.code) {
+      uses = uses || rings(program, doorbell, at);
+      const bool posts = at.code == Code::kPost;
+      if (!posts && at.code != Code::kClose && at.code != Code::kReset) continue;
+      for (const EndId end : at.pick.ids) {
+        uses = uses || is_behind(program, doorbell, end);
+        if (posts && (has_source(at.post.verb) || has_result(at.post.verb)) &&
+            is_behind(program, doorbell, has_source(at.post.verb) ? end : peer_of(end)))
+          return true;
+      }
+    }
+    users += uses ? 1 : 0;
+  }
+  return users > 1;
+}
+
 void add_doorbell(Program& program, const Doorbell& doorbell) {
   program.doorbells.push_back(doorbell);
+  program.doorbells.back().is_seen_out_of_turn = is_seen_out_of_turn(program, doorbell);
   for (const EndId end : doorbell.ends) {
     if (unseen_bits(program, end) > kMostUnseenBits) {
       refuse(first_to_ring(program, doorbell)->where,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "language/doorbells.h"
 #include "language/flow_graph.h"
 #include "language/guards.h"
 #include "language/passes/appender.h"
@@ -12,6 +13,9 @@
 
 namespace ringcheck::language {
 namespace {
+
+// A job raises the default to at least this, and its traces must replay on the same code there.
+constexpr uint32_t kAmpleStores = 8;
 
 void put_before(Thread& thread, Pc pc, Instruction added) {
   added.where = thread.code[pc].where;
@@ -79,6 +83,7 @@ BufferedCall call_of(const Program& program, const Thread& thread, Code code, En
 // Whether the call is left to a search with late receives. See docs/design/methods.md.
 bool is_prompt(const Program& program, const Thread& thread, const BufferedCall& call) {
   return program.cpu == Cpu::kTso && !call.is_shared && !program.queue_pair_of(call.end).late_receives &&
+         !late_receives_stay_unseen(program, call.end) &&
          std::ranges::none_of(thread.code,
                               [&](const Instruction& at) { return pool_rung_by(program, at) != kNone; });
 }
@@ -95,12 +100,24 @@ std::vector<bool> before_passing_steps(const Program& program, const Thread& thr
   return passes;
 }
 
+// Lets the thread skip the store at `pc`.
+void make_optional(Program& program, Thread& thread, Pc pc) {
+  const Instruction store = thread.code[pc];
+  put_before(thread, pc, {});
+  Appender appender(program, thread);
+  appender.resume(pc);
+  appender.either("gives its next call a store of its own", thread.code[pc].next, store.next, store.where);
+}
+
 // A `poll` makes room by a store, and a `recv` gives its receive back by one. Others read those without a
 // lock. Where a later step can pass that store, and another can act on its absence, the call gets a store to
 // wait behind, to a word that nothing reads. Gives whether any call has one, or would with late receives.
 bool give_calls_stores(Program& program, Thread& thread) {
   const std::vector<bool> can_be_passed = before_passing_steps(program, thread);
   const WordRef word{static_cast<uint32_t>(program.arrays.size())};
+  // In a small buffer that no job raises, the store would push out one of the thread's own.
+  const bool is_tight = program.states_stores && program.stores < kAmpleStores;
+  const std::vector<bool> follows_store = behind_stores(program, thread, [](Pc) { return true; });
   bool needs_one = false;
   for (Pc pc = 0; pc < can_be_passed.size(); ++pc) {
     const Instruction& at = thread.code[pc];
@@ -125,6 +142,7 @@ bool give_calls_stores(Program& program, Thread& thread) {
                 .value = zero,
                 .word = word,
                 .text = at.code == Code::kPoll ? "begins a poll" : "begins a recv"});
+    if (is_tight && follows_store[pc]) make_optional(program, thread, pc);
   }
   return needs_one;
 }
