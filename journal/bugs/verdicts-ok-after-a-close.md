@@ -9,6 +9,6 @@ Found by a tester (a model), reading rxe.
 
 **Fix.** After a `close` or a denied key, the oldest requests that were served by then can still be acknowledged, until the first error completion. See [late-successes.md](../late-successes.md).
 
-**Summaries.** A tester (a model) found that they named a late `OK` only if a thread had loaded its result, and then no longer said that this came late. They now say both.
+**Summaries.** A tester (a model) found that they named a late `OK` only if a thread had loaded its result, and no longer said that a result came after the error. They now say both.
 
 **Tests.** `closed-end-still-succeeds`, `closed-end-succeeds-over-a-store`, `closed-end-skips-an-unsignaled-request`, `denying-end-still-succeeds` and `srd-closed-end-succeeds-in-any-order` in tests/litmus.

@@ -287,7 +287,7 @@ void Summary::watch_landing(const State& before, const Event& event, uint32_t in
          "what was served can still succeed");
   }
   if (step.kind == StepKind::kLand || (succeeds_late && !event.writes.empty())) {
-    facts_[event.request].landed = true;
+    facts_[event.request].landed |= !before.ends[id].error;
     const std::span requests(before.ends[id].requests);
     if (before.ends[id].error) {
       tell(Hazard::kLandedEarly, "returned its result after its end had gone into error",
