@@ -60,4 +60,4 @@ The first version left the bit out of the three shortcuts for idle ends, in lite
 | A credit on another path outruns EFA's doorbell for a receive. | It has [its own entry](verdicts-new-credit-outruns-efas-doorbell.md), which refutes the rest of the claim that a later store passes a doorbell. |
 | Torn words, UC, ranged flushes and host crashes. | The language has no way to say them. |
 
-**Expected to fail.** For the cost, `test_a_stray_that_can_do_no_harm_leaves_a_ring_safe` in tests/known_issues.
+**Expected to fail.** Copies and old acknowledgements are [now followed](../following-strays.md). For what is left of the cost, `test_an_old_response_that_can_do_no_harm_leaves_a_ring_safe` in tests/known_issues.

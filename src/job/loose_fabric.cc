@@ -46,6 +46,7 @@ void LooseFabric::resume_waiting_requests() {
     for (const Request& request : start_.ends[id].requests) post(id, request);
     for (const Packet& packet : start_.ends[id].in_flight) {
       if (is_write(packet.verb) && !packet.arrived && !is_blocked(id)) write(packet.address, packet.value);
+      if (packet.notice && start_.ends[id].forestalled != 0) add(ends_[peer_of(id)].notices, *packet.notice);
     }
   }
 }

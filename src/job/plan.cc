@@ -129,7 +129,8 @@ JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& 
 
 std::shared_ptr<const Round> JobPlan::make_round() const {
   const ChosenSteps steps = progress_.phase == Phase::kChosen ? options_.chosen.value() : ChosenSteps();
-  const Bounds raised = steps.late_receives ? all_late_receives(*job_) : progress_.room.raised;
+  Bounds raised = progress_.room.raised;
+  if (steps.late_receives) raised.merge(all_late_receives(*job_));
   Search whole{.written = job_,
                .raised = raised,
                .program = std::make_shared<const Program>(with_bounds(*job_, raised)),
@@ -174,6 +175,7 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
 
 JobPlan::Step JobPlan::next(const ReferenceResult& found) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
+  if (Progress next = progress_; next.room.follow_strays(due_, verdict)) return go_on(next);
   bool may_be_false = std::ranges::any_of(
       found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
   const Needs needs =
@@ -204,9 +206,10 @@ NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early)
 std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
                                                       const SearchOutcome& too_large) const {
   if (!now.waiting.empty() || now.phase != Phase::kUsual || now.kept || now.room.raised.empty()) return {};
-  const bool has_late = std::ranges::any_of(
-      now.room.raised, [](const auto& bound) { return kind_of(bound.first) == kLateReceivesOfPair.name; });
-  if (has_late) return {};  // The round without them was safe, or had a hang that they may end.
+  const bool adds_steps = std::ranges::any_of(now.room.raised, [](const auto& bound) {
+    return kind_of(bound.first) == kLateReceivesOfPair.name || kind_of(bound.first) == kCopiesOfPair.name;
+  });
+  if (adds_steps) return {};  // The round without them was safe, or had a hang that they may end.
   return Progress{.build = now.build,
                   .phase = Phase::kLastResort,
                   .every_step = now.every_step,
@@ -339,6 +342,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     next.every_step = true;
     return go_on(next);
   }
+  if (next.phase != Phase::kLastResort && next.room.follow_strays(due_, verdict)) return go_on(next);
   if (cause == Cause::kStateLimit || cause == Cause::kNoRoom) {
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);

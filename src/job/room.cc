@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
@@ -111,6 +112,22 @@ bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, 
   mixes.move_on(raised);
   needs.waiting = mixes.now.sizes;
   return can_be_searched(*search.written, raised);
+}
+
+bool Room::follow_strays(const Search& search, const JobVerdict& verdict) {
+  const Program& program = *verdict.program;
+  if (verdict.outcome.cause != Cause::kLeftOutRuns || has_any_length(program)) return false;
+  const std::vector<bool> reached = verdict.reached();
+  const Bounds before = raised;
+  for (uint32_t index = 0; index < program.queue_pairs.size(); ++index) {
+    const QueuePair& pair = program.queue_pairs[index];
+    // Where no `safe` can come of it, one round looks for a violation.
+    const bool is_in_vain = pair.copies != 0 && reached[program.points.full(index, Points::kStray)];
+    if (is_in_vain || !reached[program.points.full(index, Points::kCopies)]) continue;
+    const std::string name = std::string(kCopiesOfPair.name) + "." + pair.name;
+    raised = with_larger(*search.written, raised, name, pair.copies).value_or(raised);
+  }
+  return raised != before;
 }
 
 }  // namespace ringcheck

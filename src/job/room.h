@@ -43,6 +43,10 @@ struct Room {
 
   // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
   bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
+
+  // Gives more `copies` to each queue pair that lacked them in a round with that verdict. False if none gets
+  // any.
+  bool follow_strays(const Search& search, const JobVerdict& verdict);
 };
 
 }  // namespace ringcheck

@@ -15,8 +15,9 @@ std::string why_runs_are_left_out(const Program& program, const std::vector<bool
         file_and_line(program.variant, held->where));
   }
   return fmt::format(
-      "no violation was found, but after a reset of {} a request can run twice or get another's answer, "
-      "which the model cannot try; use `reuse = fresh`, or let both ends wait for `drained` before either "
+      "no violation was found, but after a reset of {} a request can run twice or get another's answer "
+      "in more ways than the model can try; use `reuse = fresh`, or let both ends wait for `drained` before "
+      "either "
       "resets, and post only once both have",
       first_with_stray(program, reached)->name);
 }

@@ -121,6 +121,12 @@ constexpr EndId peer_of(EndId end) { return end ^ 1U; }
 struct Strays {
   bool can_meet_reset = false;  // The peer has a `reset`, or this end has and the peer can fail.
   bool are_heeded = false;      // It can matter if a request gets another's answer.
+  bool are_followed = false;    // This search has their steps. Else it only notes where they meet a reset.
+  uint32_t copies = 0;          // How many it keeps. None, if the peer never resets.
+  bool are_exact = false;       // Each copy is of a packet that was taken, and does the same.
+  bool are_plain = false;       // Every response is an acknowledgement, and no request needs more.
+  bool notify = false;          // A request can need a receive.
+  bool are_long = false;        // A write can have several words.
 };
 
 struct QueuePair {
@@ -136,6 +142,7 @@ struct QueuePair {
   uint32_t notices = 0;         // See Program::notice_places().
   uint32_t own_receives = 0;    // Likewise. Only -D sets it.
   uint32_t stale_requests = 0;  // See most_stale().
+  uint32_t copies = 0;          // See Strays. Only -D sets it.
   bool states_notices = false;
   bool states_stale = false;
   bool late_receives = false;  // Its receives go through store buffers. Only -D sets it.
@@ -387,8 +394,9 @@ struct Points {
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
   // The notices of an end with a pool count apart, since their bound is no real number of receives.
-  // The last two are no bounds. kEmptyPool: a notice was refused or dropped because its pool had no receive.
-  // kStray: a stray could have been taken for part of the next connection, which the model leaves out.
+  // The last three are no bounds. kEmptyPool: a notice was refused or dropped because its pool had no
+  // receive. kStray: a stray could have been taken for part of the next connection, which the model leaves
+  // out. kCopies: likewise, but a search with more `copies` follows it.
   enum Queue : uint32_t {
     kSendQueue,
     kPlacementQueue,
@@ -397,6 +405,7 @@ struct Points {
     kStaleRequests,
     kEmptyPool,
     kStray,
+    kCopies,
     kQueues
   };
 
@@ -521,10 +530,12 @@ struct Program {
   }
 };
 
-// The first queue pair on which a search has met a stray, or null. `reached` is by point.
+// The first queue pair on which a search has left out a stray, or null. `reached` is by point.
 const QueuePair* first_with_stray(const Program& program, const auto& reached) {
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
-    if (reached.at(program.points.full(pair, Points::kStray))) return &program.queue_pairs[pair];
+    for (const Points::Queue why : {Points::kStray, Points::kCopies}) {
+      if (reached.at(program.points.full(pair, why))) return &program.queue_pairs[pair];
+    }
   }
   return nullptr;
 }

@@ -60,6 +60,16 @@ Gaps of_pauses(const Plan& plan) {
                [&](uint32_t thread) { return plan.usage.may_pause[thread] ? why : nullptr; });
 }
 
+// A copy brings back a value that seemed gone, and no event describes it.
+Gaps of_strays(const Plan& plan) {
+  for (EndId end = 0; end < plan.program.ends(); ++end) {
+    if (plan.program.strays(end).are_followed) {
+      return {{"a stray on " + plan.program.queue_pair_of(end).name + " can outlive a reset"}};
+    }
+  }
+  return {};
+}
+
 Gaps of_dead_values(const Plan& plan) {
   const Program& program = plan.program;
   Gaps gaps = among(program.arrays, [&](uint32_t array) {
@@ -75,6 +85,9 @@ Gaps of_dead_values(const Plan& plan) {
 }
 
 Gaps of_pulled_steps(const Plan& plan) {
+  if (Gaps gaps = of_strays(plan); !gaps.empty()) {
+    return gaps;
+  }
   for (EndId end = 0; end < plan.program.ends(); ++end) {
     if (plan.directions[end].atomics_pass) {
       return {{"an atomic on " + plan.program.queue_pair_of(end).name + " can pass a write or a notice"}};

@@ -24,8 +24,11 @@
 
 namespace ringcheck {
 
-// No progress can count on a fault, or on a packet's being taken for a duplicate.
-constexpr bool is_never_a_way(StepKind kind) { return is_fault(kind) || kind == StepKind::kDiscard; }
+// No progress can count on a fault, on a packet's being taken for a duplicate, or on a stray.
+constexpr bool is_never_a_way(StepKind kind) {
+  using enum StepKind;
+  return is_fault(kind) || kind == kDiscard || kind == kAcceptCopy || kind == kOldAcknowledgement;
+}
 
 // States are numbered from 0. Not thread-safe.
 class HangGraph {

@@ -265,7 +265,12 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     if (!known) waited.emplace_back(waited.empty() ? "it is not known which" : "perhaps others");
     std::string text = (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.";
     if (job.contains("raised")) {
-      text += fmt::format(" The variant does not state those that did at first, so this search had {}.",
+      const bool only_copies =
+          std::ranges::all_of(job.at("raised").get<json::object_t>(),
+                              [](const auto& bound) { return bound.first.starts_with("copies."); });
+      text += fmt::format(" {}, so this search had {}.",
+                          only_copies ? "A request or an answer can outlive a reset"
+                                      : "The variant does not state those that did at first",
                           options_of_larger({{"settings", job.at("raised")}}));
     }
     for (const json& larger : field(job, "larger_bounds")) {

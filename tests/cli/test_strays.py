@@ -33,13 +33,16 @@ CASES = {
         "write(q, rx.y, 1); sure = poll(q) == OK;", SEEN, "!tx.sure || rx.y == 1"),
 }
 
+UNFOLLOWED = {"an atomic gets the result of another word", "a read gets the response to one that was served"}
+
 
 @pytest.mark.parametrize("case", CASES)
 @pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
-def test_a_stray_leaves_a_variant_undecided_until_it_is_mended(tmp_path, case, engine):
+def test_a_stray_keeps_a_variant_from_safe_until_it_is_mended(tmp_path, case, engine):
     (tmp_path / "a.ring").write_text(RING % CASES[case])
-    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
-    assert result["verdict"] == "incomplete" and "after a reset of q" in result["reason"]
+    result, = run_json("check", tmp_path / "a.ring", *engine, status=3 if case in UNFOLLOWED else 1)
+    if case in UNFOLLOWED:
+        assert result["verdict"] == "incomplete" and "after a reset of q" in result["reason"]
     run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
     run_json("check", tmp_path / "a.ring", *engine, "-Dfabric.reuse=fresh", status=0)
 
@@ -60,7 +63,7 @@ def test_an_end_that_resets_alone_can_take_an_old_acknowledgement(tmp_path, engi
     sender = "write(q, rx.x, 1); await (seen); wait(); reset(q); write(q, rx.y, 1); sure = poll(q) == OK;"
     receiver = "await (x != 0); close(q); write(side, tx.seen, true); return;"
     (tmp_path / "a.ring").write_text(RING % (sender, receiver, "!tx.sure || rx.y == 1"))
-    run_json("check", tmp_path / "a.ring", *engine, status=3)
+    run_json("check", tmp_path / "a.ring", *engine, status=1)
     run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
 
 
@@ -80,3 +83,35 @@ def test_a_timer_that_waits_for_quiet_outlasts_the_strays(tmp_path, engine):
     sender = "fetch_add(q, rx.x, 1, got); poll(q); await (quiet()); ask();"
     (tmp_path / "a.ring").write_text(RING % (sender, "", "rx.x == 1"))
     run_json("check", tmp_path / "a.ring", *engine, status=0)
+
+
+@pytest.mark.parametrize("engine", [[], ["--literal"], ["--small-steps"], ["--all-kinds"]], ids=str)
+def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path, engine):
+    """The write could run twice, and would store the same value."""
+    (tmp_path / "a.ring").write_text(RING % ("write(q, rx.x, 1); poll(q); ask();", "", "rx.x == 1"))
+    run_json("check", tmp_path / "a.ring", *engine, status=0)
+
+
+AGAIN = "poll(q); wait(); reset(q); ask(); await (ready); "
+LEFT_OUT = {
+    "a copy has a later source": ("write_from(q, rx.x, got); got = 1; poll(q); wait(); ask();", []),
+    "a refused notice has a copy": ("send(q, 0); poll(q); wait(); ask();", ["-Dfabric.rnr=fail"]),
+    "the packets of two writes mix": ("write(q, rx.pair[0], {1, 1}); " + AGAIN + "write(q, rx.y, 1);", []),
+    "a forestalled write is lost": ("write(q, rx.x, 1); " + AGAIN + "write(q, rx.y, 1);", ["-Dfabric.loss=1"]),
+    "a forestalled notice is refused": ("write(q, rx.x, 1); " + AGAIN + "send(q, 0);", []),
+    "the requester is left ahead": ("reset(q); write(q, rx.x, 1); poll(q); wait(); ask();", []),
+    "the copies outgrow all room": ("for (n in 1..65) { write(q, rx.x, 1); poll(q); } wait(); ask();",
+                                    ["-Dfabric.unplaced=1"]),
+}
+
+
+@pytest.mark.parametrize("case", LEFT_OUT)
+def test_what_is_not_followed_is_never_safe(tmp_path, case):
+    sender, options = LEFT_OUT[case]
+    text = RING.replace("mem y:", "mem pair[2]: 0..1; mem y:")
+    text = text.replace("side: tx <-> rx;", "side: tx <-> rx { reliable = true; }")
+    (tmp_path / "a.ring").write_text(text % (sender, "", "rx.x + rx.y < 3"))
+    for engine in [], ["--literal"]:
+        result, = run_json("check", tmp_path / "a.ring", *options, *engine, status=3)
+        assert "after a reset of q" in result["reason"]
+    run_json("check", tmp_path / "a.ring", *options, "-DWAITS=true", status=0)

@@ -5,6 +5,7 @@
 // timers, datagrams, assumptions and atomic blocks;
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
+// --strays, for copies and old answers that outlive a reset;
 // --doorbells, for news of a receive that can outrun it;
 // --calls, for polls, receives and posts behind buffered stores;
 // --dates, for dependent loads and locks under `arm`;
@@ -33,6 +34,7 @@
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/small_programs.h"
+#include "random/strays.h"
 #include "random/ticket_draws.h"
 #include "support/expectations.h"
 
@@ -143,6 +145,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--dates"       ? ringcheck::dates_file
                           : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
+                          : arguments.back() == "--strays"      ? ringcheck::random_strays
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--failures"    ? ringcheck::random_failure
                           : arguments.back() == "--loops"       ? ringcheck::loops_file

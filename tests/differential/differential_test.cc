@@ -13,6 +13,7 @@
 #include "random/generator.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
+#include "random/strays.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 
@@ -126,6 +127,16 @@ TEST_P(RandomVariants, EnginesAgreeOnBufferedCalls) {
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_buffered_calls(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnStrays) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_strays(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << "seed " << seed << "\n"
         << variant.files[0].text;
   }
 }

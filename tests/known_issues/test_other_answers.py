@@ -36,12 +36,12 @@ def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
 
 
 @known_bug("verdicts-new-what-the-model-assumes")
-def test_a_stray_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
-    """The write could run twice, and would store the same value."""
-    text = """fabric { cpu = sc; } host tx { } host rx { mem x: 0..1; } qp q: tx <-> rx;
-        process sender on tx { write(q, rx.x, 1); }
-        process receiver on rx { await (x == 1); reset(q); }
-        final rx.x == 1;"""
+def test_an_old_response_that_can_do_no_harm_leaves_a_ring_safe(tmp_path):
+    """The second read could get the response to the first, which has the same value."""
+    text = """fabric { cpu = sc; } host tx { mem got: 0..1; } host rx { mem x: 0..1; } qp q: tx <-> rx;
+        process sender on tx { read(q, rx.x, got); poll(q); reset(q); read(q, rx.x, got); }
+        process receiver on rx { reset(q); }
+        final tx.got == 0;"""
     assert check(tmp_path, text, "-Dfabric.reuse=fresh")["verdict"] == "safe"
     result = check(tmp_path, text)
     expect((result["verdict"], "after a reset of q" in str(result["reason"])),

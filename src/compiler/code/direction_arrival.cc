@@ -66,6 +66,7 @@ Value DirectionCode::try_overtake(Value word) {
         code_.reach_if(full, codegen_.program.points.full(end_ / 2, Points::kPlacementQueue));
         code_.leave_if(full, 0);
         count_sequence_number(index == placing());
+        leave_copy(copy_of(index, false));
         overtake(index);
         code_.leave(1);
       });

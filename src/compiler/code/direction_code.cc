@@ -135,7 +135,7 @@ void DirectionCode::post(const Post& post, const PostOperands& operands) const {
       push_items(post, operands, select(replies_due.get() > answered(), replies_due.get(), 0));
     });
     push_dues(post, operands);
-    state_.has_strays.set(code_, 1);
+    note_post();
   };
   code_.when(!error(), join_queue,
              [&] { code_.when(!state_.silent.get(code_), [&] { post_in_error(operands.id); }); });

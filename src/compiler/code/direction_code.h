@@ -68,9 +68,6 @@ class DirectionCode {
   void discard();  // Comes back, with the packet still in flight, only if it needs a reply and gets none.
   void drop_oldest_packet();
   void catch_up();
-  void expire();
-  Value has_strays() const { return state_.has_strays.get(code_); }
-  Value can_expire() const { return has_strays() && !has_requests(); }
   Value may_be_duplicate() const;
   void count_sequence_number(Value shows_agreement) const;
   Value peer_is_rejoining() const;
@@ -79,6 +76,14 @@ class DirectionCode {
   // Whether the responder serves nothing now; and whether the requester can time out without a fault.
   Value is_refused() const;
   Value peer_is_gone() const;
+
+  // Copies and old answers (direction_strays.cc).
+  void accept_copy(Value index);  // Comes back only if its key is wrong.
+  void take_old_acknowledgement() const;
+  void expire() const;
+  Value has_strays() const { return state_.has_strays.get(code_); }
+  Value has_old_answers() const { return state_.has_old_answers.get(code_); }
+  Value copies() const { return state_.copies.size(code_); }
 
   // Words that arrive in any order (direction_arrival.cc).
   Value try_overtake(Value word);
@@ -259,6 +264,20 @@ class DirectionCode {
   Value may_arrive_alone(Value stale_index) const;
   void bring_in_stale(Value index) const;
   Value stale_atomics_before(Value index) const;
+  void accept_alone(Value others_in_flight);
+  const Strays& strays() const { return codegen_.program.strays(end_); }
+  void leave_out_if(Value condition, Points::Queue why) const;
+  Value copy(Value index, Part part) const { return state_.copies.get(code_, index, part); }
+  Queue::Entry copy_of(Value index, bool with_immediate = true) const;
+  void leave_copy(Queue::Entry entry) const;
+  void leave_gap() const;
+  std::pair<Value, Value> series_of(Value index) const;
+  void use_numbers_up_to(Value index) const;
+  Value first_copy_taken(Value index) const;  // Leaves unless it is that one's turn.
+  void bring_in_copies(Value first, Value last) const;
+  void note_post() const;
+  void strays_meet_requesters_reset() const;
+  void strays_meet_responders_reset() const;
 
   const Codegen& codegen_;
   Emitter& code_;

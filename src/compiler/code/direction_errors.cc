@@ -54,6 +54,7 @@ void DirectionCode::requester_fails(int64_t first_status) {
     fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
     state_.answered.set(code_, 0);
+    state_.forestalled.set(code_, 0);
     state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);
     state_.late_pieces.set(code_, 0);

@@ -16,7 +16,8 @@ Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extr
 }  // namespace
 
 void DirectionCode::accept_atomic(Value at) const {
-  code_.when(codegen_.plan.usage.ends[end_].resets() && unexecuted() >= queue_pair_.most_stale(), [&] {
+  const bool outlive_requests = codegen_.plan.usage.ends[end_].resets() || strays().copies != 0;
+  code_.when(outlive_requests && unexecuted() >= queue_pair_.most_stale(), [&] {
     code_.reach(codegen_.program.points.full(end_ / 2, Points::kStaleRequests));
     code_.leave(0);
   });

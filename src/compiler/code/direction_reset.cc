@@ -54,14 +54,8 @@ void DirectionCode::make_stale() const {
   });
 }
 
-void DirectionCode::expire() {
-  code_.leave_if(!can_expire(), kNotEnabled);
-  state_.has_strays.set(code_, 0);
-  code_.leave(wake_self());
-}
-
 void DirectionCode::requester_resets() {
-  code_.reach_if(has_strays(), codegen_.program.points.full(end_ / 2, Points::kStray));
+  strays_meet_requesters_reset();
   if (plan_.used) {
     truncate_items(first_untransmitted());
     forget_marks();
@@ -95,7 +89,7 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
-  code_.reach_if(has_strays(), codegen_.program.points.full(end_ / 2, Points::kStray));
+  strays_meet_responders_reset();
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
@@ -135,24 +129,33 @@ void DirectionCode::bring_in_stale(Value index) const {
   });
 }
 
-void DirectionCode::accept_stale(Value index) {
-  code_.leave_if(index >= stale() || reaches_no_responder(), kNoMoreChoices);
-  const Value in_flight = state_.items.size(code_) - placing();
+// Accepts what has been put ahead of the packets in flight, or leaves.
+void DirectionCode::accept_alone(Value others_in_flight) {
   const Value atomics = unexecuted();
-  bring_in_stale(index);
   std::vector<std::pair<const Column*, Value>> real;
-  for (const Column* column : {&state_.error, &state_.rejoining, &state_.severed, &state_.denied}) {
+  for (const Column* column :
+       {&state_.error, &state_.rejoining, &state_.severed, &state_.denied, &state_.precursor}) {
     real.emplace_back(column, column->get(code_));
     column->set(code_, column == &state_.error ? 1 : 0);
   }
   code_.when(runs_on_accept(placing()), [&] {
     code_.leave_if(placing() != 0 || update_waits() || item_has_wrong_key(state_.items, 0), kTryNextChoice);
+    leave_copy(copy_of(0));
     run_first_item();
   });
-  code_.repeat_while([&] { return state_.items.size(code_) - placing() > in_flight; },
+  code_.repeat_while([&] { return state_.items.size(code_) - placing() > others_in_flight; },
                      [&] { code_.leave_if(!try_accept(), kTryNextChoice); });
   code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
   Column::set_all(code_, real);
+}
+
+void DirectionCode::accept_stale(Value index) {
+  code_.leave_if(index >= stale() || reaches_no_responder(), kNoMoreChoices);
+  const Value in_flight = state_.items.size(code_) - placing();
+  bring_in_stale(index);
+  leave_gap();
+  state_.has_old_answers.set(code_, has_strays());
+  accept_alone(in_flight);
   state_.displaced.set(code_, 1);
   code_.leave(wake_self() | wake_receivers());
 }
@@ -182,6 +185,7 @@ void DirectionCode::discard() {
   code_.leave_if(!may_be_duplicate(), kNotEnabled);
   see_earlier_doorbells(state_.items, placing());
   code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
+    leave_copy(copy_of(at));
     const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
     code_.when(item(at, Part::kLast) || immediate, [&] {
       close_last_request();
@@ -192,8 +196,8 @@ void DirectionCode::discard() {
     code_.leave(wake_on_accept());
   });
   code_.leave_if(answered(), kNotEnabled);
-  code_.reach_if(codegen_.program.strays(end_).are_heeded && !error(),
-                 codegen_.program.points.full(end_ / 2, Points::kStray));
+  leave_copy(copy_of(at));
+  leave_out_if(strays().are_heeded && !error(), Points::kStray);
   const Queue& atomics = state_.unexecuted;
   code_.when(!error() && item_is_atomic(at) && unexecuted() > abandoned(), [&] {
     const Value newest = unexecuted() - 1;
@@ -263,10 +267,6 @@ constexpr auto kResetTable = std::to_array<NativeRule>({
      .may_be_enabled = may_meet_duplicate,
      .fire = [](const Writing& at, Value) { at.direction().catch_up(); },
      .is_pulled = true},
-    {.kind = ActionKind::kExpire,
-     .exists = [](const Site& at) { return only_if(at.state().has_strays.total_bits() != 0); },
-     .may_be_enabled = [](const Writing& at) { return at.direction().can_expire(); },
-     .fire = [](const Writing& at, Value) { at.direction().expire(); }},
 });
 
 }  // namespace

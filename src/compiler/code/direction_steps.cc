@@ -45,8 +45,12 @@ void DirectionCode::fetch(Value choice) {
   code_.leave(kNoMoreChoices);
 }
 
-// A late packet has no request left to tell.
-void DirectionCode::note_accepted() const { state_.accepted.add(code_, !error()); }
+// A late or forestalled packet has no request left to tell.
+void DirectionCode::note_accepted() const {
+  const Value is_forestalled = state_.forestalled.get(code_) != 0;
+  state_.accepted.add(code_, !error() && !is_forestalled);
+  state_.forestalled.add(code_, 0 - (!error() && is_forestalled));
+}
 
 void DirectionCode::accept_probe(Value at) const {
   state_.items.remove(code_, at);
@@ -132,8 +136,13 @@ Value DirectionCode::try_accept() {
   const bool counts = state_.displaced.total_bits() != 0;
   const Cell is_probe = code_.cell(0);
   code_.when(counts ? has_packets() : 0, [&] { is_probe.set(item_is(placing(), Item::kProbe)); });
+  const Queue::Entry packet =
+      strays().copies == 0 ? Queue::Entry() : copy_of(select(has_packets(), placing(), 0));
   const Value taken = call(Routine::kAccept, 0, [&] { accept(); });
-  code_.when(counts ? taken : 0, [&] { count_sequence_number(!is_probe.get()); });
+  code_.when(counts ? taken : 0, [&] {
+    count_sequence_number(!is_probe.get());
+    leave_copy(packet);
+  });
   drop_marks();
   return taken;
 }
@@ -209,6 +218,7 @@ void DirectionCode::run_atomic() {
                      update_waits() || item_has_wrong_key(state_.items, 0),
                  kNotEnabled);
   count_sequence_number(1);
+  leave_copy(copy_of(0));
   const Value old = run_first_item();
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);

@@ -17,7 +17,8 @@ const NativeRule& native_rule_of(ActionKind kind) {
     std::array<const NativeRule*, kSteps.kSize> rules{};
     for (const std::span<const NativeRule> file :
          {kStoreBufferRules, kDeviceRules, kRequestRules, kArrivalRules, kExecuteRules, kLandingRules,
-          kReceiveRules, kErrorRules, kFailedRules, kResetRules, kRegionRules, kSrdRules, kUdRules}) {
+          kReceiveRules, kErrorRules, kFailedRules, kResetRules, kStrayRules, kRegionRules, kSrdRules,
+          kUdRules}) {
       for (const NativeRule& rule : file) {
         ensure(rules[static_cast<size_t>(rule.kind)] == nullptr, "no action has two native rules");
         rules[static_cast<size_t>(rule.kind)] = &rule;

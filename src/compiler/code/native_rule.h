@@ -63,7 +63,7 @@ struct NativeRule {
 const NativeRule& native_rule_of(ActionKind kind);
 
 extern const std::span<const NativeRule> kStoreBufferRules, kDeviceRules, kRequestRules, kArrivalRules,
-    kExecuteRules, kLandingRules, kReceiveRules, kErrorRules, kFailedRules, kResetRules, kRegionRules,
-    kSrdRules, kUdRules;
+    kExecuteRules, kLandingRules, kReceiveRules, kErrorRules, kFailedRules, kResetRules, kStrayRules,
+    kRegionRules, kSrdRules, kUdRules;
 
 }  // namespace ringcheck::compiler

@@ -185,7 +185,7 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
 void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout,
                         Packer& packer, size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
-  const bool resets = plan.usage.ends[end].resets();
+  const bool resets = plan.usage.ends[end].resets() || plan.program.strays(end).copies != 0;
   const bool abandons = plan.can_fail[peer_of(end)] || plan.usage.ends[peer_of(end)].resets();
   const uint32_t most = !plan.directions[end].defers_atomics ? 0
                         : resets                             ? queue_pair.most_stale()
@@ -217,6 +217,33 @@ void set_unseen_ranges(const Program& program, EndId end, DirectionLayout& layou
   const Range unseen = range_of_bits(unseen_bits(program, end));
   (queue_pair.has_pieces() ? layout.pieces : layout.items).range(Part::kUnseen) = unseen;
   layout.requests.range(Part::kUnseen) = queue_pair.is_ud() ? unseen : Range();
+}
+
+// Gives how many requests can be forestalled.
+uint32_t lay_out_strays(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
+                        size_t component) {
+  const Strays strays = plan.directions[end].used ? plan.program.strays(end) : Strays();
+  const bool gets_old_answers = strays.are_followed && plan.usage.ends[end].resets();
+  const uint32_t forestalled =
+      gets_old_answers && strays.are_plain ? plan.program.queue_pair_of(end).copies : 0;
+  for (const Part part : kPartsOfPacket) {
+    layout.copies.range(part) = layout.items.range(part);
+  }
+  layout.copies.range(Part::kLast) = layout.items.range(Part::kLast);
+  if (layout.item_kinds.has(Item::kImmediate)) {
+    layout.copies.range(Part::kSignaled) = Range(0, 1);
+    layout.copies.range(Part::kId) = layout.items.range(Part::kValue);
+  }
+  layout.copies.range(Part::kAhead) = Range(0, static_cast<int64_t>(Precursor::kCopy));
+  layout.copies.range(Part::kStale) = Range(0, 1);
+  layout.copies.lay_out(strays.copies, packer, component);
+  place_counter(layout.has_strays, strays.can_meet_reset ? 1 : 0, packer, component);
+  place_counter(layout.has_more_copies, strays.copies != 0 ? 1 : 0, packer, component);
+  place_counter(layout.has_old_answers, gets_old_answers ? 1 : 0, packer, component);
+  place_counter(layout.precursor, strays.are_followed ? static_cast<int64_t>(Precursor::kCopy) : 0, packer,
+                component);
+  place_counter(layout.forestalled, forestalled, packer, component);
+  return forestalled;
 }
 
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
@@ -269,18 +296,19 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
     layout.pieces.range(Part::kValue) = layout.items.range(Part::kValue);
     layout.pieces.lay_out(depth + queue_pair.unplaced, packer, component);
   }
-  // A stale request is put among the items to be accepted.
+  const uint32_t forestalled = lay_out_strays(plan, end, layout, packer, component);
+  // A stale request or a copy is put among the items to be accepted.
   const uint32_t stale_requests = !usage.resets() || depth == 0 ? 0
                                   : queue_pair.reuses           ? queue_pair.most_stale()
                                                                 : depth;
   layout.stale = layout.items;
   layout.stale.range(Part::kFence) = Range();
-  layout.stale.lay_out(stale_requests * longest, packer, component);
+  layout.stale.lay_out((stale_requests + forestalled) * longest, packer, component);
   counter(layout.displaced, queue_pair.reuses && depth != 0 && plan.usage.resets_either_end(end) ? 1 : 0);
-  counter(layout.has_strays, depth != 0 && plan.program.strays(end).can_meet_reset ? 1 : 0);
   counter(layout.rejoining, usage.resets() ? 1 : 0);
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
-  layout.items.lay_out((depth + (stale_requests > 0 ? 1 : 0)) * longest + placeable, packer, component);
+  const uint32_t in_flight = depth + forestalled + (stale_requests + layout.copies.capacity() > 0 ? 1 : 0);
+  layout.items.lay_out(in_flight * longest + placeable, packer, component);
   counter(layout.placing, placeable);
   counter(layout.placing_requests, longest > 1 && counts_requests ? unplaced : 0);
   lay_out_unexecuted(plan, end, placeable, layout, packer, component);

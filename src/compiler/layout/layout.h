@@ -62,6 +62,10 @@ constexpr Item atomic_item(Verb verb) {
   return static_cast<Item>(static_cast<int>(Item::kAtomic) + static_cast<int>(verb));
 }
 
+// What a copy of an item keeps as it is.
+inline constexpr std::array kPartsOfPacket = {Part::kKind,   Part::kAddress, Part::kValue, Part::kExpected,
+                                              Part::kRegion, Part::kKey,     Part::kStrict};
+
 // What an unacknowledged request still needs besides being accepted. A read has one of these for each word.
 enum class Due : uint8_t {
   kNothing,
@@ -101,6 +105,11 @@ struct UnderWayLayout {
   Queue unexecuted;  // Accepted atomics: as they were as items, and kAhead.
   Queue stale;       // Items that were in flight at a reset.
   Column has_strays;
+  // As in the reference checker. Each is an item, with its Precursor in kAhead, and kStale if it is live. The
+  // `imm` of a word is in kId, if it has kSignaled.
+  Queue copies;
+  Column has_more_copies;
+  Column has_old_answers;
   Queue pieces;    // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
   Column delayed;  // So many of the newest notices cannot be received yet.
 };
@@ -116,6 +125,8 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column rejoining;  // Likewise, as in the reference checker's EndState.
   Column severed;
   Column displaced;
+  Column precursor;
+  Column forestalled;
   Column denied;
   Column own_error;
   Column retired;

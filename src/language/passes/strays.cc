@@ -1,8 +1,9 @@
-// Under `reuse = same`, what is left of one connection can be taken for part of the next. The fabric has
-// stale requests, but no copy of one that was accepted, and no response. This pass finds the ends on which it
-// must watch for a run in which those could matter. docs/fabric/resets.md has the rules.
+// Under `reuse = same`, what is left of one connection can be taken for part of the next. This pass finds the
+// ends on which the fabric must watch for that, and how far it can follow. docs/fabric/resets.md has the
+// rules.
 #include <algorithm>
 
+#include "language/length/length.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
@@ -48,6 +49,34 @@ bool heeds_answers(const Program& program, EndId end) {
          any_step_on(program, peer_of(end), [](const Instruction&) { return true; });
 }
 
+// While a request can be retransmitted. Under `ownership`, a thread's store is a violation then.
+bool can_change(const Program& program, uint32_t source) {
+  return any_step(program, [&](const Instruction& at) {
+    if (at.code != Code::kPost) return !program.ownership && writes_word(at.code) && at.word.array == source;
+    return (has_target(at.post.verb) && at.post.remote.array == source) ||
+           (has_result(at.post.verb) && at.post.local.array == source);
+  });
+}
+
+void follow(const Program& program, EndId end, Strays& strays) {
+  const QueuePair& pair = program.queue_pair_of(end);
+  const auto any_post = [&](const auto& matches) {
+    return any_step_on(program, end,
+                       [&](const Instruction& at) { return at.code == Code::kPost && matches(at.post); });
+  };
+  const bool revokes = any_post([](const Post& post) { return is_send(post.verb) && post.region != kNone; });
+  strays.are_followed = true;
+  strays.copies = !revokes && any_step_on(program, peer_of(end), is_reset) ? pair.copies : 0;
+  strays.notify = any_post([](const Post& post) { return post.notice != kNone; });
+  strays.are_long = any_post([](const Post& post) { return post.words > 1; });
+  const bool is_refused = strays.notify && pair.rnr_fails;
+  strays.are_exact = !revokes && !is_refused && !any_post([&](const Post& post) {
+    return has_source(post.verb) && can_change(program, post.local.array);
+  });
+  strays.are_plain =
+      !is_refused && !any_post([](const Post& post) { return replies(post.verb) || post.region != kNone; });
+}
+
 }  // namespace
 
 void find_strays(Program& program) {
@@ -58,6 +87,7 @@ void find_strays(Program& program) {
     strays.can_meet_reset = any_step_on(program, peer_of(end), is_reset) ||
                             (any_step_on(program, end, is_reset) && can_fail(program, peer_of(end)));
     strays.are_heeded = heeds_answers(program, end);
+    if (strays.can_meet_reset && pair.copies != 0 && !has_any_length(program)) follow(program, end, strays);
   }
 }
 

@@ -157,12 +157,16 @@ inline constexpr Pair kPostsOfPair{.name = "posts", .field = {[](const QueuePair
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.
 inline constexpr Pair kLateReceivesOfPair{.name = "late_receives", .field = kField<&QueuePair::late_receives>, .low = 1, .high = 1, .stated = &QueuePair::late_receives};
-inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kReceivesOfPair, kStaleOfPair, kPostsOfPair, kLateReceivesOfPair};
+// Gains the runs in which a stray outlives a reset. Off, since it multiplies states. A job turns it on by itself
+// wherever it can matter. See journal/following-strays.md.
+inline constexpr Pair kCopiesOfPair{.name = "copies", .field = kField<&QueuePair::copies>, .low = 1, .high = 64};
+inline constexpr std::array kBoundsOfPair = {kUnplacedOfPair, kNoticesOfPair, kReceivesOfPair, kStaleOfPair, kPostsOfPair, kLateReceivesOfPair, kCopiesOfPair};
 // clang-format on
 
 }  // namespace setting_rows
 
 using setting_rows::kBoundsOfPair;
+using setting_rows::kCopiesOfPair;
 using setting_rows::kFabricSettings;
 using setting_rows::kLateReceivesOfPair;
 using setting_rows::kNoticesOfPair;

@@ -17,4 +17,11 @@ enum class PieceStage : uint8_t {
   kRefused,
 };
 
+// What comes before a packet in the sequence numbers of its connection.
+enum class Precursor : uint8_t {
+  kNothing,  // Or nothing that is known.
+  kGone,     // A packet of which no copy is kept.
+  kCopy,     // The copy before it.
+};
+
 }  // namespace ringcheck

@@ -54,9 +54,11 @@ enum class StepKind : uint8_t {
   kCatchUp,        // Those numbers have run out. Without this, endless discards would be a way out of a hang.
   kExpire,         // The end's strays are gone.
   kNoticeOutruns,  // Under `srd`, a notice misses the receives whose doorbell its responder has yet to see.
-  kDatagramOutruns,   // Likewise under `ud`.
-  kCompleteInError,   // The oldest request of an end in error gets its completion.
-  kNoReceiveByFault,  // As kNoReceive, but a copy of all that was in flight stays there.
+  kDatagramOutruns,     // Likewise under `ud`.
+  kCompleteInError,     // The oldest request of an end in error gets its completion.
+  kNoReceiveByFault,    // As kNoReceive, but a copy of all that was in flight stays there.
+  kAcceptCopy,          // A responder that has reset takes a packet again.
+  kOldAcknowledgement,  // One from before the requester's reset completes its oldest request.
 };
 
 struct StepRow {
@@ -163,6 +165,11 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told = "finds {request} on {qp} in sequence|, and takes no more packets for duplicates"};
     case kExpire: return {.name = "expire", .words = kNoWords, .enables = of(Condition::kIsDrained), .disables = of(kVanish),
         .told = "has nothing left under way of its requests on {qp}"};
+    case kAcceptCopy: return {.name = "accept_copy", .actor = kPeer, .has_choices = true, .words = {Access::kUpdated, 0},
+        .told = "accepts a retransmitted copy of {request} on {qp}",
+        .told_of_word = "accepts a retransmitted copy of {request} of {word} on {qp}"};
+    case kOldAcknowledgement: return {.name = "old_acknowledgement", .subject = kOldestRequest, .words = kNoWords,
+        .told = "takes an old acknowledgement for that of {request} on {qp}|, which has not arrived"};
     case kCompleteInError: return {.name = "complete_in_error", .subject = kOldestRequest, .words = kNoWords,
         .enables = of(Condition::kCompletion, Condition::kIsDrained), .disables = of(kFetch, kTransmit, kAcknowledge, kVanish),
         .told = "completes {request} on {qp}| with "};
@@ -257,7 +264,7 @@ constexpr StepRow step_row(StepKind kind) {
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
     case kDatagramOutruns: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
-    case kNoReceiveByFault: return aftermath_row(kind);
+    case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: return aftermath_row(kind);
   }
   return {};
 }
@@ -282,12 +289,12 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;
   // clang-format off
   switch (kind) {
-    case kAcceptStale: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
+    case kAcceptStale: case kAcceptCopy: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
     case kLoseStale: case kExpire: return kVanish;
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
     case kRepeatWord: case kResendWord: return kOvertake;
-    case kCompleteAny: case kLand: case kCompleteInError: return kAcknowledge;
+    case kCompleteAny: case kLand: case kCompleteInError: case kOldAcknowledgement: return kAcknowledge;
     case kNoReceiveByFault: return kNoReceive;
     case kDelayNotice: case kRaise: return kPlace;
     case kDropAtomics: return kExecute;

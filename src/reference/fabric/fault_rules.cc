@@ -18,7 +18,7 @@ void go_into_error(Move& move, EndId id, Status first) {
   }
   end.late_pieces = 0;
   end.timed_out = false;
-  end.answered = 0;
+  end.answered = end.forestalled = 0;
   end.denied = false;
   complete_at_once_in_old_fabrics(move, id);
 }
@@ -99,7 +99,8 @@ bool can_repair_loss(const Program& program, const State& state, EndId end, Step
     return false;
   }
   if (kind == StepKind::kLosePacket) {
-    return !requester.in_flight.empty() && std::ranges::none_of(requester.in_flight, &Packet::arrived);
+    return !requester.in_flight.empty() && requester.forestalled == 0 &&
+           std::ranges::none_of(requester.in_flight, &Packet::arrived);
   }
   if (!ready_to_acknowledge(requester)) {
     return false;

@@ -162,6 +162,9 @@ void Fabric::observe(const State& state, Observer& observer) const {
     for (uint32_t index = 0; index < state.ends[end].stale.size(); ++index) {
       observe_wait(program_, end, rules::stale_wait(*this, state, end, index), observer);
     }
+    for (uint32_t index = 0; index < state.ends[end].copies.size(); ++index) {
+      observe_wait(program_, end, rules::copy_wait(*this, state, end, index), observer);
+    }
   }
 }
 

@@ -33,19 +33,26 @@ Wait word_wait(const Fabric& fabric, const State& state, EndId requester) {
   return words < fabric.word_places(requester) ? Wait::kNot : Wait::kForPlacementRoom;
 }
 
-// The request of the oldest packet in flight.
-Request& arriving_request(EndState& sender) {
-  return *std::ranges::find_if(
+// Tells the request of what was the oldest packet in flight, and gives it. Null if that is gone or has
+// failed.
+Request* note_accepted(EndState& sender, const Packet& packet) {
+  if (sender.error) {
+    return nullptr;
+  }
+  if (sender.forestalled != 0) {
+    sender.forestalled -= packet.last ? 1 : 0;
+    return nullptr;
+  }
+  Request& request = *std::ranges::find_if(
       sender.requests, [](const Request& candidate) { return candidate.accepted < candidate.transmitted; });
+  ++request.accepted;
+  return &request;
 }
 
 // A packet that overtook counts as accepted once all before it are.
 void drop_marks(EndState& sender) {
   while (!sender.in_flight.empty() && sender.in_flight.front().is_mark()) {
-    take_oldest(sender.in_flight);
-    if (!sender.error) {
-      ++arriving_request(sender).accepted;
-    }
+    note_accepted(sender, take_oldest(sender.in_flight));
   }
 }
 
@@ -210,6 +217,7 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
 }
 
 void accept(Move& move, EndId requester) {
+  leave_copy(move, requester);
   EndState& sender = move.state.ends[requester];
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = take_oldest(sender.in_flight);
@@ -241,14 +249,12 @@ void accept(Move& move, EndId requester) {
   }
 
   // A late packet's request is gone, so any result is dropped.
-  if (!sender.error) {
-    Request& request = arriving_request(sender);
-    ++request.accepted;
+  if (Request* request = note_accepted(sender, packet)) {
     if (runs) {
-      request.data[0] = {Datum::kHeld, old};
-    } else if (is_sampled(request.verb)) {
-      request.ahead = responder.placement.size();
-      note_device_queue(move, peer_of(requester), request);
+      request->data[0] = {Datum::kHeld, old};
+    } else if (is_sampled(request->verb)) {
+      request->ahead = responder.placement.size();
+      note_device_queue(move, peer_of(requester), *request);
     }
   }
   drop_marks(sender);
@@ -267,9 +273,7 @@ Subject arriving(const Attempt& at, const Packet& packet, bool runs) {
 
 Packet skip_packet(EndState& sender) {
   const Packet packet = take_oldest(sender.in_flight);
-  if (!sender.error) {
-    ++arriving_request(sender).accepted;
-  }
+  note_accepted(sender, packet);
   drop_marks(sender);
   return packet;
 }
@@ -286,6 +290,7 @@ Wait overtake_wait(const Fabric& fabric, const State& state, EndId requester, ui
 
 void overtake(Move& move, EndId requester, uint32_t index) {
   count_sequence_number(move, requester, index == 0);
+  leave_copy(move, requester, index);
   Packet& packet = move.state.ends[requester].in_flight[index];
   move.state.ends[peer_of(requester)].placement.push_back(
       {Pending::kWord, true, packet.address, packet.value, packet.strict});

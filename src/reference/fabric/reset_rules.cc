@@ -61,9 +61,7 @@ void make_stale(Move& move, EndId id) {
 void reset_requester(Move& move, EndId id) {
   const QueuePair& queue_pair = move.program.queue_pair_of(id);
   EndState& end = move.state.ends[id];
-  if (end.has_strays) {
-    move.reach(move.program.points.full(id / 2, Points::kStray));
-  }
+  strays_meet_requesters_reset(move, id);
   if (queue_pair.reuses || !is_disconnected(move.state, id)) {
     make_stale(move, id);
   }
@@ -102,9 +100,7 @@ void reset_responder(Move& move, EndId id) {
   }
   abandon_atomics(move.program, peer);
   peer.displaced = false;
-  if (peer.has_strays) {
-    move.reach(move.program.points.full(id / 2, Points::kStray));
-  }
+  strays_meet_responders_reset(move, peer_of(id));
   if (!move.program.queue_pair_of(id).reuses) {
     return peer.stale.clear();
   }
@@ -119,30 +115,39 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
   if (first == kNone || reaches_no_responder(move.program, move.state, id)) {
     return Wait::kForOthers;
   }
-  const EndState real = end;
-  end.in_flight.assign(real.stale.begin() + first, real.stale.begin() + index + 1);
+  std::vector<Packet> packets(end.stale.begin() + first, end.stale.begin() + index + 1);
   end.stale.erase(end.stale.begin() + first, end.stale.begin() + index + 1);
-  if (first > 0 && real.stale[index].last) {
+  if (first > 0 && packets.back().last) {
     end.stale[first - 1].last = true;
   }
+  leave_gap(end);
+  end.has_old_answers |= end.has_strays && move.program.strays(id).are_followed;
+  return accept_alone(move, id, std::move(packets));
+}
+
+}  // namespace
+
+Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets) {
+  EndState& end = move.state.ends[requester];
+  const EndState real = end;
+  end.in_flight = std::move(packets);
   close_last_request(end.in_flight);
-  close_last_request(move.state.ends[peer_of(id)].placement);
+  close_last_request(move.state.ends[peer_of(requester)].placement);
   end.error = true;
   end.rejoining = end.severed = end.denied = false;
+  end.precursor = Precursor::kNothing;
   Wait wait = Wait::kNot;
-  while (!end.in_flight.empty() && (wait = accept_wait(move.fabric, move.state, id)) == Wait::kNot) {
-    accept(move, id);
+  while (!end.in_flight.empty() && (wait = accept_wait(move.fabric, move.state, requester)) == Wait::kNot) {
+    accept(move, requester);
   }
   if (end.unexecuted.size() > real.unexecuted.size()) {
     end.unexecuted.back().stale = true;
   }
   end.in_flight = real.in_flight;
-  std::tie(end.error, end.rejoining, end.severed, end.denied) =
-      std::tie(real.error, real.rejoining, real.severed, real.denied);
+  std::tie(end.error, end.rejoining, end.severed, end.denied, end.precursor) =
+      std::tie(real.error, real.rejoining, real.severed, real.denied, real.precursor);
   return wait;
 }
-
-}  // namespace
 
 bool is_refused(const Program& program, const State& state, EndId requester) {
   return reaches_no_responder(program, state, requester) || state.ends[requester].severed ||
@@ -205,6 +210,7 @@ bool can_discard(const Program& program, const State& state, EndId requester) {
 }
 
 void discard(Move& move, EndId requester) {
+  leave_copy(move, requester);
   EndState& end = move.state.ends[requester];
   const bool needs_reply = replies(end.in_flight.front().verb);
   if (needs_reply && !end.error && move.program.strays(requester).are_heeded) {
@@ -230,11 +236,6 @@ void lose_stale(EndState& end) {
 namespace {
 
 Subject oldest_packet(const Attempt& at) { return {name_of(at.end().in_flight.front().verb)}; }
-
-uint32_t newest_request(const Attempt& at, const Tracked& tracked) {
-  return tracked.stories.rend() - std::ranges::find(tracked.stories.rbegin(), tracked.stories.rend(),
-                                                    at.step.actor, &RequestStory::end);
-}
 
 void track_stale_arrival(Tracking& taken) {
   std::vector<uint32_t>& stale = taken.end().stale;
@@ -285,13 +286,6 @@ constexpr auto kResetTable = std::to_array<Rule>({
      .enabled = [](const Attempt& at) { return may_be_duplicate(at.program, at.state, at.step.actor); },
      .fire = [](Move& move, Step step) { move.end(step).displaced = false; },
      .subject = oldest_packet},
-    {.kind = StepKind::kExpire,
-     .enabled =
-         [](const Attempt& at) {
-           return at.end().has_strays && (at.end().error || at.end().requests.empty());
-         },
-     .fire = [](Move& move, Step step) { move.end(step).has_strays = false; },
-     .request = newest_request},
 });
 
 }  // namespace

@@ -156,6 +156,18 @@ bool can_discard(const Program& program, const State& state, EndId requester);
 void discard(Move& move, EndId requester);
 // The responder accepts a packet. It `shows_agreement` if it comes in order and is no read or flush.
 void count_sequence_number(Move& move, EndId requester, bool shows_agreement);
+// Accepts packets of one request that is gone. After a wait, the state is of no use.
+Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets);
+
+// Copies and old answers, in stray_rules.cc.
+void note_post(Move& move, EndId id);
+// The responder is about to accept or discard the oldest packet in flight, or to let that one's word
+// overtake.
+void leave_copy(Move& move, EndId id, uint32_t overtaking = kNone);
+void leave_gap(EndState& end);  // The next packet does not follow the newest copy.
+void strays_meet_requesters_reset(Move& move, EndId id);
+void strays_meet_responders_reset(Move& move, EndId id);
+Wait copy_wait(const Fabric& fabric, const State& state, EndId id, uint32_t index);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);

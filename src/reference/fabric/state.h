@@ -73,6 +73,14 @@ struct Packet {
   bool operator==(const Packet&) const = default;
 };
 
+// A packet that its responder has taken, and that may have been retransmitted.
+struct Copy {
+  Packet packet;
+  Precursor precursor = Precursor::kNothing;
+  bool is_live = false;  // The responder has reset, and has not used its number since.
+  bool operator==(const Copy&) const = default;
+};
+
 // An item of a placement queue: accepted, but not yet visible.
 struct Pending {
   enum Kind : uint8_t { kWord, kUpdate, kNotice };
@@ -145,8 +153,11 @@ struct EndOwed {
 struct EndOutbound {
   std::vector<Packet> in_flight;       // From this end to its peer.
   std::vector<Unexecuted> unexecuted;  // At its peer.
-  std::vector<Packet> stale;  // Those that were in flight at a reset. No word among them has a notice.
-  bool has_strays = false;    // Copies of its requests, or responses to them, may be under way.
+  std::vector<Packet> stale;     // Those that were in flight at a reset. No word among them has a notice.
+  bool has_strays = false;       // Copies of its requests, or responses to them, may be under way.
+  std::vector<Copy> copies;      // This and the next two only where strays are followed.
+  bool has_more_copies = false;  // Than there was room for, since its peer's reset.
+  bool has_old_answers = false;  // Some of those responses are to an earlier connection.
   // Under `srd`, in place of packets: those of `requests`, or late ones. Under `ud`, the datagrams in flight.
   std::vector<SrdPiece> pieces;
   bool operator==(const EndOutbound&) const = default;
@@ -187,6 +198,8 @@ struct EndAtRest {
   bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
   uint32_t unanswered = 0;   // The places of those that get none.
   bool fading = false;       // Its adapter has died, and it can still fall silent.
+  Precursor precursor = Precursor::kNothing;  // Of the next packet that its peer takes.
+  uint32_t forestalled = 0;  // So many of the first requests in flight have taken old acknowledgements.
   bool operator==(const EndAtRest&) const = default;
 };
 

@@ -26,7 +26,7 @@ void join_send_queue(Move& move, EndId id, Request request) {
   } else {
     request.unseen = unseen_now(move.program, move.state, id);
     end.requests.push_back(std::move(request));
-    end.has_strays = move.program.strays(id).can_meet_reset;
+    note_post(move, id);
     if (queue_pair.is_srd()) {
       make_pieces(end);
     } else if (queue_pair.is_ud()) {

@@ -45,6 +45,7 @@ struct EndNumbers {
   std::vector<uint32_t> notices;
   std::vector<uint32_t> unexecuted;
   std::vector<uint32_t> stale;
+  std::vector<uint32_t> copies;
   std::vector<uint32_t> pieces;
   bool operator==(const EndNumbers&) const = default;
 };

@@ -81,6 +81,7 @@ class KeyWriter {
   void write() {
     for (EndId end = 0; end < state_.ends.size(); ++end) {
       put_stale(state_.ends[end]);
+      put_copies(state_.ends[end]);
       put_requests(end);
       put_items(end);
     }
@@ -144,13 +145,25 @@ class KeyWriter {
     }
   }
 
+  void put_packet(const Packet& packet) {
+    std::vector<KeyItem> items;
+    add_packet(packet, items);
+    put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected,
+        packet.grant.region + 1, packet.grant.key, packet.strict, packet.unseen);
+  }
+
   void put_stale(const EndState& end) {
     put(end.stale.size());
     for (const Packet& packet : end.stale) {
-      std::vector<KeyItem> items;
-      add_packet(packet, items);
-      put(items[0].kind, items[0].last, items[0].address, items[0].value, items[0].expected,
-          packet.grant.region + 1, packet.grant.key, packet.strict, packet.unseen);
+      put_packet(packet);
+    }
+  }
+
+  void put_copies(const EndState& end) {
+    put(end.copies.size());
+    for (const auto& [packet, precursor, is_live] : end.copies) {
+      put_packet(packet);
+      put(packet.notice.has_value(), packet.notice.value_or(0), precursor, is_live);
     }
   }
 
@@ -206,6 +219,7 @@ void keep_the_rest(const Plan& plan, const Fabric& fabric, State& state) {
   for (EndId id = 0; id < state.ends.size(); ++id) {
     EndState& end = state.ends[id];
     end.stale.clear();
+    end.copies.clear();
     end.requests.clear();
     end.placement.clear();
     end.in_flight.clear();

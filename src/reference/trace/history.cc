@@ -30,6 +30,7 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
                  as_named_in_rows(step.kind) != StepKind::kVanish && step.kind != StepKind::kCompleteInError;
     follow_device_queues(taken);
     (ok ? rule.track : rule.track_violation)(taken);
+    taken.end().copies.resize(after.ends[step.actor].copies.size(), taken.request);
   } else {
     rule.track(taken);
   }

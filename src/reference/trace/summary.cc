@@ -215,6 +215,9 @@ std::string Summary::why_failed(uint32_t number) const {
   if (step.kind == StepKind::kNoReceive || step.kind == StepKind::kNoReceiveByFault) {
     return fmt::format("a notice on {} found no receive, with rnr = fail", queue_pair);
   }
+  if (step.kind == StepKind::kAcceptCopy) {
+    return queue_pair + " had denied a retransmitted copy with an old key";
+  }
   if (step.kind == StepKind::kDiscard) {
     return queue_pair + " timed out, because with reuse = same its peer took a request for a duplicate";
   }

@@ -112,6 +112,7 @@ class Summary {
   void watch_denial(const State& before, const Event& event, uint32_t index);
   void watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index);
   void watch_stale(const State& before, const Event& event, uint32_t index);
+  void watch_stray(const State& before, const Event& event, uint32_t index);
   void watch_srd(const State& before, const Event& event, uint32_t index);
   void watch_ud(const State& before, const Event& event, uint32_t index);
   void watch_landing(const State& before, const Event& event, uint32_t index);

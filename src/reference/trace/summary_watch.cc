@@ -66,6 +66,8 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     watch_denial(before, event, index);
   } else if (step.kind == StepKind::kAcceptStale) {
     watch_stale(before, event, index);
+  } else if (step.kind == StepKind::kAcceptCopy || step.kind == StepKind::kOldAcknowledgement) {
+    watch_stray(before, event, index);
   } else if (step.kind == StepKind::kOvertake) {
     facts_[event.request].ran = std::min(facts_[event.request].ran, index);
     if (step.which != 0) {
@@ -259,6 +261,24 @@ void Summary::watch_stale(const State& before, const Event& event, uint32_t inde
                          end_name(fabric_.program(), end),
                          before.ends[end].rejoining ? "arrived before the other end was reset too"
                                                     : "with reuse = same the new connection accepted it")};
+}
+
+void Summary::watch_stray(const State& before, const Event& event, uint32_t index) {
+  const Program& program = fabric_.program();
+  const EndId end = event.step.actor;
+  const auto is_denied = [&] {
+    const Packet& packet = before.ends[end].copies[event.step.which].packet;
+    return rules::has_wrong_key(before, packet.verb, packet.grant);
+  };
+  told_ = event.request;
+  found_[Hazard::kStale] = {index, event.step.kind == StepKind::kAcceptCopy
+                                       ? fmt::format("A retransmitted copy of {} arrived after {} was reset, "
+                                                     "and with reuse = same it passed for new{}.",
+                                                     named(event.request), end_name(program, peer_of(end)),
+                                                     is_denied() ? ". Its old key put that end in error" : "")
+                                       : fmt::format("{} completed before it arrived: with reuse = same, it "
+                                                     "took an acknowledgement from before {} was reset.",
+                                                     named(event.request), end_name(program, end))};
 }
 
 // What only `landing = any` allows.

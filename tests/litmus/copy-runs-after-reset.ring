@@ -1,0 +1,22 @@
+// A request may have been sent twice, though it has completed. Each reset of its responder lets it run once more.
+// expect: violation final
+// expect with MOST=2: safe
+// expect with MOST=2 RESETS=2: violation final
+// expect with MOST=3 RESETS=2: safe
+// expect with fabric.atomics=ordered: violation final
+// expect with fabric.reuse=fresh: safe
+param MOST = 1;
+param RESETS = 1;
+
+fabric { }
+
+host tx { mem old: 0..7; }
+host rx { mem x: 0..7; }
+
+qp q: tx <-> rx;
+qp control: tx <-> rx;
+
+process sender on tx { fetch_add(q, rx.x, 1, old); poll(q); send(control, 0); }
+process owner on rx { recv(control); for (n in 1..RESETS) { reset(q); } }
+
+final rx.x <= MOST;

@@ -1,0 +1,20 @@
+// The acknowledgement of a write from before the reset has the number of the next write, which nobody has taken.
+// expect: violation assertion
+// expect with FIRST=0: safe
+// expect with fabric.reuse=fresh: safe
+param FIRST = 1;
+
+fabric { }
+
+host tx { }
+host rx { mem x: bool; mem y: bool; }
+
+qp q: tx <-> rx;
+qp control: tx <-> rx;
+
+process sender on tx {
+  if (FIRST) { write(q, rx.x, true); }
+  recv(control); reset(q); write(q, rx.y, true); assert(poll(q) != OK);
+}
+
+process receiver on rx { await (x || !FIRST); close(q); send(control, 0); }
