@@ -120,6 +120,7 @@ constexpr EndId peer_of(EndId end) { return end ^ 1U; }
 // Whether an end's requests can leave strays: copies of themselves, and responses. See passes/strays.cc.
 struct Strays {
   bool can_meet_reset = false;  // The peer has a `reset`, or this end has and the peer can fail.
+  bool peer_resets = false;     // The former.
   bool are_heeded = false;      // It can matter if a request gets another's answer.
   bool are_followed = false;    // This search has their steps. Else it only notes where they meet a reset.
   uint32_t copies = 0;          // How many it keeps. None, if the peer never resets.

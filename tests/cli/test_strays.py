@@ -100,6 +100,7 @@ LEFT_OUT = {
     "a forestalled write is lost": ("write(q, rx.x, 1); " + AGAIN + "write(q, rx.y, 1);", ["-Dfabric.loss=1"]),
     "a forestalled notice is refused": ("write(q, rx.x, 1); " + AGAIN + "send(q, 0);", []),
     "the requester is left ahead": ("reset(q); write(q, rx.x, 1); poll(q); wait(); ask();", []),
+    "so it is once the strays are gone": ("reset(q); write(q, rx.x, 1); await (quiet()); wait(); ask();", []),
     "the copies outgrow all room": ("for (n in 1..65) { write(q, rx.x, 1); poll(q); } wait(); ask();",
                                     ["-Dfabric.unplaced=1"]),
 }

@@ -79,6 +79,7 @@ class DirectionCode {
 
   // Copies and old answers (direction_strays.cc).
   void accept_copy(Value index);  // Comes back only if its key is wrong.
+  void strays_meet_responders_reset() const;
   void take_old_acknowledgement() const;
   void expire() const;
   Value has_strays() const { return state_.has_strays.get(code_); }
@@ -277,7 +278,6 @@ class DirectionCode {
   void bring_in_copies(Value first, Value last) const;
   void note_post() const;
   void strays_meet_requesters_reset() const;
-  void strays_meet_responders_reset() const;
 
   const Codegen& codegen_;
   Emitter& code_;

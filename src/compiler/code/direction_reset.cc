@@ -89,7 +89,6 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
-  strays_meet_responders_reset();
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
@@ -220,6 +219,7 @@ void DirectionCode::lose_stale() const {
 int64_t reset_end(std::vector<DirectionCode>& directions, EndId end) {
   DirectionCode& sending = directions[end];
   DirectionCode& receiving = directions[peer_of(end)];
+  receiving.strays_meet_responders_reset();  // While the peer is still rejoining.
   sending.requester_resets();
   receiving.responder_resets();
   return sending.wake_self() | sending.wake_senders() | sending.wake_receivers() | receiving.wake_self() |

@@ -54,7 +54,8 @@ Queue::Entry DirectionCode::copy_of(Value index, bool with_immediate) const {
 
 void DirectionCode::leave_copy(Queue::Entry entry) const {
   if (strays().copies == 0) {
-    return state_.precursor.set(code_, strays().are_followed ? kAfterGap : kAfterNothing);
+    return code_.when(strays().are_followed || state_.rejoining.get(code_),
+                      [&] { state_.precursor.set(code_, kAfterGap); });
   }
   const Value precursor = state_.precursor.get(code_);
   code_.when(precursor == kAfterCopy, [&] { use_numbers_up_to(copies() - 1); });
@@ -81,15 +82,16 @@ void DirectionCode::strays_meet_requesters_reset() const {
 }
 
 void DirectionCode::strays_meet_responders_reset() const {
+  const Value is_left_ahead =
+      state_.rejoining.get(code_) && !error() && state_.precursor.get(code_) != kAfterNothing;
+  leave_out_if(is_left_ahead, Points::kStray);
   if (!strays().are_followed) {
     return leave_out_if(has_strays(), Points::kCopies);
   }
   code_.for_range(0, copies(), [&](Value each) { state_.copies.set(code_, each, Part::kStale, 1); });
   const Value copies_differ = !strays().are_exact && has_strays();
   const Value is_answered_twice = !strays().are_plain && has_requests();
-  const Value is_left_ahead = state_.forestalled.get(code_) || (state_.rejoining.get(code_) && !error() &&
-                                                                state_.precursor.get(code_) != kAfterNothing);
-  leave_out_if(copies_differ || is_answered_twice || is_left_ahead, Points::kStray);
+  leave_out_if(copies_differ || is_answered_twice || state_.forestalled.get(code_), Points::kStray);
   leave_out_if(state_.has_more_copies.get(code_), Points::kCopies);
   state_.has_more_copies.set(code_, 0);
 }

@@ -240,8 +240,11 @@ uint32_t lay_out_strays(const Plan& plan, EndId end, DirectionLayout& layout, Pa
   place_counter(layout.has_strays, strays.can_meet_reset ? 1 : 0, packer, component);
   place_counter(layout.has_more_copies, strays.copies != 0 ? 1 : 0, packer, component);
   place_counter(layout.has_old_answers, gets_old_answers ? 1 : 0, packer, component);
-  place_counter(layout.precursor, strays.are_followed ? static_cast<int64_t>(Precursor::kCopy) : 0, packer,
-                component);
+  place_counter(layout.precursor,
+                strays.are_followed  ? static_cast<int64_t>(Precursor::kCopy)
+                : strays.peer_resets ? static_cast<int64_t>(Precursor::kGone)
+                                     : 0,
+                packer, component);
   place_counter(layout.forestalled, forestalled, packer, component);
   return forestalled;
 }

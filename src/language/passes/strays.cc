@@ -66,7 +66,7 @@ void follow(const Program& program, EndId end, Strays& strays) {
   };
   const bool revokes = any_post([](const Post& post) { return is_send(post.verb) && post.region != kNone; });
   strays.are_followed = true;
-  strays.copies = !revokes && any_step_on(program, peer_of(end), is_reset) ? pair.copies : 0;
+  strays.copies = !revokes && strays.peer_resets ? pair.copies : 0;
   strays.notify = any_post([](const Post& post) { return post.notice != kNone; });
   strays.are_long = any_post([](const Post& post) { return post.words > 1; });
   const bool is_refused = strays.notify && pair.rnr_fails;
@@ -84,8 +84,9 @@ void find_strays(Program& program) {
     QueuePair& pair = program.queue_pairs[end / 2];
     if (!pair.reuses || program.old.stale_packets_are_extra) continue;
     Strays& strays = pair.strays[end % 2];
-    strays.can_meet_reset = any_step_on(program, peer_of(end), is_reset) ||
-                            (any_step_on(program, end, is_reset) && can_fail(program, peer_of(end)));
+    strays.peer_resets = any_step_on(program, peer_of(end), is_reset);
+    strays.can_meet_reset =
+        strays.peer_resets || (any_step_on(program, end, is_reset) && can_fail(program, peer_of(end)));
     strays.are_heeded = heeds_answers(program, end);
     if (strays.can_meet_reset && pair.copies != 0 && !has_any_length(program)) follow(program, end, strays);
   }

@@ -198,7 +198,9 @@ struct EndAtRest {
   bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
   uint32_t unanswered = 0;   // The places of those that get none.
   bool fading = false;       // Its adapter has died, and it can still fall silent.
-  Precursor precursor = Precursor::kNothing;  // Of the next packet that its peer takes.
+  // Of the next packet that its peer takes. Unless strays are followed, only those count that come while it
+  // rejoins.
+  Precursor precursor = Precursor::kNothing;
   uint32_t forestalled = 0;  // So many of the first requests in flight have taken old acknowledgements.
   bool operator==(const EndAtRest&) const = default;
 };

@@ -133,6 +133,7 @@ void leave_copy(Move& move, EndId id, uint32_t overtaking) {
   const Strays& strays = move.program.strays(id);
   EndState& end = move.state.ends[id];
   if (!strays.are_followed) {
+    end.precursor = strays.peer_resets && end.rejoining ? Precursor::kGone : end.precursor;
     return;
   }
   if (end.precursor == Precursor::kCopy) {
@@ -169,6 +170,8 @@ void strays_meet_requesters_reset(Move& move, EndId id) {
 void strays_meet_responders_reset(Move& move, EndId id) {
   const Strays& strays = move.program.strays(id);
   EndState& end = move.state.ends[id];
+  const bool is_left_ahead = end.rejoining && !end.error && end.precursor != Precursor::kNothing;
+  leave_out_if(is_left_ahead, move, id, Points::kStray);
   if (!strays.are_followed) {
     return leave_out_if(end.has_strays, move, id, Points::kCopies);
   }
@@ -177,9 +180,7 @@ void strays_meet_responders_reset(Move& move, EndId id) {
   }
   const bool copies_differ = end.has_strays && !strays.are_exact;
   const bool is_answered_twice = !strays.are_plain && awaits_answers(end);
-  const bool is_left_ahead =
-      end.forestalled != 0 || (end.rejoining && !end.error && end.precursor != Precursor::kNothing);
-  leave_out_if(copies_differ || is_answered_twice || is_left_ahead, move, id, Points::kStray);
+  leave_out_if(copies_differ || is_answered_twice || end.forestalled != 0, move, id, Points::kStray);
   leave_out_if(std::exchange(end.has_more_copies, false), move, id, Points::kCopies);
 }
 
