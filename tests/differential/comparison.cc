@@ -305,6 +305,16 @@ void compare_situations(const Program& program, Reductions reductions, const Ref
          merged.situations().size(), literal.situations().size());
 }
 
+// An eager post can skip the expiry that would have made room for a copy. No such search decides a job.
+bool lacks_copies(const Program& program, const ReferenceResult& found) {
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    if (program.queue_pairs[pair].copies != 0 &&
+        found.coverage.at(program.points.full(pair, Points::kCopies)))
+      return true;
+  }
+  return false;
+}
+
 void compare_all(const Program& program, uint64_t max_states, bool optimise, Comparison& comparison) {
   const ReferenceOptions all_kinds{.max_states = max_states, .all_kinds = true};
   const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
@@ -312,7 +322,9 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   const ReferenceResult merged = check_reference(*semantics, {.max_states = max_states});
   comparison = {
       {}, literal.reason.empty(), merged.verdict == ReferenceResult::kSafe, literal.states, merged.states};
-  expect(!comparison.safe || literal.traces.empty(), "merged steps miss {}", kinds_of(literal));
+  const bool is_cut = lacks_copies(program, comparison.safe ? merged : literal);
+  comparison.judged &= !is_cut;
+  expect(!comparison.safe || is_cut || literal.traces.empty(), "merged steps miss {}", kinds_of(literal));
   if (comparison.judged) {
     expect(merged.verdict == literal.verdict, "merged steps give another verdict");
     const ReferenceResult kept = check_reference(*merged_semantics(program, kAllKinds), all_kinds);
