@@ -163,7 +163,7 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told = "takes {request} on {qp} for a duplicate|, because a reset has left its sequence number used"};
     case kCatchUp: return {.name = "catch_up", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
         .told = "finds {request} on {qp} in sequence|, and takes no more packets for duplicates"};
-    case kExpire: return {.name = "expire", .words = kNoWords, .enables = of(Condition::kIsDrained), .disables = of(kVanish),
+    case kExpire: return {.name = "expire", .words = kNoWords, .enables = of(Condition::kIsDrained), .disables = of(kVanish, kAccept, kAcknowledge),
         .told = "has nothing left under way of its requests on {qp}"};
     case kAcceptCopy: return {.name = "accept_copy", .actor = kPeer, .has_choices = true, .words = {Access::kUpdated, 0},
         .told = "accepts a retransmitted copy of {request} on {qp}",
