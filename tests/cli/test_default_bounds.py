@@ -154,7 +154,8 @@ def test_a_job_lets_a_load_pass_a_recv_that_follows_no_store(srd):
 @pytest.mark.parametrize("pool", ["false", "true"])
 @pytest.mark.parametrize("by_read", ["false", "true"])
 def test_a_job_lets_a_late_receive_ring_after_its_adapter_has_seen_the_doorbell(pool, by_read):
-    command = [ROOT / "tests/litmus/efa-late-receive-stays-unseen.ring", f"-DPOOL={pool}", f"-DBY_READ={by_read}"]
+    path = ROOT / "tests/litmus/efa-late-receive-stays-unseen.ring"
+    command = [path, f"-DPOOL={pool}", f"-DBY_READ={by_read}"]
     check(*command, status=1)
     check(*command, "-DFENCE=true", status=0)
 

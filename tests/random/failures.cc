@@ -76,6 +76,28 @@ FailureTheme theme_of_successes(Texts posts, Texts looks, bool denies) {
           {denies ? "await (failed(q));" : "close(q);"}};
 }
 
+// Only the room in the send queue tells that a request has yet to succeed.
+FailureTheme theme_of_room(const Texts& targets) {
+  return {{"depth = 1; frees = ack;", "depth = 2; frees = ack;"},
+          {"write(q, b.x, 3, signaled = false);", "write(q, b.y, 3, signaled = false);", "send(q, 1);"},
+          {"note(has_room(q));"},
+          targets,
+          "",
+          {"", "loss = 1;"},
+          {"close(q); note(has_room(q));"}};
+}
+
+// Only a `close` lets a datagram complete that a bound holds up, and that is yet to be received.
+FailureTheme theme_of_held_datagrams() {
+  return {{"transport = ud; unplaced = 1; receives = pool;"},
+          {"send(q, 1);", "send(q, 2);"},
+          {},
+          {"await (x == 2); post_recv(pool); post_recv(pool); note(recv(q)); note(recv(q));"},
+          "receives pool on b: 4 = 0;",
+          {""},
+          {"send(q, 3); close(q); note(poll(q)); note(poll(q)); write(side, b.x, 2);"}};
+}
+
 FailureTheme failure_theme_of(uint64_t seed) {
   const Texts orders = {"",
                         "",
@@ -150,23 +172,10 @@ FailureTheme failure_theme_of(uint64_t seed) {
               "",
               {"", "loss = 1;"},
               {"close(q); note(buf[0]); note(buf[1]);"}};
-    case 12:  // Only the room in the send queue tells that a request has yet to succeed.
-      return {{"depth = 1; frees = ack;", "depth = 2; frees = ack;"},
-              {"write(q, b.x, 3, signaled = false);", "write(q, b.y, 3, signaled = false);", "send(q, 1);"},
-              {"note(has_room(q));"},
-              targets,
-              "",
-              {"", "loss = 1;"},
-              {"close(q); note(has_room(q));"}};
-    case 13:  // Only a `close` lets a datagram complete that a bound holds up, and that is yet to be
-              // received.
-      return {{"transport = ud; unplaced = 1; receives = pool;"},
-              {"send(q, 1); send(q, 2);", "send(q, 3);"},
-              {"note(poll(q)); note(poll(q)); write(side, b.x, 2);"},
-              {"await (x == 2); post_recv(pool); post_recv(pool); note(recv(q)); note(recv(q));"},
-              "receives pool on b: 4 = 0;",
-              {""},
-              {"close(q);"}};
+    case 12:
+      return theme_of_room(targets);
+    case 13:
+      return theme_of_held_datagrams();
     case 11:
     case 14:
       return theme_of_successes(results, reuses, seed % 16 == 14);
