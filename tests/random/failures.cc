@@ -98,6 +98,23 @@ FailureTheme theme_of_held_datagrams() {
           {"send(q, 3); close(q); note(poll(q)); note(poll(q)); write(side, b.x, 2);"}};
 }
 
+FailureTheme theme_of_closed_srd(const Texts& targets) {
+  return {{"transport = srd;", "transport = srd; rnr = fail; notices = 1;"},
+          {"send(q, 1, id = 1);", "read(q, b.y, buf[1], id = 2);", "write(q, b.y, 3, imm = 1, id = 3);"},
+          {"note(has_completion(q));", "note(poll(q, id)); note(id);", "if (poll(q, id) == OK) { note(id); }",
+           "buf[1] = 2; note(poll(q)); note(buf[1]);", "send(q, 0);"},
+          targets};
+}
+
+FailureTheme theme_of_revoked_keys(const Texts& reuses) {
+  return {{"", "placement = any;", "reuse = fresh;"},
+          {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",
+           "read(q, b.m[1], buf[1], key = 0);", "write_from(q, b.x, buf[1]);"},
+          reuses,
+          {"revoke(w);", "revoke(w); note(m[0]);", "note(x);"},
+          "region w on b { m }"};
+}
+
 FailureTheme failure_theme_of(uint64_t seed) {
   const Texts orders = {"",
                         "",
@@ -180,19 +197,9 @@ FailureTheme failure_theme_of(uint64_t seed) {
     case 14:
       return theme_of_successes(results, reuses, seed % 16 == 14);
     case 15:
-      return {
-          {"transport = srd;", "transport = srd; rnr = fail; notices = 1;"},
-          {"send(q, 1, id = 1);", "read(q, b.y, buf[1], id = 2);", "write(q, b.y, 3, imm = 1, id = 3);"},
-          {"note(has_completion(q));", "note(poll(q, id)); note(id);", "if (poll(q, id) == OK) { note(id); }",
-           "buf[1] = 2; note(poll(q)); note(buf[1]);", "send(q, 0);"},
-          targets};
+      return theme_of_closed_srd(targets);
     default:
-      return {{"", "placement = any;", "reuse = fresh;"},
-              {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",
-               "read(q, b.m[1], buf[1], key = 0);", "write_from(q, b.x, buf[1]);"},
-              reuses,
-              {"revoke(w);", "revoke(w); note(m[0]);", "note(x);"},
-              "region w on b { m }"};
+      return theme_of_revoked_keys(reuses);
   }
 }
 
