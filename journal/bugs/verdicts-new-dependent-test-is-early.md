@@ -29,6 +29,6 @@ The thread must ask again before every read, and go over its questions until no 
 | 3, 6 | 93 | 1,108 |
 | 4, 8 | 144 | 2,528 |
 
-If another thread changes that word for ever, the loop meets every bound on `stores`. It was `incomplete` after 16,956 states, and now had not ended after 5 million. Starting the questions again only after a whole round would save some steps, and was not tried.
+If another thread changes that word for ever, the loop meets every bound on `stores`. It was `incomplete` after 16,956 states, and [now is after 251,677](verdicts-new-endless-old-values-have-no-budget.md). Starting the questions again only after a whole round would save some steps, and was not tried.
 
 **Tests.** `arm-dependent-test*.ring` in tests/litmus. `ATestIsAsEarlyAsALoadWithItsIndex` wants just the outcomes that the same program has with a word for each notice, and loads are held against Arm's axioms. 350 such programs agreed at the first try.

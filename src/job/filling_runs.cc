@@ -31,6 +31,10 @@ constexpr uint32_t kStepsBetweenLooks = 7;
 constexpr uint64_t kMostWork = 2'000'000'000;
 constexpr int64_t kLongLength = 100'000;
 
+bool may_end_old_values(const State& state, Step step) {
+  return step.kind == StepKind::kThread && !state.threads[step.actor].old_values.empty();
+}
+
 bool drains(const Fabric& fabric, const State& state, Step step, const DefaultBound& bound) {
   using enum StepKind;
   if (bound.pair == kNone) return step.kind == kCommitStore || step.kind == kDrain;
@@ -67,6 +71,8 @@ bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uin
   Coverage reached(fabric.program());
   const uint32_t free_steps = kFreeSteps.at(seed % kFreeSteps.size());
   const uint64_t patience = kFillingPatience * (state.threads.size() + 2);
+  // Under `arm`, `stores` also bounds the old values of a word, and committing stores adds to those.
+  const bool piles_old_values = bound.pair == kNone && fabric.program().cpu == Cpu::kArm && seed % 3 == 2;
   // By thread: its guard was false, and nothing has happened since.
   std::vector<bool> spinning(state.threads.size());
   std::string bytes;
@@ -83,7 +89,8 @@ bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uin
       std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
     const auto draining = std::ranges::partition(steps, [&](Step step) {
       const bool spins = step.kind == StepKind::kThread && spinning[step.actor];
-      return is_free || (!spins && !drains(fabric, state, step, bound));
+      return is_free || (!spins && !(piles_old_values ? may_end_old_values(state, step)
+                                                      : drains(fabric, state, step, bound)));
     });
     const size_t others = steps.size() - draining.size();
     if (others == 0 || taken % kStepsBetweenLooks == 0) fabric.observe(state, reached);

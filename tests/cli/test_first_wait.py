@@ -263,6 +263,14 @@ def test_a_ring_gets_as_many_places_as_its_slots_need(tmp_path):
     assert check(tmp_path, text, status=0)["raised"]["unplaced.link"] > 256
 
 
+def test_old_values_that_pile_up_for_ever_are_known_to_be_endless(tmp_path):
+    text = """fabric { cpu = arm; } host tx { } host rx { mem lane: mod 2; } qp q[2]: tx <-> rx;
+        process sender on tx { send(q[1], 0); }
+        service turner on rx { loop { lane += 1; mfence; } }
+        process receiver on rx { loop { var i: 0..1 = lane; if (has_notice(q[i])) { break; } } }"""
+    assert "still waits with `stores = " in check(tmp_path, text, "--max-states=1500000", status=3)["reason"]
+
+
 def test_a_heartbeat_that_may_stop_at_any_beat_is_known_to_be_endless(tmp_path):
     text = """fabric { } host tx { } host rx { mem beat: mod 2; } qp link: tx <-> rx;
         service heart on tx {
