@@ -29,8 +29,8 @@ TEST(OldTraces, ReplayUnderTheirOwnRulesAlone) {
 }
 
 TEST(OldTraces, KeepTheirFencesOnArmAndTheirHangs) {
-  for (const char* name :
-       {"comparison-is-a-dependency", "dependent-load-is-old", "lock-is-a-fence", "drain-before-abort"}) {
+  for (const char* name : {"comparison-is-a-dependency", "dependent-load-is-old", "dependent-test-is-early",
+                           "lock-is-a-fence", "drain-before-abort"}) {
     Trace trace = trace_of("0.4.0", name);
     EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
     trace.variant.fabric = kFabricVersion;

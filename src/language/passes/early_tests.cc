@@ -227,6 +227,7 @@ class EarlyTests {
   }
 
   void add_dates(OldAnswers& old) {
+    if (program_.old.loads_have_no_dates) return;
     for (Pc pc = 0; pc < thread_.code.size() && !old.dates; ++pc) {
       if (old.is_given[pc] && is_dependent_[pc]) {
         old.dates = std::make_unique<AnswerDates>(thread_, out_, old.alternates() ? kMostOldAnswers : 1);
@@ -353,9 +354,18 @@ class EarlyTests {
       if (!old.is_taken[read]) continue;
       const Pc done = out_.label();
       take_early(old, read, done, where);
-      out_.jump(repeats ? again : done);
+      if (repeats && could_put_off_an_end(old)) {
+        out_.either("takes its early tests again", again, done, where, true);
+      } else {
+        out_.jump(repeats ? again : done);
+      }
       out_.resume(done);
     }
+  }
+
+  // Other threads can give it new dates or reservations for ever, but no fair run keeps asking for ever.
+  bool could_put_off_an_end(const OldAnswers& old) const {
+    return (old.dates || !old.locks.empty()) && has_avoidable_end(program_);
   }
 
   void reserve(uint32_t lock, Pc read, Location where) {
