@@ -16,7 +16,8 @@ Each queue pair's error is unseen, a fresh fault, or spent. When any thread firs
 | In which any thread first saw them | Taken. A failover follows the sight of its fault, through any chain of helpers, so causes come first. Only steps of threads make this order. |
 
 Errors that have nothing to do with each other are seen in both orders, and one of those spends the fault. So only errors on a *fallback* spend any: a queue pair on which an error, a timer or the news of one makes a thread post.
-My first draft counted every refusal there. On paper that blamed an EFA ring whose timer repeats a request while a credit is refused and sent again, so under `srd` a refusal that the thread can try again is left out.
+My first draft counted every refusal there. On paper that blamed an EFA ring whose timer repeats a request while a credit is refused and sent again, so under `srd` a refusal that the thread [can try until it succeeds](bugs/verdicts-new-refused-retries-excuse-a-timer.md) is left out.
+A fallback spends nothing unless [a fault that can have led to it](bugs/verdicts-new-timer-is-blamed-for-another-channel.md) is fresh.
 
 Where several threads look, their looks write one order, and so none is eager. What `quiet()` looks at is no dead value. I first missed that of an `srd` refusal which nobody polls,
 and the comparison of the engines showed it on `abort-after-more-of-the-same-fault.ring`.
@@ -28,7 +29,7 @@ An end that is closed while nothing is known to be wrong there is *retired*. To 
 | how to tell them apart | verdict |
 |---|---|
 | By the verb | Linux drains a send queue with a write, and a model as often with a `send`. |
-| The thread is bound to abort anyway | A teardown routine also runs where a path is left, or only tells another thread. |
+| The thread is bound to abort anyway | A teardown routine also runs where a path is left, or only tells another thread. So it is not needed, but [it is enough](bugs/verdicts-new-drain-is-taken-for-work.md). |
 | The code only waits for the error, and does nothing more for one than for success | Taken (`passes/drains.cc`). |
 
 ## What no rule can tell
@@ -43,6 +44,14 @@ Rename `control` to `standby`, and each of its cases is a broken failover, with 
 | A reaper has closed the channel, to make it give up. | Another thread closes the wrong queue pair. |
 
 In none does the fabric refuse anything, or a thread go against its own `close`. Only a required `cover` can say that success was meant.
+
+A second reader (a model) agrees. Each pair is one text, so a rule can only choose which of the two it gets wrong, and to fail the teardown would leave a correct protocol no way to pass.
+The same holds the other way round: a goodbye on a channel that the peer had closed *before* the fault, and then a timer, is the text of a failover whose peer closed the standby for no reason. That is a violation, as it already was with a `poll` for the timer.
+
+## Why a timer is judged too
+
+The first plan was that any fault excuses a timer. The second reader holds the change right: with that plan, a standby that can never work turned from a violation into `safe` when its sender stopped polling and set a timer, and real code has that timer.
+Its price is that `quiet()` cannot say what it waits for, so [correct protocols can be blamed](bugs/verdicts-new-timer-is-blamed-for-another-channel.md).
 
 ## Cost
 

@@ -17,4 +17,6 @@ Changed later, and read by a second reader (a model):
 Changed with [the order of errors](../order-of-errors.md):
 
 - `abort-on-what-another-thread-saw.ring`, with `BROKEN=true WHO=TIMER`: it expected `safe` of a failover that never works, which was a known issue. It now demands the violation, and a new case keeps the working standby `safe`.
+  Finding of a second reader (a model): the old line pinned a false `safe`. Stricter.
 - `known_issues/test_excuses.py`, the three about the last error: now the first cases of `abort-after-work-on-what-it-closed`, `abort-of-a-watchdog` and `abort-after-an-orderly-close`.
+  Finding: each demands the verdict that its expected failure called right, of the same shape. As strict.

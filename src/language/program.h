@@ -166,6 +166,8 @@ struct QueuePair {
   // The protocol can break it, and a thread can turn to it because of an error or a timer. Only set where
   // Program::orders_errors.
   bool is_fallback = false;
+  std::vector<uint32_t> stands_in_for;  // Of a fallback: the queue pairs whose faults can lead to its use.
+  std::array<bool, 2> retries = {};     // By end: its refusals can be routine. See passes/retries.h.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -293,6 +295,7 @@ struct Instruction {
   std::vector<uint32_t> timers;  // Nor if the last silence that one of these waited for was.
   bool sees_errors = false;      // A poll, a test or a kQuiet whose result is used, if that is noted.
   bool drains = false;           // And it expects the error of its thread's `close`. See passes/drains.cc.
+  bool tries_again = false;      // A poll whose refusals are routine, on an end that `retries`.
   bool reuses = false;           // A post of new work, on an end that its thread may have closed.
   bool is_joint_look =
       false;             // And its condition may have just seen another error, which it does not replace.
@@ -569,6 +572,15 @@ inline bool fail_together(const Program& program, uint32_t one, uint32_t other) 
                           (program.link_failures > 0 ||
                            (program.nic_failures > 0 && std::ranges::is_permutation(a.hosts, b.hosts))));
 }
+
+// Whether the step posts a receive that the end can use.
+inline bool gives_receive(const Program& program, const Instruction& at, EndId end) {
+  const uint32_t pool = program.pool_of(end);
+  return pool != kNone ? at.code == Code::kPostRecv && at.number == pool
+                       : at.code == Code::kRecv && std::ranges::count(at.pick.ids, end) != 0;
+}
+
+inline bool retries(const Program& program, EndId end) { return program.queue_pair_of(end).retries[end % 2]; }
 
 // Whether each time-out of the end is a fault of its own.
 inline bool times_out_anew(const Program& program, EndId end) {

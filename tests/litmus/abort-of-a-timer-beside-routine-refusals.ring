@@ -1,6 +1,9 @@
 // A timer repeats a request that a fault has taken, and then gives up. Meanwhile the receiver's credit is refused and
 // tried again, which breaks nothing.
 // expect: safe
+// expect with CLOSES=true: safe
+param CLOSES = false;
+
 fabric { link_failures = 1; transport = srd; }
 host tx { }
 host rx { }
@@ -19,5 +22,6 @@ process sender on tx {
 
 service receiver on rx {
   recv(data);
-  loop { send(credit, 0); if (poll(credit) == OK) { return; } }
+  loop { send(credit, 0); if (poll(credit) == OK) { break; } }
+  if (CLOSES) { close(credit); }
 }

@@ -100,6 +100,16 @@ std::string attempts(Dice& dice) {
               {watch(), dice.maybe(40, fill("await (failed($1)); $2", {pair(), teardown()}))});
 }
 
+// It refuses, and may have nothing to do with attempts().
+std::string side_channel(Dice& dice) {
+  return fill(
+      "receives few on b: 1 = 0;\nqp side: a <-> b { $1 rnr = fail; receives = few; depth = 4; path = 2; }\n"
+      "service hinter on a { $2 $3 { send(side, 0); if (poll(side) == OK) { return; } } }\n"
+      "service poster on b { $4 }\n",
+      {dice.maybe(70, "transport = srd;"), dice.one_of({"", "await (moved);", "await (quiet());"}),
+       dice.one_of({"loop", "for (n in 1..2)"}), dice.maybe(60, "post_recv(few);")});
+}
+
 std::string lanes(Dice& dice) {
   const auto mark = [&] {
     return dice.one_of(
@@ -164,6 +174,10 @@ std::string event_loop(Dice& dice) {
 std::string random_excuses(uint64_t seed) {
   Dice dice(seed);
   if (seed % 6 == 3) return event_loop(dice);
+  if (seed % 12 == 5) {
+    const std::string text = attempts(dice);
+    return text + side_channel(dice);
+  }
   return seed % 3 == 0 ? lanes(dice) : seed % 3 == 1 ? failover(dice) : attempts(dice);
 }
 

@@ -88,9 +88,12 @@ void BlameCode::sight_fault(EndId end) const {
 void BlameCode::sight_mistake(EndId end, Value lasts) const {
   if (!codegen_.program.queue_pair_of(end).is_fallback) return;
   code_.when(!retired(end).get(code_) && !(lasts && is_sighted(end / 2, kSpentError)), [&] {
+    Value stands_in = 0;
+    for (const uint32_t other : codegen_.program.queue_pair_of(end).stands_in_for)
+      stands_in = stands_in || is_sighted(other, kFreshFault);
     code_.when(lasts, [&] { set_sighting(end / 2, kSpentError); });
     code_.for_range(0, std::ssize(codegen_.program.queue_pairs), [&](Value pair) {
-      code_.when(is_sighted(pair, kFreshFault), [&] { set_sighting(pair, kSpentError); });
+      code_.when(stands_in && is_sighted(pair, kFreshFault), [&] { set_sighting(pair, kSpentError); });
     });
   });
 }
@@ -100,7 +103,9 @@ void BlameCode::see_error(uint32_t thread, const Instruction& at, EndId end, Val
   const Value counts = at.drains ? status != kFlushed || !retired(end).get(code_) : 1;
   const Value is_own = status == kRnrExceeded || own_error(end).get(code_);
   code_.when(counts && is_own, [&] {
-    sight_mistake(end, own_error(end).get(code_));
+    const Value lasts = own_error(end).get(code_);
+    code_.when(at.tries_again && retries(codegen_.program, end) ? lasts : 1,
+               [&] { sight_mistake(end, lasts); });
     state.blamed.set(code_, 1);
   });
   code_.when(counts && !is_own, [&] {
@@ -116,7 +121,7 @@ void BlameCode::see_silence(uint32_t thread) const {
   const Program& program = codegen_.program;
   for (EndId end = 0; end < program.ends(); ++end) {
     code_.when(directions_[end].has_failed() && own_error(end).get(code_), [&] { sight_mistake(end, 1); });
-    if (!program.queue_pair_of(end).is_srd()) continue;
+    if (!program.queue_pair_of(end).is_srd() || retries(program, end)) continue;
     const Queue& completions = layout_.directions[end].completions;
     code_.for_range(0, completions.size(code_), [&](Value index) {
       code_.when(completions.get(code_, index, Part::kKind) == kRnrExceeded, [&] { sight_mistake(end, 1); });

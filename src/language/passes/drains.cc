@@ -1,6 +1,6 @@
 // Code drains a closed end by posting a marker there and waiting for its error, so a post alone shows no
 // mistake. What does is that the code then tells success from an error, or goes back to its work without
-// waiting at all.
+// waiting at all. Neither shows anything in a process that has nothing left to do but give up.
 #include "language/passes/drains.h"
 
 #include <algorithm>
@@ -19,10 +19,6 @@ namespace {
 bool asks_end(const Instruction& at) {
   return at.code == Code::kPoll || at.code == Code::kFailed || at.code == Code::kDrained ||
          at.code == Code::kHasCompletion;
-}
-
-bool shares_end(const Instruction& at, const Instruction& other) {
-  return is_on_end(at.code) && std::ranges::find_first_of(at.pick.ids, other.pick.ids) != at.pick.ids.end();
 }
 
 bool is_read_from(const Program& program, const Thread& thread, Pc start, uint32_t variable) {
@@ -50,7 +46,10 @@ struct Sequel {
       if (seen.size() > kMostPlaces) values.clear();
       if (!seen.insert(place).second) continue;
       const Instruction& at = thread.code[pc];
-      if (pc != ask && (is_step(at.code) || at.code == Code::kEnd)) {
+      const bool awaits_next = pc != ask && thread.code[ask].code == Code::kPoll &&
+                               at.code == Code::kHasCompletion && at.pick.ids.size() == 1 &&
+                               at.pick.ids == thread.code[ask].pick.ids;
+      if (pc != ask && !awaits_next && (is_step(at.code) || at.code == Code::kEnd)) {
         std::erase_if(values,
                       [&](const auto& held) { return !is_read_from(program, thread, pc, held.first); });
         exits.insert(place);
@@ -61,6 +60,7 @@ struct Sequel {
         return values.contains(variable) ? std::optional(values.at(variable)) : std::nullopt;
       };
       const std::optional<int64_t> value = pc == ask           ? result
+                                           : awaits_next       ? 1
                                            : at.value == kNone ? std::nullopt
                                                                : known_value(program, at.value, known);
       if (at.code == Code::kAssert && value == 0) continue;
@@ -90,8 +90,8 @@ void walk_teardown(const Program& program, const Thread& thread, const Instructi
                    const Visit& visit) {
   walk(thread, start, [&](Pc pc) {
     const Instruction& at = thread.code[pc];
-    if (reads_word(at.code) || at.code == Code::kRecv || at.code == Code::kChoose ||
-        at.code == Code::kQuiet) {
+    if ((reads_word(at.code) && !is_on_lock(program, at)) || at.code == Code::kRecv ||
+        at.code == Code::kChoose || at.code == Code::kQuiet) {
       return false;
     }
     if (!shares_end(at, close)) return !asks_end(at) || only_waits(program, thread, pc);
@@ -109,6 +109,25 @@ bool is_marker(const Program& program, const Thread& thread, const Instruction& 
   return is_awaited && !is_judged;
 }
 
+// From the `close` on, a process that is meant to end no longer can, and it does no more work.
+bool is_giving_up(const Thread& thread, const Instruction& close) {
+  bool aborts = false;
+  bool has_hope = thread.is_service || std::ranges::count(thread.code, Code::kEnd, &Instruction::code) == 0;
+  walk(thread, close.next, [&](Pc pc) {
+    const Code code = thread.code[pc].code;
+    aborts |= code == Code::kAbort;
+    has_hope |= code == Code::kEnd || code == Code::kProgress || is_on_stream(code);
+    return !has_hope;
+  });
+  return aborts && !has_hope;
+}
+
+bool can_repeat(const Thread& thread, Pc post) {
+  bool repeats = false;
+  walk(thread, thread.code[post].next, [&](Pc pc) { return !(repeats |= pc == post); });
+  return repeats;
+}
+
 }  // namespace
 
 UsesOfClosedEnds find_uses_of_closed_ends(const Program& program, const Thread& thread) {
@@ -116,13 +135,17 @@ UsesOfClosedEnds find_uses_of_closed_ends(const Program& program, const Thread& 
   std::set<Pc> markers;
   for (const Instruction& close : thread.code) {
     if (close.code != Code::kClose) continue;
+    const bool gives_up = is_giving_up(thread, close);
     std::set<Pc> teardown;
     walk_teardown(program, thread, close, close.next, [&](Pc pc) { teardown.insert(pc); });
     walk(thread, close.next, [&](Pc pc) {
       const Instruction& at = thread.code[pc];
       if (!shares_end(at, close)) return true;
       if (at.code == Code::kPost) {
-        if (teardown.contains(pc) && is_marker(program, thread, close, pc)) markers.insert(pc);
+        if ((teardown.contains(pc) && is_marker(program, thread, close, pc)) ||
+            (gives_up && !can_repeat(thread, pc))) {
+          markers.insert(pc);
+        }
         uses.reuses[pc] = !markers.contains(pc);
       } else if (asks_end(at)) {
         if (teardown.contains(pc) || at.code == Code::kDrained || only_waits(program, thread, pc)) {

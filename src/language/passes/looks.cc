@@ -155,26 +155,6 @@ std::vector<bool> find_reactions(const Program& program, const Thread& thread,
   return reacts;
 }
 
-bool can_try_again(const Program& program, const Thread& thread, Pc poll) {
-  const Pick& pick = thread.code[poll].pick;
-  std::set<int64_t> pickers;
-  for_each_variable_read(program, thread.code[poll], [&](int64_t variable) { pickers.insert(variable); });
-  const KnownVariables known = [&](uint32_t variable) {
-    return variable == thread.code[poll].variable ? std::optional(kRefusedStatus) : std::nullopt;
-  };
-  std::set<Pc> seen = {poll};
-  for (std::vector<Pc> work = {thread.code[poll].next}; !work.empty();) {
-    const Pc pc = work.back();
-    work.pop_back();
-    const Instruction& at = thread.code[pc];
-    if (at.code == Code::kPost && std::ranges::find_first_of(at.pick.ids, pick.ids) != at.pick.ids.end())
-      return true;
-    if (pickers.contains(at.variable) || !seen.insert(pc).second) continue;
-    for_each_way(program, at, known, [&](Pc next) { work.push_back(next); });
-  }
-  return false;
-}
-
 void mark_joint_looks(const Program& program, Thread& thread, Pc test) {
   const KnownVariables known = once_true(thread.code[test]);
   std::set<Pc> seen;

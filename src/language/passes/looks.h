@@ -1,6 +1,7 @@
 // Where a thread learns of an error, and what it does because of one.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "language/evaluate.h"
@@ -28,6 +29,10 @@ void for_each_way(const Program& program, const Instruction& at, const KnownVari
   }
 }
 
+inline bool shares_end(const Instruction& at, const Instruction& other) {
+  return is_on_end(at.code) && std::ranges::find_first_of(at.pick.ids, other.pick.ids) != at.pick.ids.end();
+}
+
 // By pc: the step can show an error, and the thread can act on that.
 std::vector<bool> find_looks(const Program& program, const Thread& thread);
 
@@ -36,9 +41,6 @@ std::vector<bool> find_looks(const Program& program, const Thread& thread);
 // orderly.
 std::vector<bool> find_reactions(const Program& program, const Thread& thread,
                                  const std::vector<bool>& looks);
-
-// Whether the thread can post on the same end again once the poll has shown a refusal.
-bool can_try_again(const Program& program, const Thread& thread, Pc poll);
 
 // Marks the looks that one condition takes once this test has shown an error.
 void mark_joint_looks(const Program& program, Thread& thread, Pc test);

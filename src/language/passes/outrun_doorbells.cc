@@ -11,10 +11,7 @@ namespace ringcheck::language {
 namespace {
 
 bool rings(const Program& program, const Doorbell& doorbell, const Instruction& at) {
-  const EndId first = doorbell.ends.front();
-  const uint32_t pool = program.pool_of(first);
-  return pool != kNone ? at.code == Code::kPostRecv && at.number == pool
-                       : at.code == Code::kRecv && std::ranges::count(at.pick.ids, first) != 0;
+  return gives_receive(program, at, doorbell.ends.front());
 }
 
 // Null if no step rings it.

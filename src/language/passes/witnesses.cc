@@ -10,7 +10,6 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <iterator>
 #include <map>
 #include <set>
 #include <utility>
@@ -19,6 +18,7 @@
 #include "language/passes/drains.h"
 #include "language/passes/looks.h"
 #include "language/passes/passes.h"
+#include "language/passes/retries.h"
 
 namespace ringcheck::language {
 namespace {
@@ -176,14 +176,14 @@ class Witnesses {
     });
     while (spread_news(answers)) {
     }
-    // Under `srd` a refusal breaks nothing, so where it is tried again it is routine.
-    std::set<EndId> retrying;
+    std::set<EndId> retrying;  // Each of their refusals is routine.
+    std::set<EndId> quitting;
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
-      if (at.code == Code::kPoll && looks_[id][pc] && can_try_again(program_, program_.threads[id], pc)) {
-        std::ranges::copy_if(at.pick.ids, std::inserter(retrying, retrying.end()),
-                             [&](EndId end) { return program_.queue_pair_of(end).is_srd(); });
-      }
+      if (at.code != Code::kPoll || !looks_[id][pc]) return;
+      for (const EndId end : at.pick.ids)
+        (at.tries_again && retries(program_, end) ? retrying : quitting).insert(end);
     });
+    for (const EndId end : quitting) retrying.erase(end);
     const std::vector<bool> breakable = find_breakable(program_, retrying);
     std::set<uint32_t> found;
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
@@ -192,6 +192,41 @@ class Witnesses {
         if (breakable[end / 2]) found.insert(end / 2);
       }
     });
+    return found;
+  }
+
+  // What threads can do once one has used a queue pair, and they can have heard of that.
+  struct Aftermath {
+    std::set<uint32_t> posted;  // These are queue pairs.
+    std::set<uint32_t> failed;  // By the same fault, or by a `close` or `reset`.
+  };
+
+  Aftermath aftermath_of(uint32_t pair) const {
+    std::vector<std::vector<bool>> follows;
+    Channels results;
+    for (const Thread& thread : program_.threads) follows.emplace_back(thread.code.size());
+    std::set<uint32_t> used = {pair};  // Their completions and errors can carry news too.
+    const auto is_used = [&](EndId end) { return used.contains(end / 2); };
+    for (bool has_grown = true; std::exchange(has_grown, false);) {
+      for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+        if (!is_on_end(at.code)) return;
+        if (!follows[id][pc] && std::ranges::any_of(at.pick.ids, is_used))
+          has_grown |= mark_from(id, pc, follows);
+        if (!follows[id][pc]) return;
+        for (const EndId end : at.pick.ids) has_grown |= used.insert(end / 2).second;
+        if (at.code == Code::kPost && has_result(at.post.verb)) results.insert(at.post.local.array);
+      });
+      has_grown |= spread_news(follows, results);
+    }
+    Aftermath found;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (!follows[id][pc] || (at.code != Code::kPost && !breaks_connection(at))) return;
+      for (const EndId end : at.pick.ids)
+        (at.code == Code::kPost ? found.posted : found.failed).insert(end / 2);
+    });
+    for (uint32_t other = 0; other < program_.queue_pairs.size(); ++other) {
+      if (fail_together(program_, pair, other)) found.failed.insert(other);
+    }
     return found;
   }
 
@@ -205,8 +240,7 @@ class Witnesses {
   }
 
   // Marks all that a thread does once it can have heard a marked instruction. Gives whether any is new.
-  bool spread_news(std::vector<std::vector<bool>>& marked) const {
-    Channels told;
+  bool spread_news(std::vector<std::vector<bool>>& marked, Channels told = {}) const {
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
       if (marked[id][pc]) told.merge(told_by(program_, at));
     });
@@ -214,12 +248,17 @@ class Witnesses {
     for_each_instruction([&](uint32_t id, Pc, const Instruction& at) {
       Channels heard;
       add_heard(program_, at, heard);
-      if (!overlap(heard, told)) return;
-      walk(program_.threads[id], at.next, [&](Pc pc) {
-        has_grown |= !marked[id][pc];
-        marked[id][pc] = true;
-        return true;
-      });
+      if (overlap(heard, told)) has_grown |= mark_from(id, at.next, marked);
+    });
+    return has_grown;
+  }
+
+  bool mark_from(uint32_t thread, Pc start, std::vector<std::vector<bool>>& marked) const {
+    bool has_grown = false;
+    walk(program_.threads[thread], start, [&](Pc pc) {
+      has_grown |= !marked[thread][pc];
+      marked[thread][pc] = true;
+      return true;
     });
     return has_grown;
   }
@@ -286,6 +325,19 @@ void mark_looks(const Program& program, Thread& thread) {
   }
 }
 
+void mark_fallbacks(Program& program, const Witnesses& witnesses, const std::set<uint32_t>& fallbacks) {
+  program.orders_errors = !fallbacks.empty();
+  std::map<uint32_t, std::set<uint32_t>> causes;
+  for (uint32_t pair = 0; program.orders_errors && pair < program.queue_pairs.size(); ++pair) {
+    const auto [posted, failed] = witnesses.aftermath_of(pair);
+    for (const uint32_t next : posted) causes[next].insert(failed.begin(), failed.end());
+  }
+  for (const uint32_t pair : fallbacks) {
+    program.queue_pairs[pair].is_fallback = true;
+    program.queue_pairs[pair].stands_in_for.assign(causes[pair].begin(), causes[pair].end());
+  }
+}
+
 // All threads that see or cause errors write the one order of them.
 void let_all_hear(Program& program) {
   const auto takes_part = [](const Thread& thread) {
@@ -301,6 +353,7 @@ void let_all_hear(Program& program) {
 
 void find_witnesses(Program& program) {
   if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;
+  mark_retries(program);
   Witnesses witnesses(program);
   const std::set<uint32_t> fallbacks = witnesses.fallbacks();
   const auto name_for = [&](const auto& is_judged) {
@@ -321,7 +374,7 @@ void find_witnesses(Program& program) {
   name_for([](const Instruction& at) { return at.code == Code::kAbort; });
   if (!program.tracks_blame) return;
   name_for(breaks_connection);
-  for (const uint32_t pair : fallbacks) program.orders_errors = program.queue_pairs[pair].is_fallback = true;
+  mark_fallbacks(program, witnesses, fallbacks);
   for (Thread& thread : program.threads) mark_looks(program, thread);
   if (program.orders_errors) let_all_hear(program);
 }

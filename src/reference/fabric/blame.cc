@@ -36,9 +36,12 @@ void sight_fault(const Move& move, EndId end) {
 // One that `lasts` can be seen again. A refusal under `srd` does only until it is polled.
 void sight_mistake(const Move& move, EndId end, bool lasts) {
   State& state = move.state;
-  if (!move.program.queue_pair_of(end).is_fallback || state.ends[end].retired) return;
+  const QueuePair& pair = move.program.queue_pair_of(end);
+  if (!pair.is_fallback || state.ends[end].retired) return;
+  const bool stands_in = std::ranges::any_of(
+      pair.stands_in_for, [&](uint32_t other) { return state.sightings[other] == kFreshFault; });
   if (lasts && std::exchange(state.sightings[end / 2], kSpentError) == kSpentError) return;
-  std::ranges::replace(state.sightings, uint8_t{kFreshFault}, uint8_t{kSpentError});
+  if (stands_in) std::ranges::replace(state.sightings, uint8_t{kFreshFault}, uint8_t{kSpentError});
 }
 
 // A `close` that answers a fault is as old as that, and no news to its thread.
@@ -107,7 +110,9 @@ void see_error(const Move& move, uint32_t thread, const Instruction& at, EndId e
   ThreadState& self = move.state.threads[thread];
   if (is_own) {
     self.blamed = is_witness;
-    return sight_mistake(move, end, move.state.ends[end].own_error);
+    const bool lasts = move.state.ends[end].own_error;
+    if (lasts || !at.tries_again || !retries(move.program, end)) sight_mistake(move, end, lasts);
+    return;
   }
   sight_fault(move, end);
   if (!is_witness) return;
@@ -123,7 +128,7 @@ void see_silence(const Move& move, uint32_t thread) {
   for (EndId id = 0; id < state.ends.size(); ++id) {
     const EndState& end = state.ends[id];
     if ((end.has_failed() && end.own_error) ||
-        (move.program.queue_pair_of(id).is_srd() &&
+        (move.program.queue_pair_of(id).is_srd() && !retries(move.program, id) &&
          std::ranges::count(end.completions, Status::kRnrExceeded, &Completion::status) != 0)) {
       sight_mistake(move, id, true);
     }
