@@ -71,3 +71,21 @@ A state that comes of a stuck one has no way out either. So a state that events 
 `--small-steps` makes no second search, so its depth is still the least in its own steps.
 
 **Tests.** `test_a_shortest_hang_needs_no_writes_that_are_posted_after_it`. The comparisons of random variants now let pulled steps be deeper than small ones only if the search has noted that a hang may show late.
+
+## A long way out was taken for a hang
+
+That fix broke two tests. Three threads that each count to 39 in a watched word need over 128 steps to end, so the walk and the short search both failed. The job lost `minimal`, and each state paid for both.
+And random runs spent their counted work on these walks, for a note that they never read, and so missed a deep bug.
+
+A state that is not quiet now gets a long walk before it casts doubt, and then a chain, unless a load can be old. The walk's exact length is remembered, so the states behind it stop after a few steps, and no answer depends on what is remembered.
+Such states are skipped in random runs, after an undecided level, and once the note is made. To skip variants with no posts would be wrong: a buffered store sets the fabric going too.
+
+| the three counters, 3.9 million states, one run each on a busy machine | time | `minimal` |
+|---|---|---|
+| before either fix | 6.0 s of CPU | true |
+| with the first | stopped after 25 s on 4 threads, at 709,332 states | false, in the test |
+| with both | 8.7 s of CPU | true |
+
+Where a load can be old, a way out that only a long search would find still costs a search with every step.
+
+**Tests.** `test_a_long_way_out_needs_no_search_for_a_hang` and `test_a_violation_may_lie_past_the_limit_of_depth`.

@@ -57,7 +57,7 @@ def test_a_limit_in_the_search_for_a_hang_keeps_the_violation():
     assert not found["minimal"] and found["doubt"] == "undecided_hang"
 
 
-# The sender is lost once it has picked its arm. The posts join that step, and each write then takes one to land.
+# The sender is lost once it has picked its arm. The posts join that step, and each write takes another.
 BUSY = """fabric { cpu = sc; %s } host tx { mem never: bool; } host rx { mem x: 0..3; }
 qp q: tx <-> rx;
 invariant rx.x < 3;
@@ -77,3 +77,22 @@ def test_a_shortest_hang_needs_no_writes_that_are_posted_after_it(tmp_path, faul
     (tmp_path / "a.ring").write_text(BUSY % (faults, other_arm, follower))
     found = violation(tmp_path / "a.ring")
     assert (found["kind"], found["depth"], found["minimal"]) == ("stuck", 1, True)
+
+
+# Each state has a way out, but from the first ones it takes hundreds of steps.
+FAR = """fabric { } host tx { } host rx { mem x: 0..150; }
+qp q: tx <-> rx;
+invariant rx.x < 150;
+process counter on tx { var n: 0..150; while (n < 150) { %s } }"""
+
+
+@pytest.mark.parametrize("body", [
+    "n = n + 1; write(q, rx.x, n); poll(q);",
+    "choose { when (true) { } when (true) { n = n + 1; write(q, rx.x, n); poll(q); } }",
+])
+def test_a_long_way_out_needs_no_search_for_a_hang(tmp_path, body):
+    (tmp_path / "a.ring").write_text(FAR % body)
+    [whole] = run_json("check", tmp_path / "a.ring", "--exhaustive", status=1)
+    # A search with every step would not fit in this limit.
+    found = violation(tmp_path / "a.ring", "--exhaustive", "--max-states", whole["states"])
+    assert (found["kind"], found["minimal"]) == ("invariant", True)

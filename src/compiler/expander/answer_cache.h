@@ -22,18 +22,18 @@ class AnswerCache {
   AnswerCache(size_t state_words, size_t bytes)
       : entry_words_(1 + state_words), entries_(std::max<size_t>(1, bytes / (8 * entry_words_))) {}
 
-  std::optional<uint8_t> find(const Question& question) const {
+  std::optional<uint16_t> find(const Question& question) const {
     if (words_.empty()) {
       return std::nullopt;
     }
     const uint64_t* entry = &words_[place_of(question)];
-    const bool is_same = (entry[0] & ~uint64_t{UINT8_MAX}) == head_of(question) &&
+    const bool is_same = (entry[0] & ~uint64_t{UINT16_MAX}) == head_of(question) &&
                          std::equal(question.state.begin(), question.state.end(), entry + 1);
-    return is_same ? std::optional(static_cast<uint8_t>(entry[0])) : std::nullopt;
+    return is_same ? std::optional(static_cast<uint16_t>(entry[0])) : std::nullopt;
   }
 
   // It replaces any older answer in its place.
-  void keep(const Question& question, uint8_t answer) {
+  void keep(const Question& question, uint16_t answer) {
     words_.resize(entries_ * entry_words_);
     uint64_t* entry = &words_[place_of(question)];
     entry[0] = head_of(question) | answer;
@@ -42,7 +42,7 @@ class AnswerCache {
 
  private:
   // Never 0, which marks an empty place.
-  static uint64_t head_of(const Question& question) { return (question.detail + uint64_t{1}) << 8U; }
+  static uint64_t head_of(const Question& question) { return (question.detail + uint64_t{1}) << 16U; }
   size_t place_of(const Question& question) const { return question.hash % entries_ * entry_words_; }
 
   size_t entry_words_;

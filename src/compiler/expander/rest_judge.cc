@@ -9,7 +9,9 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr int kWalkSteps = 128;
-constexpr int kNever = kWalkSteps + 1;  // Or any greater number of steps.
+constexpr int kLongWalkSteps = 16384;
+constexpr int kLongWalkBytes = 1 << 20;
+constexpr int kNever = kLongWalkSteps + 1;  // Or any greater number of steps.
 constexpr int kShortWalkSteps = 4;
 constexpr size_t kWaymarkBytes = 2 << 20;
 // A short search may see this many states, or k states with a chance of kLuckyStates / k. That adds about 160
@@ -33,6 +35,9 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
                          std::ranges::count(plan.usage.may_pause, false) != 0),
       short_search_(stepper_, actions_, plan),
+      long_walk_steps_(
+          std::clamp(kLongWalkBytes / static_cast<int>(layout.words * sizeof(uint64_t) + sizeof(Waymark)),
+                     kWalkSteps, kLongWalkSteps)),
       steps_left_(layout.words, kWaymarkBytes),
       rest_(layout.words),
       here_(layout.words),
@@ -146,7 +151,7 @@ std::optional<int> RestJudge::steps_to_progress() {
   }
   const uint32_t turn = for_goal(next_thread_);
   const Waymark here{StateHash(here_).rank + turn, turn, steps_walked_};
-  if (const std::optional<uint8_t> known = steps_left_.find({here_, turn, here.hash})) {
+  if (const std::optional<uint16_t> known = steps_left_.find({here_, turn, here.hash})) {
     return *known;
   }
   // A walk that comes back to a point goes round for ever (Brent).
@@ -170,13 +175,16 @@ Way RestJudge::remember_walk(int steps) {
   for (size_t index = 0; index < passed_.size(); ++index) {
     const Waymark& mark = passed_[index];
     steps_left_.keep({passed_state(index), mark.turn, mark.hash},
-                     static_cast<uint8_t>(std::min(steps - mark.steps, kNever)));
+                     static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
   }
-  return steps <= kWalkSteps ? Way::kProgress : Way::kUndecided;
+  has_long_way_ = steps <= long_walk_steps_;
+  return steps <= most_steps() ? Way::kProgress : Way::kUndecided;
 }
 
+int RestJudge::most_steps() const { return phase_ == Phase::kLongWalk ? long_walk_steps_ : kWalkSteps; }
+
 Way RestJudge::walk(uint64_t stop_work) {
-  for (; steps_walked_ < kWalkSteps; ++steps_walked_) {
+  for (const int most = most_steps(); steps_walked_ < most; ++steps_walked_) {
     if (stepper_.work() >= stop_work) {
       return Way::kUnfinished;
     }
@@ -214,7 +222,7 @@ void RestJudge::begin_decisive_search() {
 
 void RestJudge::begin_team() {
   const Team& team = teams_.at(goal_)[team_];
-  if (phase_ == Phase::kChain) {
+  if (phase_ == Phase::kChain || phase_ == Phase::kBusyChain) {
     return has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX)
                      : chain_.begin(rest_, team, for_goal(team_));
   }
@@ -226,7 +234,7 @@ void RestJudge::begin_team() {
 
 Way RestJudge::search_teams(uint64_t stop_work) {
   for (;; begin_team()) {
-    const bool is_long = phase_ == Phase::kChain;
+    const bool is_long = phase_ == Phase::kChain || phase_ == Phase::kBusyChain;
     const Way way = is_long && !has_cuts_ ? chain_.resume(stop_work) : short_search_.resume(stop_work);
     if (way == Way::kUnfinished || way == Way::kProgress) {
       return way;
@@ -241,21 +249,40 @@ Way RestJudge::search_teams(uint64_t stop_work) {
   }
 }
 
+// A way out that is only long is no sign of a hang.
+void RestJudge::go_on_with_busy_state(Phase failed) {
+  if (failed == Phase::kWalk) {
+    if (!has_long_way_) begin_search(Phase::kWithoutOldValues);
+  } else if (failed == Phase::kWithoutOldValues) {
+    begin_walk(goal_, Phase::kLongWalk);
+  } else if (failed == Phase::kLongWalk && !heeds_old_values_) {
+    begin_search(Phase::kBusyChain);
+  } else {
+    may_show_late_ = true;
+  }
+}
+
 // Gives false if it stopped short.
 bool RestJudge::take_phase(uint64_t stop_work) {
-  const Way way = phase_ == Phase::kWalk ? walk(stop_work) : search_teams(stop_work);
+  const Way way =
+      phase_ == Phase::kWalk || phase_ == Phase::kLongWalk ? walk(stop_work) : search_teams(stop_work);
   if (way == Way::kUnfinished) {
     return false;
   }
   const Phase ended = std::exchange(phase_, Phase::kJudged);
   if (ended == Phase::kWalk && way != Way::kProgress) {
     is_quiet_ = is_quiet();
-    if (is_quiet_ ? must_be_cut() : !heeds_busy_states_) return true;
-    heeds_old_values_ || !is_quiet_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
+    if (is_quiet_ ? must_be_cut() : !heeds_busy_states()) return true;
+  }
+  if (!is_quiet_) {
+    if (ended == Phase::kWithoutOldValues) short_search_.release();
+    if (way != Way::kProgress) go_on_with_busy_state(ended);
+  } else if (ended == Phase::kWalk && way != Way::kProgress) {
+    heeds_old_values_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
   } else if (ended == Phase::kWithoutOldValues) {
     short_search_.release();
-    may_show_late_ |= is_quiet_ ? way == Way::kUndecided : way != Way::kProgress;
-    if (is_quiet_ && way != Way::kProgress) begin_decisive_search();
+    may_show_late_ |= way == Way::kUndecided;
+    if (way != Way::kProgress) begin_decisive_search();
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
     suspect_ = suspect_ ? std::min(*suspect_, found) : found;
@@ -303,7 +330,7 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
   begin_walk(kAnyGoal);
 }
 
-void RestJudge::begin_walk(uint32_t goal) {
+void RestJudge::begin_walk(uint32_t goal, Phase phase) {
   goal_ = goal;
   end_ = begin_way(stepper_, plan_.program, goal, state_.data());
   here_ = rest_;
@@ -311,7 +338,8 @@ void RestJudge::begin_walk(uint32_t goal) {
   passed_.clear();
   passed_states_.clear();
   next_thread_ = 0;
-  phase_ = Phase::kWalk;
+  has_long_way_ = false;
+  phase_ = phase;
 }
 
 bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
@@ -320,7 +348,7 @@ bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
   }
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();
-  if (std::exchange(may_show_late_, false)) caller.coverage()[Points::kHangMayShowLate] = 1;
+  if (may_show_late_) caller.coverage()[Points::kHangMayShowLate] = 1;
   return phase_ == Phase::kJudged;
 }
 

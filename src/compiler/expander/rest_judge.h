@@ -25,8 +25,9 @@ class RestJudge {
   void begin_levels(bool undecided);
   const std::optional<Suspect>& suspect() const { return suspect_; }
 
-  // Whether it must also be given the states that are not quiet, to tell if a hang may show late.
-  bool heeds_busy_states() const { return heeds_busy_states_; }
+  // Whether it must also be given the states that are not quiet, to tell if a hang may show late. That only
+  // bears on `minimal`, which is lost anyway after an undecided level, and which random runs never claim.
+  bool heeds_busy_states() const { return heeds_busy_states_ && !undecided_ && !may_show_late_; }
 
   // A suspect names `state`, or else `stored`, the state of the search that led to it. Both must last until
   // it is judged.
@@ -36,7 +37,16 @@ class RestJudge {
   std::optional<ViolationKind> violation() const { return violation_; }
 
  private:
-  enum class Phase : uint8_t { kWalk, kWithoutOldValues, kChain, kShortSearch, kJudged };
+  // A state that is not quiet has kLongWalk and kBusyChain in the place of kChain and kShortSearch.
+  enum class Phase : uint8_t {
+    kWalk,
+    kWithoutOldValues,
+    kLongWalk,
+    kBusyChain,
+    kChain,
+    kShortSearch,
+    kJudged
+  };
 
   // The order in which the walk tries actions: those likeliest to lead to a delivery first. Faults are in
   // none, and it never takes those of kCuts.
@@ -61,14 +71,16 @@ class RestJudge {
   bool is_quiet();
   bool must_be_cut();
   int64_t take_walking_step();
+  int most_steps() const;
   Way walk(uint64_t stop_work);
   std::optional<int> steps_to_progress();
   std::span<const uint64_t> passed_state(size_t index) const;
   Way remember_walk(int steps);
   uint32_t for_goal(uint32_t thread_or_team) const;
-  void begin_walk(uint32_t goal);
+  void begin_walk(uint32_t goal, Phase phase = Phase::kWalk);
   void take_next_goal();
   bool take_phase(uint64_t stop_work);
+  void go_on_with_busy_state(Phase failed);
   void begin_search(Phase phase);
   void begin_decisive_search();
   void begin_team();
@@ -90,6 +102,7 @@ class RestJudge {
   bool heeds_busy_states_;
   bool may_show_late_ = false;
   WaySearch short_search_;
+  int long_walk_steps_;
   AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
   uint64_t counted_work_ = 0;
 
@@ -107,6 +120,7 @@ class RestJudge {
   uint32_t goal_ = kAnyGoal;
   WayEnd end_;
   int steps_walked_ = 0;
+  bool has_long_way_ = false;  // The walk met an earlier one, which shows that a long walk would succeed.
   uint32_t next_thread_ = 0;
   std::vector<Waymark> passed_;
   std::vector<uint64_t> passed_states_;

@@ -48,7 +48,7 @@ Way WayChain::resume(uint64_t stop_work) {
 Way WayChain::follow(std::span<const uint64_t> root) {
   StateHash hash(root);
   hash.rest += uint64_t{team_number_} << 8U;
-  if (const std::optional<uint8_t> known = answers_.find({root, team_number_, hash.rest})) {
+  if (const std::optional<uint16_t> known = answers_.find({root, team_number_, hash.rest})) {
     return static_cast<Way>(*known);
   }
   links_.push_back({{root.begin(), root.end()}, hash});
