@@ -12,7 +12,7 @@
 
 namespace ringcheck {
 
-inline constexpr size_t kMaxStateBytes = 4096;
+inline constexpr size_t kMaxStateBytes = 256 << 10;
 
 struct CompileOptions {
   Reductions reductions;

@@ -6,6 +6,7 @@ namespace ringcheck::hunt {
 namespace {
 
 constexpr size_t kMostOptions = 256;
+constexpr size_t kMostWordsOfOptions = 512 << 10;  // Of one position.
 // What keeping and weighing costs, in the expander's units.
 constexpr uint64_t kWorkPerState = 100;
 constexpr uint64_t kWorkPerOption = 30;
@@ -36,13 +37,14 @@ std::span<const uint64_t> Pack::batch(bool only_judged) {
 }
 
 void Pack::note_steps(const Expansion& part) {
+  const size_t most = std::min(kMostOptions, kMostWordsOfOptions / words_);
   for (size_t index = 0; index < part.origins.size(); ++index) {
     Position& position = *owners_[part.origins[index].record];
     const auto successor = part.records.subspan(index * words_, words_);
-    if (position.offered++ < kMostOptions) {
+    if (position.offered++ < most) {
       position.steps.push_back(part.origins[index].step);
       position.successors.insert(position.successors.end(), successor.begin(), successor.end());
-    } else if (const uint64_t place = dice_.below(position.offered); place < kMostOptions) {
+    } else if (const uint64_t place = dice_.below(position.offered); place < most) {
       position.steps[place] = part.origins[index].step;
       std::ranges::copy(successor, &position.successors[place * words_]);
     }

@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::string_view kStoresName = "stores";
 constexpr uint32_t kLeastRaisedBound = 8;
+// Finding a queue endless means filling it. So a bound passes these only if the variant's own sizes put it
+// past.
+constexpr uint32_t kMostRaisedAtRequester = 255;
+constexpr uint32_t kMostRaisedAtResponder = 4096;
 
 std::string bound_of(const SettingRow<QueuePair>& row, const QueuePair& pair) {
   return fmt::format("{}.{}", row.name, pair.name);
@@ -222,14 +226,17 @@ Bounds all_late_receives(const Program& searched) {
   return raise_bounds(searched, bounds, room).value_or(bounds);
 }
 
-uint32_t most_of(std::string_view name) {
+uint32_t most_of(std::string_view name, uint32_t value) {
   if (name == kStoresName) return limits::kStores;
   const auto* row = std::ranges::find(kBoundsOfPair, kind_of(name), &SettingRow<QueuePair>::name);
-  return row == kBoundsOfPair.end() ? limits::kDepth : row->high;
+  const uint32_t allowed = row == kBoundsOfPair.end() ? limits::kDepth : row->high;
+  const bool is_of_requester = setting_of(name) == "depth" || setting_of(name) == kStaleOfPair.name;
+  const uint32_t usual = is_of_requester ? kMostRaisedAtRequester : kMostRaisedAtResponder;
+  return value <= usual ? std::min(usual, allowed) : allowed;
 }
 
 std::optional<uint32_t> larger_value(std::string_view name, uint32_t value) {
-  const uint32_t most = most_of(name);
+  const uint32_t most = most_of(name, value);
   return value < most ? std::optional(std::clamp(2 * value, kLeastRaisedBound, most)) : std::nullopt;
 }
 

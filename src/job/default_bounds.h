@@ -72,8 +72,8 @@ Bounds all_late_recvs(const Program& searched);
 // Of those, the ones for which a notice has lacked a receive.
 Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached);
 
-// The language's limit for the bound of that name.
-uint32_t most_of(std::string_view name);
+// How far a job raises the bound of that name by itself, from `value`.
+uint32_t most_of(std::string_view name, uint32_t value);
 
 // The value to try next for it. Nothing, if it is at that limit.
 std::optional<uint32_t> larger_value(std::string_view name, uint32_t value);

@@ -143,8 +143,8 @@ bool is_endless(const Program& written, const std::string& name) {
   Bounds most;
   Bounds unseen;
   for (const DefaultBound& bound : default_bounds(written, written)) {
-    most[bound.name] = most_of(bound.name);
-    if (!bound.is_visible || bound.name == name) unseen[bound.name] = most_of(bound.name);
+    most[bound.name] = most_of(bound.name, bound.value);
+    if (!bound.is_visible || bound.name == name) unseen[bound.name] = most[bound.name];
   }
   return fills_with(most) || (unseen != most && fills_with(unseen));
 }

@@ -60,7 +60,7 @@ Bounds waiting_notices(const Program& written, const Program& searched) {
 }
 
 Program with_most_of(const Program& searched, Bounds bounds) {
-  for (auto& [name, value] : bounds) value = most_of(name);
+  for (auto& [name, value] : bounds) value = most_of(name, value);
   return with_bounds(searched, bounds);
 }
 

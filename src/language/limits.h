@@ -21,13 +21,13 @@ inline constexpr int64_t kRegions = 64;
 inline constexpr int64_t kLocks = 256;
 inline constexpr int64_t kElements = 16'384;  // Words of all hosts; and elements of all `var` arrays.
 inline constexpr int64_t kSpanWords = 64;
-inline constexpr int64_t kDepth = 255;
-inline constexpr int64_t kUnplaced = 4096;  // And notices. A state is seldom wide enough for so many.
+inline constexpr int64_t kDepth = 4096;           // And the size of a pool or a completion queue.
+inline constexpr int64_t kUnplaced = 4 * kDepth;  // And `notices` and `stale`, whose defaults follow `depth`.
 inline constexpr int64_t kStores = 255;
 inline constexpr int64_t kFaults = 255;  // Of each kind.
 inline constexpr int64_t kMessages = 1'000'000'000;
 inline constexpr int64_t kUnorderedMessages = 16'384;
-inline constexpr int64_t kArms = 255;           // Of one `choose`.
+inline constexpr int64_t kArms = 4096;          // Of one `choose`.
 inline constexpr int64_t kAnyValues = 1 << 24;  // Checked here only if both bounds are constant.
 
 // These two count all threads, with routines inlined.

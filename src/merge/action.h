@@ -27,8 +27,8 @@ namespace ringcheck {
 //   kFallSilent   0, and its actor is the end.
 using ActionKind = StepKind;
 
-inline constexpr uint32_t kPerAge = 256;
-static_assert(limits::kArms <= kPerAge);
+inline constexpr uint32_t kPerAge = limits::kArms;
+static_assert(kPerAge * (limits::kStores + 2 * limits::kQueuePairs) <= limits::kAnyValues);
 constexpr uint32_t arm_of(uint32_t choice) { return choice % kPerAge; }
 
 constexpr StepId step_id(ActionKind kind, uint32_t actor, uint32_t choice) {

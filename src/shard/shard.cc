@@ -74,8 +74,8 @@ std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
 bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.state_words();
   const uint64_t kept = kept_states > level.expanded.count ? *kept_states - level.expanded.count : UINT64_MAX;
-  const size_t most =
-      std::min({max_states, singly ? 1 : kStatesPerBatch, kWordsPerBatch / stride, unexpanded, kept});
+  const size_t most = std::min({max_states, singly ? 1 : kStatesPerBatch,
+                                std::max<size_t>(kWordsPerBatch / stride, 1), unexpanded, kept});
   batch_room_.resize(std::max(batch_room_.size(), most * stride));
   batch_ = read_frontier(std::span(batch_room_).first(most * stride));
   if (batch_.empty()) {

@@ -1,6 +1,7 @@
 #include "compiler/forms/rotation.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 namespace ringcheck::compiler {
 
@@ -85,8 +86,8 @@ void Rotation::turn(int64_t turns, uint64_t* state) const {
     return;
   }
   const Moves moves = moves_[within];
-  std::array<uint64_t, kMaxStateBytes / sizeof(uint64_t)> before;
-  std::copy_n(state, layout_.words, before.begin());
+  constexpr size_t kUsualWords = 64;
+  const boost::container::small_vector<uint64_t, kUsualWords> before(state, state + layout_.words);
   for (const uint32_t id : arrays_) {
     const Array& array = program_.arrays[id];
     const Column memory = layout_.memory[id];

@@ -647,10 +647,12 @@ Layout::Layout(const Plan& plan)
 
   words = packer.pack(components, kMaxStateBytes / sizeof(uint64_t));
   if (words * sizeof(uint64_t) > kMaxStateBytes) {
-    throw InputError(
-        fmt::format("{}:1: error: a state of this variant is wider than the limit of {} bytes; use smaller "
-                    "arrays, types or depths",
-                    file_and_line(program.variant, {0, 1, 1}), kMaxStateBytes));
+    const auto [largest, bits] = packer.largest();
+    throw InputError(fmt::format(
+        "{}:1: error: a state of this variant is wider than the limit of {} KiB, and its largest part is "
+        "'{}', "
+        "with {} bytes; use smaller arrays, types or depths",
+        file_and_line(program.variant, {0, 1, 1}), kMaxStateBytes >> 10, components[largest].name, bits / 8));
   }
 }
 

@@ -6,6 +6,8 @@
 namespace ringcheck::compiler {
 namespace {
 
+constexpr uint32_t kMostUnrolledWords = 64;  // Of a column. The code for a longer one is a loop.
+
 int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uint64_t{1} << bits) - 1); }
 
 }  // namespace
@@ -20,11 +22,22 @@ uint32_t Column::elements_in(uint32_t word) const { return std::min(per_word(), 
 int64_t Column::mask_of(uint32_t word) const { return ones(elements_in(word) * bits_) << shift_; }
 
 // The bits of one of the column's words that belong to the elements before `index`.
-Value Column::mask_below(uint32_t word, Value index) const {
+Value Column::mask_below(Value word, uint32_t like, Value index) const {
   const Value within = index - word * per_word();
   const Value some = ((Value(1) << within * bits_) - 1) << shift_;
-  const Value mask = select(within >= elements_in(word), mask_of(word), some);
-  return word == 0 ? mask : select(within <= 0, 0, mask);
+  const Value mask = select(within >= elements_in(like), mask_of(like), some);
+  return word.is(0) ? mask : select(within <= 0, 0, mask);
+}
+
+void Column::for_words_from(Emitter& code, Value index,
+                            const std::function<void(Value, uint32_t)>& body) const {
+  const uint32_t looped = words() > kMostUnrolledWords ? words() - 1 : 0;
+  if (looped != 0) {
+    code.for_range(index / per_word(), looped, [&](Value word) { body(word, 0); });
+  }
+  for (uint32_t word = looped; word < words(); ++word) {
+    body(word, word);
+  }
 }
 
 std::pair<Value, Value> Column::locate(Value index) const {
@@ -34,8 +47,8 @@ std::pair<Value, Value> Column::locate(Value index) const {
   if (words() == 1) {
     return {word_, index * bits_ + shift_};
   }
-  // A column has at most 2^15 elements, for which this product gives the quotient.
-  const Value word = index * ((int64_t{1} << 24) / per_word() + 1) >> 24;
+  // This product gives the quotient for 2^26 elements, and a state has fewer bits than that.
+  const Value word = index * static_cast<int64_t>(inverse_) >> 32;
   return {word + word_, (index - word * per_word()) * bits_};
 }
 
@@ -89,22 +102,22 @@ void Column::fill_bits(Emitter& code, Value index, Value bits) const {
 }
 
 void Column::remove(Emitter& code, Value index) const {
-  for (uint32_t word = 0; word < words(); ++word) {
-    const Value old = code.state_word(word_ + word);
-    Value moved = elements_in(word) == 1 ? 0 : (old & mask_of(word)) >> bits_;
-    if (word + 1 < words()) {
-      moved = moved | (code.state_word(word_ + word + 1) & ones(bits_)) << (per_word() - 1) * bits_;
+  for_words_from(code, index, [&](Value word, uint32_t like) {
+    const Value old = code.state_word(word + word_);
+    Value moved = elements_in(like) == 1 ? 0 : (old & mask_of(like)) >> bits_;
+    if (like + 1 < words()) {
+      moved = moved | (code.state_word(word + word_ + 1) & ones(bits_)) << (per_word() - 1) * bits_;
     }
-    const Value changed = ~mask_below(word, index) & mask_of(word);
-    code.set_state_word(word_ + word, (old & ~changed) | (moved & changed));
-  }
+    const Value changed = ~mask_below(word, like, index) & mask_of(like);
+    code.set_state_word(word + word_, (old & ~changed) | (moved & changed));
+  });
 }
 
 void Column::truncate(Emitter& code, Value size) const {
-  for (uint32_t word = 0; word < words(); ++word) {
-    code.set_state_word(word_ + word,
-                        code.state_word(word_ + word) & (mask_below(word, size) | ~mask_of(word)));
-  }
+  for_words_from(code, size, [&](Value word, uint32_t like) {
+    code.set_state_word(word + word_,
+                        code.state_word(word + word_) & (mask_below(word, like, size) | ~mask_of(like)));
+  });
 }
 
 // Gives the lowest bit of each element that passes. `elements` begin at bit 0.
@@ -204,6 +217,14 @@ size_t Packer::pack(std::vector<Component>& components, size_t max_words) {
     component.mask.resize(std::min(words, max_words));
   }
   return words;
+}
+
+std::pair<size_t, uint64_t> Packer::largest() const {
+  std::map<size_t, uint64_t> bits;
+  for (const auto& [column, component] : columns_) {
+    bits[component] += column->words() > 1 ? uint64_t{64} * column->words() : column->total_bits();
+  }
+  return *std::ranges::max_element(bits, {}, [](const auto& each) { return each.second; });
 }
 
 void Queue::lay_out(uint32_t capacity, Packer& packer, size_t component) {

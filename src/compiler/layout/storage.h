@@ -115,7 +115,9 @@ class Column {
   uint32_t words() const { return total_bits() == 0 ? 0 : (size_ + per_word() - 1) / per_word(); }
   uint32_t elements_in(uint32_t word) const;
   int64_t mask_of(uint32_t word) const;
-  Value mask_below(uint32_t word, Value index) const;
+  Value mask_below(Value word, uint32_t like, Value index) const;
+  // Runs `body` at least for each word from the element's on. It also gets a word that has the same layout.
+  void for_words_from(Emitter& code, Value index, const std::function<void(Value, uint32_t)>& body) const;
   std::pair<Value, Value> locate(Value index) const;
   Value passing(Value elements, BitField field, const RangeTest& test) const;
 
@@ -138,6 +140,8 @@ class Packer {
   // Gives the width of a state in words, and fills in the mask of each component. Past `max_words` it gives
   // up, and gives the width so far.
   size_t pack(std::vector<Component>& components, size_t max_words);
+  // The component whose columns have the most bits, and how many.
+  std::pair<size_t, uint64_t> largest() const;
 
  private:
   std::vector<std::pair<Column*, size_t>> columns_;

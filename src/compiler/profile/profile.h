@@ -22,6 +22,7 @@ struct StateSource {
   uint64_t left = 0;    // Those left if the sources before it are forgotten too.
   // The kind and name of each thing whose value can be told from this one's. They are forgotten together.
   std::vector<std::pair<std::string, std::string>> implies;
+  std::vector<std::string> lines;  // The first few that change it, each as FILE:LINE.
 };
 
 struct Profile {

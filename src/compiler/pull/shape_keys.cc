@@ -16,7 +16,8 @@ std::vector<KeyPiece> pieces_of(const BitSet& bits) {
   std::vector<KeyPiece> pieces;
   std::vector<uint64_t> used;
   for (const BitSet::Word& word : bits.words()) {
-    int place = 0;
+    constexpr int kWordsTried = 16;  // The last ones. Those before them are all but full.
+    int place = 64 * std::max(static_cast<int>(used.size()) - kWordsTried, 0);
     while (place / 64 < std::ssize(used) && (used[place / 64] & std::rotl(word.mask, place % 64)) != 0) {
       ++place;
     }

@@ -13,6 +13,7 @@ constexpr size_t kMostBytes = 64 << 20;
 constexpr size_t kShareOfAllTapes = 8;          // Together they keep at most this part of a limit on memory.
 constexpr uint32_t kPullsOfAnAudit = 1021;      // One in so many is called even if it could be played.
 constexpr uint32_t kMostEventsOfAState = 4096;  // Each can take a few frames of the stack.
+constexpr size_t kMostWordsOfEvents = 1 << 21;  // Each event on a path takes a whole state.
 constexpr size_t kMostThreadSteps = 64 + kMostDeferredPolls;  // On a path.
 constexpr uint64_t kOpenWork = 64;                            // And 2 for each event.
 
@@ -36,8 +37,8 @@ Tape::Tape(const PullTable& table, Stepper& stepper, Backlog& backlog, bool keep
       stepper_(stepper),
       backlog_(backlog),
       words_(stepper.words),
+      most_events_(std::min<size_t>(kMostEventsOfAState, kMostWordsOfEvents / words_)),
       keeps_paths_(keeps_paths),
-
       states_(words_),
       notes_(1),
       shapes_seen_(table.parts()),
@@ -70,11 +71,11 @@ int64_t Tape::open(const uint64_t* state, bool lazily) {
   const int64_t scanned = stepper_.scan(state);
   backlog_.read(*stepper_.kernel, state, stepper_.candidates, lazily);
   stepper_.count_work(kOpenWork + 2 * uint64_t{backlog_.size()});
-  if (backlog_.size() > kMostEventsOfAState) [[unlikely]] {
+  if (backlog_.size() > most_events_) [[unlikely]] {
     budget = INT32_MIN;
   }
-  if (const size_t most = std::min(backlog_.size(), kMostEventsOfAState) + kMostThreadSteps;
-      most > path_.size()) [[unlikely]] {
+  if (const size_t most = std::min(backlog_.size(), most_events_) + kMostThreadSteps; most > path_.size())
+      [[unlikely]] {
     states_.resize((most + 1) * words_);
     path_.resize(most);
   }

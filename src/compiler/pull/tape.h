@@ -158,6 +158,7 @@ class Tape {
   Stepper& stepper_;
   Backlog& backlog_;
   size_t words_;
+  const uint32_t most_events_;  // A state that has more takes small steps.
   bool keeps_paths_;
 
   Script script_;

@@ -128,7 +128,7 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "when_full", .field = kField<&QueuePair::overflows>, .kind = Pair::kChoice, .derived_fallback = usual_when_full, .first_fallback = kAlways<0>, .changed_after = 2, .choices = {"wait", "overflow"}},
     Pair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .derived_fallback = usual_unplaced, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced},
     Pair{.name = "notices", .field = kField<&QueuePair::notices>, .low = 1, .high = limits::kUnplaced, .reported = false, .stated = &QueuePair::states_notices},
-    Pair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth, .reported = false, .stated = &QueuePair::states_stale},
+    Pair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kUnplaced, .reported = false, .stated = &QueuePair::states_stale},
     Pair{.name = "placement", .field = kField<&QueuePair::placement>, .kind = Pair::kChoice, .choices = {"message", "word", "any"}, .weaker = {Weaker::kWrites, "any"}},
     Pair{.name = "notice", .field = kField<&QueuePair::early_notice>, .kind = Pair::kChoice, .choices = {"ordered", "early"}, .weaker = {Weaker::kNotices, "early",
          "with `notice = ordered`, a notice comes after the data before it"}},
@@ -152,7 +152,7 @@ inline constexpr std::array kQueuePairSettings = {
 inline constexpr Pair kUnplacedOfPair{.name = "unplaced", .field = kField<&QueuePair::unplaced>, .low = 1, .high = limits::kUnplaced, .stated = &QueuePair::states_unplaced};
 inline constexpr Pair kNoticesOfPair{.name = "notices", .field = kField<&QueuePair::notices>, .low = 1, .high = limits::kUnplaced};
 inline constexpr Pair kReceivesOfPair{.name = "receives", .field = kField<&QueuePair::own_receives>, .low = 1, .high = limits::kUnplaced};
-inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kDepth};
+inline constexpr Pair kStaleOfPair{.name = "stale", .field = kField<&QueuePair::stale_requests>, .low = 1, .high = limits::kUnplaced};
 inline constexpr Pair kPostsOfPair{.name = "posts", .field = {[](const QueuePair& pair) -> int64_t { return pair.depth; }, make_room_for_posts}, .low = 1, .high = limits::kDepth};
 // Gains the runs in which a notice misses a receive that is still in a store buffer. Off, since it multiplies states.
 // A job turns it on by itself wherever it can matter. See journal/bugs/core-06-executions-that-the-fabric-lacks.md.

@@ -14,6 +14,7 @@ constexpr size_t kValues = 256;
 constexpr uint64_t kCertain = uint64_t{1} << 30;   // Chances are fractions of this.
 constexpr uint64_t kLeastChance = kCertain >> 16;  // So that no one byte outweighs all others.
 constexpr size_t kEnoughChanges = 1 << 17;         // The runs end there, to spare memory.
+constexpr size_t kMostWordsToLearn = 512;          // Its tables take some 20,000 times a state's bytes.
 constexpr uint64_t kNoLot = UINT64_MAX;
 
 uint32_t nonzero_bytes(uint64_t word) {
@@ -53,6 +54,9 @@ uint32_t Guide::distance(std::span<const uint64_t> state, uint32_t steps_left, u
 }
 
 void Guide::begin_runs(std::span<const uint64_t> states) {
+  if (state_words() > kMostWordsToLearn) {
+    return;
+  }
   steps_from_.resize(8 * state_words() * kValues);
   next_.assign(states.begin(), states.end());
   lots_.assign(states.size() / state_words(), 0);

@@ -24,7 +24,7 @@ class Guide {
   // With no steps left, it is 0 only for the target. It may stop counting once it is past `reach`.
   uint32_t distance(std::span<const uint64_t> state, uint32_t steps_left, uint32_t reach) const;
 
-  // Begins a random run of the hop's length from each of the states.
+  // Begins a random run of the hop's length from each of the states, unless they are too wide to learn from.
   void begin_runs(std::span<const uint64_t> states);
   // Does a little of the work. Returns false once distances follow from all runs so far.
   bool learn(Expander& expander);

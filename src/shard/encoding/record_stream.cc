@@ -6,6 +6,7 @@ namespace ringcheck::shard {
 namespace {
 
 constexpr size_t kRecordsPerRead = 128;
+constexpr size_t kWordsPerRead = 64 << 10;  // Besides one record.
 
 }  // namespace
 
@@ -20,7 +21,7 @@ RecordReader::RecordReader(std::string_view bytes, size_t words, const Codec& co
       bytes_(bytes),
       words_(words),
       previous_(padded_words(words)),
-      records_(std::min(bytes.size(), kRecordsPerRead) * words) {}
+      records_(std::min({bytes.size(), kRecordsPerRead, 1 + kWordsPerRead / words}) * words) {}
 
 std::optional<std::span<const uint64_t>> RecordReader::next() {
   const size_t room_bytes = encoding_room_bytes(words_);

@@ -3,7 +3,6 @@
 #include <bit>
 #include <utility>
 
-#include "base/error.h"
 #include "base/failed_check.h"
 
 namespace ringcheck::shard {
@@ -13,12 +12,27 @@ constexpr size_t kPieceBytes = 1 << 20;
 constexpr size_t kBlockGrowth = 4;
 constexpr size_t kBlocksPerBudget = 32;
 constexpr size_t kBlocksReadAhead = 16;
+constexpr size_t kStripWords = padded_words(512);
+constexpr size_t kLeastStripsOfABlock = 3;
+static_assert(kLeastStripsOfABlock * encoding_room_bytes(kStripWords) <= kSegmentBytes);
 
 }  // namespace
 
-bool LevelStates::add_block() {
-  const size_t least_bytes = std::bit_ceil<size_t>(3 * record_room_bytes_);
-  ensure(least_bytes <= kSegmentBytes, "a record is too wide for a segment");
+bool LevelStates::add_with_blocks(const uint64_t* record) {
+  const size_t further_blocks = (state_words_ - 1) / (kLeastStripsOfABlock * kStripWords);
+  if (!arena_->reserve(next_block_bytes() + further_blocks * kSegmentBytes)) return false;
+  if (held_.blocks.empty() || held_.piece_bytes >= kPieceBytes) add_block(true);
+  for (size_t first = 0; first < state_words_; first += kStripWords) {
+    const size_t words = std::min(kStripWords, state_words_ - first);
+    if (std::cmp_less(held_.end - held_.next, encoding_room_bytes(words))) add_block(false);
+    held_.next = codec_.encode(record + first, &previous_[first], words, held_.next);
+  }
+  return true;
+}
+
+size_t LevelStates::next_block_bytes() const {
+  const size_t least_bytes =
+      std::bit_ceil(kLeastStripsOfABlock * encoding_room_bytes(std::min(kStripWords, state_words_)));
   // After a spill, memory is short and the block may be spilled half empty.
   const size_t grown_bytes = held_.blocks.empty()    ? 0
                              : held_.next == nullptr ? kLeastPageBytes
@@ -26,10 +40,12 @@ bool LevelStates::add_block() {
   // A last block may stay nearly empty, and a refused one leaves the rest of the budget unused.
   const size_t most_bytes = std::max(std::bit_floor(arena_->budget_bytes() / kBlocksPerBudget),
                                      arena_->can_spill ? kLeastPageBytes : 0);
-  const size_t bytes = std::clamp(std::min(grown_bytes, most_bytes), least_bytes, kSegmentBytes);
-  if (!arena_->reserve(bytes)) return false;
+  return std::clamp(std::min(grown_bytes, most_bytes), least_bytes, kSegmentBytes);
+}
+
+void LevelStates::add_block(bool starts_piece) {
+  const size_t bytes = next_block_bytes();
   close_block();
-  const bool starts_piece = held_.blocks.empty() || held_.piece_bytes >= kPieceBytes;
   if (starts_piece) {
     held_.piece_starts.push_back(held_.blocks.size());
     held_.piece_bytes = 0;
@@ -42,7 +58,6 @@ bool LevelStates::add_block() {
   held_.piece_bytes += bytes;
   held_.bytes += bytes;
   held_.spillable_bytes += bytes >= kLeastPageBytes ? bytes : 0;
-  return true;
 }
 
 void LevelStates::close_block() {
@@ -139,24 +154,31 @@ void LevelReader::open(const LevelStates& states) {
 std::span<uint64_t> LevelReader::read(std::span<uint64_t> room) {
   if (block_ == end_block_) return {};
   const size_t words = states_->state_words_;
-  const LevelStates::Block block = states_->block(block_);
-  const char* data = buffered_ ? buffer_.data() : states_->load(block_, buffer_);
-  buffered_ = block.data == nullptr;
-  if (byte_ == 0 && block.starts_piece) previous_.assign(padded_words(words), 0);
-  const char* in = data + byte_;
-  const char* const end = data + block.state_bytes;
   size_t filled = 0;
-  for (; in != end && filled + words <= room.size(); filled += words) {
-    __builtin_prefetch(in + 8 * kCacheLineBytes);
-    in = states_->codec_.decode(in, previous_.data(), words, &room[filled]);
-    check_own_work(in != nullptr && in <= end, kChangedState);
-  }
-  byte_ = in - data;
-  if (in == end) {
-    ++block_;
-    byte_ = 0;
-    buffered_ = false;
-  }
+  size_t first = 0;  // Of the next strip, in its record.
+  do {
+    check_own_work(block_ != end_block_, kChangedState);
+    const LevelStates::Block block = states_->block(block_);
+    const char* data = buffered_ ? buffer_.data() : states_->load(block_, buffer_);
+    buffered_ = block.data == nullptr;
+    if (byte_ == 0 && block.starts_piece) previous_.assign(padded_words(words), 0);
+    const char* in = data + byte_;
+    const char* const end = data + block.state_bytes;
+    while (in != end && filled - first + words <= room.size()) {
+      __builtin_prefetch(in + 8 * kCacheLineBytes);
+      const size_t strip = std::min(kStripWords, words - first);
+      in = states_->codec_.decode(in, &previous_[first], strip, &room[filled]);
+      check_own_work(in != nullptr && in <= end, kChangedState);
+      filled += strip;
+      first = first + strip == words ? 0 : first + strip;
+    }
+    byte_ = in - data;
+    if (in == end) {
+      ++block_;
+      byte_ = 0;
+      buffered_ = false;
+    }
+  } while (first != 0);
   return room.first(filled);
 }
 

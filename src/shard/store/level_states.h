@@ -1,7 +1,8 @@
 // One partition's states in one level, encoded, in blocks that are in memory or on disk.
 //
 // Each state is encoded against the one before (see codec.h), so they can only be read in order. The chain
-// starts afresh about every megabyte, which makes such a stretch a piece for logs as it is.
+// starts afresh about every megabyte, which makes such a stretch a piece for logs as it is. A wide state
+// is encoded in *strips*, which give the same bytes as the whole would, and a block can end after any strip.
 #pragma once
 
 #include <algorithm>
@@ -31,10 +32,11 @@ class LevelStates {
 
   // False, and nothing is added, if there is no memory.
   bool add(const uint64_t* record, Fingerprint fingerprint, Progress progress) {
-    if (held_.end - held_.next < record_room_bytes_ && !add_block()) [[unlikely]] {
+    if (held_.end - held_.next >= record_room_bytes_) [[likely]] {
+      held_.next = codec_.encode(record, previous_.data(), state_words_, held_.next);
+    } else if (!add_with_blocks(record)) {
       return false;
     }
-    held_.next = codec_.encode(record, previous_.data(), state_words_, held_.next);
     __builtin_prefetch(held_.next + 4 * kCacheLineBytes, 1);
     held_.tally += fingerprint.tally(progress);
     held_.min_progress = std::min(held_.min_progress, progress);
@@ -83,7 +85,9 @@ class LevelStates {
     uint64_t spillable_bytes = 0;
   };
 
-  bool add_block();
+  bool add_with_blocks(const uint64_t* record);
+  size_t next_block_bytes() const;
+  void add_block(bool starts_piece);
   void close_block();
   Block block(size_t index) const;
   size_t piece_end(size_t piece) const;
