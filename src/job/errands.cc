@@ -9,6 +9,7 @@
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
+#include "report/weakenings.h"
 
 namespace ringcheck {
 namespace {
@@ -66,8 +67,15 @@ struct ProfileRequest {
   Variant variant;
 };
 
-using ChildRequest =
-    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest>;
+using ProfileReply = std::variant<Profile, std::string>;  // Or why there is none.
+
+struct PassRequest {
+  Variant variant;
+  Profile sample;
+};
+
+using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
+                                  ProfileRequest, PassRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -112,9 +120,18 @@ SmallOutcome reply_to(const SearchRequest& request) {
   }
 }
 
-std::optional<Profile> reply_to(const ProfileRequest& request) {
+ProfileReply reply_to(const ProfileRequest& request) {
   try {
     return profile_states(build_program(request.variant));
+  } catch (const InputError& error) {
+    return error.what();
+  }
+}
+
+std::optional<uint64_t> reply_to(const PassRequest& request) {
+  constexpr uint64_t kLeastGain = 2;
+  try {
+    return states_to_pass(build_program(request.variant), request.sample, request.sample.states / kLeastGain);
   } catch (const InputError&) {
     return {};
   }
@@ -181,13 +198,32 @@ SmallOutcome Errands::search(const Search& search) const {
       [&] { return wire::decode<SmallOutcome>(ask("trying larger bounds", bytes_of(request))).value(); });
 }
 
-std::optional<Profile> Errands::profile_or_fail(const Variant& variant) const {
-  return wire::decode<std::optional<Profile>>(ask("sampling the states", bytes_of(ProfileRequest{variant})))
-      .value();
+Profile Errands::profile_or_fail(const Variant& variant) const {
+  ProfileReply reply =
+      wire::decode<ProfileReply>(ask("sampling the states", bytes_of(ProfileRequest{variant}))).value();
+  if (const auto* refusal = std::get_if<std::string>(&reply)) throw InputError(*refusal);
+  return std::get<Profile>(std::move(reply));
 }
 
 std::optional<Profile> Errands::profile(const Variant& variant) const {
-  return unless_too_large([&] { return profile_or_fail(variant); });
+  try {
+    return unless_too_large([&] { return std::optional(profile_or_fail(variant)); });
+  } catch (const InputError&) {
+    return {};
+  }
+}
+
+std::vector<CheaperSetting> Errands::cheaper_settings(const Program& program, const Profile& profile) const {
+  std::vector<CheaperSetting> cheaper;
+  for (const auto& [name, value] : strengthenings_of(program)) {
+    PassRequest request{program.variant, profile};
+    request.variant.defines[name] = value;
+    const std::optional<uint64_t> states = unless_too_large([&] {
+      return wire::decode<std::optional<uint64_t>>(ask("sampling the states", bytes_of(request))).value();
+    });
+    if (states) cheaper.push_back({name, value, *states});
+  }
+  return cheaper;
 }
 
 std::vector<ReductionOff> Errands::reductions_off(std::span<const Program> programs,

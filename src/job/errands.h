@@ -9,6 +9,7 @@
 #include "job/child_process.h"
 #include "job/replay.h"
 #include "job/search.h"
+#include "report/profile.h"
 
 namespace ringcheck {
 
@@ -30,8 +31,10 @@ class Errands {
   SmallOutcome search(const Search& search) const;
   std::optional<Profile> profile(const Variant& variant) const;
 
-  // The same, but it throws if the machine is too small. Takes seconds.
-  std::optional<Profile> profile_or_fail(const Variant& variant) const;
+  // The same, but it throws in those cases: InputError for a limit. Takes seconds.
+  Profile profile_or_fail(const Variant& variant) const;
+  // Samples the program again under each stronger setting.
+  std::vector<CheaperSetting> cheaper_settings(const Program& program, const Profile& profile) const;
 
   // Of all those programs together. It only analyses them, in this process, and gives nothing if it is
   // stopped.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
@@ -24,7 +25,22 @@ std::string names_of(const json& source) {
     implied.push_back(kind == "position" || kind == "store buffer" ? fmt::format("{}'s {}", name, kind)
                                                                    : name);
   }
-  return source.at("name").get<std::string>() + (implied.empty() ? "" : ", with " + listed(implied, 3));
+  const std::vector<std::string> lines = source.value("lines", std::vector<std::string>());
+  return source.at("name").get<std::string>() + (implied.empty() ? "" : ", with " + listed(implied, 3)) +
+         (lines.empty() ? "" : fmt::format(" (line{} {})", lines.size() == 1 ? "" : "s", listed(lines, 3)));
+}
+
+std::string cheaper_settings_text(const json& job, const TextStyle& style) {
+  std::string out;
+  for (const json& each : job.value("cheaper_settings", json::array())) {
+    out += fmt::format("  {:8.2f}  -D {}={}\n", each.at("factor").get<double>(),
+                       each.at("name").get<std::string>(), each.at("value").get<std::string>());
+  }
+  if (out.empty()) return out;
+  return '\n' +
+         style.paragraph(
+             "", "Each of these would divide those states by its factor, but assumes more of the hardware:") +
+         out;
 }
 
 }  // namespace
@@ -38,6 +54,7 @@ json profile_json(const Profile& profile) {
     sources.push_back({{"kind", source.kind},
                        {"name", source.name},
                        {"implies", implies},
+                       {"lines", source.lines},
                        {"values", source.values},
                        {"factor", factor_between(left, source.left)},
                        {"alone", factor_between(profile.states, source.alone)}});
@@ -45,6 +62,14 @@ json profile_json(const Profile& profile) {
   }
   return {
       {"states", profile.states}, {"depth", profile.depth}, {"whole", profile.whole}, {"sources", sources}};
+}
+
+json cheaper_settings_json(const Profile& profile, std::vector<CheaperSetting> settings) {
+  std::ranges::sort(settings, {}, &CheaperSetting::states);
+  json all = json::array();
+  for (const auto& [name, value, states] : settings)
+    all.push_back({{"name", name}, {"value", value}, {"factor", factor_between(profile.states, states)}});
+  return all;
 }
 
 std::string largest_sources(const Profile& profile) {
@@ -72,7 +97,9 @@ std::string profile_text(const json& job, const TextStyle& style) {
   const std::string sample =
       fmt::format("{} {}, to depth {}", profile.at("whole") == true ? "all" : "the first",
                   counted(profile.at("states"), "state"), profile.at("depth").get<uint64_t>());
-  if (sources.empty()) return '\n' + style.paragraph("", fmt::format("No one thing multiplies {}.", sample));
+  if (sources.empty())
+    return '\n' + style.paragraph("", fmt::format("No one thing multiplies {}.", sample)) +
+           cheaper_settings_text(job, style);
   std::string out = '\n' + style.paragraph("", fmt::format("Where the states come from, in {}:", sample));
   out += style.paint(TextStyle::kDim, "    factor     alone   values  kind          name") + '\n';
   for (const json& source : sources) {
@@ -85,7 +112,8 @@ std::string profile_text(const json& job, const TextStyle& style) {
          style.paragraph("  ",
                          "Forgetting each in turn, from the top, would divide these states by its factor. "
                          "Forgetting only that one would divide them by `alone`.",
-                         TextStyle::kDim);
+                         TextStyle::kDim) +
+         cheaper_settings_text(job, style);
 }
 
 }  // namespace ringcheck

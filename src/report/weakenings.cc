@@ -56,6 +56,18 @@ void add_if_weaker(std::map<std::string, std::string>& all, const SettingRow<Own
       is_choice ? std::string(row.weaker.choice) : std::to_string(value + 1);
 }
 
+template <typename Owner>
+void add_stronger(std::set<std::pair<std::string, std::string>>& all, const SettingRow<Owner>& row,
+                  const Owner& owner) {
+  const std::string name = fmt::format("{}{}", kSettingPrefix, row.name);
+  const int64_t value = row.field.get(owner);
+  if (row.kind != row.kChoice && value > 0) all.emplace(name, "0");
+  for (const std::string_view choice : row.choices) {
+    if (!choice.empty() && choice != row.weaker.choice && choice != row.choices[value])
+      all.emplace(name, choice);
+  }
+}
+
 // One more fault mostly finds that no standby is left. The same number of faults, of another kind, finds
 // more.
 void add_swaps(const Program& program, std::map<std::string, std::string>& all) {
@@ -183,6 +195,21 @@ std::map<std::string, std::string> weakenings_of(const Program& job) {
   for (int64_t length = 0; has_any_length(job) && length < least_length(job); ++length) {
     if (const std::optional<Program> fixed = program_at_length(job, length))
       all.merge(weakenings_felt_by(*fixed));
+  }
+  return all;
+}
+
+std::set<std::pair<std::string, std::string>> strengthenings_of(const Program& program) {
+  std::set<std::pair<std::string, std::string>> all;
+  for (const auto& row : kFabricSettings) {
+    if (program_feels(program, row.weaker.needs)) add_stronger(all, row, program);
+  }
+  const Usage usage = find_usage(program);
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    for (const auto& row : kQueuePairSettings) {
+      if (pair_feels(program, usage, pair, row.weaker.needs))
+        add_stronger(all, row, program.queue_pairs[pair]);
+    }
   }
   return all;
 }

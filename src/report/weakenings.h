@@ -7,6 +7,7 @@
 
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -23,7 +24,11 @@ std::map<std::string, std::string> weakenings_felt_by(const Program& program);
 // Those, and under `any` also those of each short length, whose code can differ.
 std::map<std::string, std::string> weakenings_of(const Program& job);
 
-// The -D options of one of those.
+// The other way, for a profile: the name and value of each -D option that gives a felt setting another value,
+// but not its weakest.
+std::set<std::pair<std::string, std::string>> strengthenings_of(const Program& program);
+
+// The -D options of a weakening.
 std::map<std::string, std::string> defines_of_weakening(const std::string& name, const std::string& value);
 
 // What an item of `weakenings` adds to the names of its files: "notice", or "loss-for-link_failures".

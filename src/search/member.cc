@@ -39,7 +39,8 @@ std::string finding_in(const search::Knowledge& knowledge) {
 // It is in each of the leader's reports, and in the job's note.
 std::vector<uint8_t> walk_in(const search::Knowledge& knowledge) {
   constexpr uint32_t kMostLevels = 1024;
-  if (knowledge.ledger.size() > kMostLevels) return {};
+  constexpr size_t kMostWords = 4096;
+  if (knowledge.ledger.size() > kMostLevels || knowledge.ending->trail->state.size() > kMostWords) return {};
   search::News news = knowledge.news_from(0);
   news.history = {};
   const std::string bytes = search::encode(news);

@@ -99,6 +99,15 @@ def test_a_reduced_search_gives_what_check_gives(cluster, design, defines, metho
         assert all(job[key] == alone[key] for key in ("verdict", "method", "states", "digest", "caveats"))
 
 
+@pytest.mark.parametrize("name", ["send-queue", "slots"])
+def test_a_bug_at_a_real_size_is_found_and_replays(cluster, tmp_path, name):
+    variant = [ROOT / "tests/cli/sizes" / f"{name}.ring", "-DBUG=true"]
+    [job] = cluster.jobs("submit", *variant, "--workers", 3, "--wait")
+    assert job["verdict"] == "violation" and job["depth"] > 1000
+    cluster.run("trace", job["job"], "--trace-out", tmp_path / "bug.trace")
+    assert cluster.run("replay", tmp_path / "bug.trace").returncode == 1
+
+
 def test_a_limit_gives_incomplete(cluster):
     [job] = cluster.jobs("submit", LANES, "-D", "STATES=50", "--max-states", 1000, "--wait")
     assert job["verdict"] == "incomplete"

@@ -336,13 +336,13 @@ TEST(Limits, RefuseLargeSizes) {
            std::string("fabric { loss = 256; }"),
            hosts + "qp q[1 << 32]: a <-> b;",
            hosts + "qp q[200]: a <-> b; qp r[200]: a <-> b;",
-           hosts + "qp q: a <-> b { depth = 256; }",
+           hosts + "qp q: a <-> b { depth = 4097; }",
            hosts + "process p[257] on a { }",
            hosts + "process p[2] on a { var v[10000]: bool; }",
            hosts + "stream s: 1 << 20 unordered;",
            in_process("write(link, rx.slot[0], {0 for i in -1 << 63..0x7fffffffffffffff});"),
            in_process("x = any(0, 1 << 24);"),
-           in_process("choose {" + repeated("when (true) { }", 256) + "}"),
+           in_process("choose {" + repeated("when (true) { }", 4097) + "}"),
        }) {
     EXPECT_THAT(error_of(text), HasSubstr("the limit of")) << text.substr(0, 80);
   }

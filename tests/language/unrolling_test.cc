@@ -81,7 +81,9 @@ TEST(Unrolling, HasLimits) {
       {"assert(forall (i in 1..999) forall (j in 1..999) forall (k in 1..999) true);", "terms"},
       {"const A = forall (i in 1..999) forall (j in 1..999) forall (k in 1..999) true;", "terms"},
       {"assert(forall (i in 0..x) true);", "a constant is needed"},
-      {"choose { when (i in 1..255: true) { } when (true) { } }", "limit of 255 arms"},
+      {"choose { when (i in 1..1024: true) { } when (i in 1..1024: true) { } when (i in 1..1024: true) { } "
+       "when (i in 1..1024: true) { } when (true) { } }",
+       "limit of 4096 arms"},
       {"choose { when (i in 0..1: true) { i = 0; } }", "'i' is a constant"},
       {"choose { when (i in 0..1) { } }", "expected ':'"},
   });

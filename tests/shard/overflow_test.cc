@@ -56,6 +56,17 @@ TEST_F(Overflowing, FindsTheSameLevelsWithinItsBudget) {
   EXPECT_EQ(scratch_.quota.used_bytes(), 0);
 }
 
+TEST(WideStates, SpanBlocksInMemoryAndOnDisk) {
+  for (const uint32_t padding : {511, 512, 4000, 32767}) {
+    const LanesOptions lanes = {.lanes = 3, .length = 7, .padding_words = padding};
+    MemoryScratch scratch;
+    Group group(lanes_model(lanes), {3}, 2, {.memory_budget_bytes = 4 << 20, .scratch = &scratch});
+    group.finish();
+    EXPECT_EQ(group.audit().count, lanes_state_count(lanes));
+    EXPECT_TRUE(padding < 32767 || scratch.written_bytes > 0);
+  }
+}
+
 TEST_F(Overflowing, GoesOnWithLessThanAByteOfMemoryForEachState) {
   const LanesOptions lanes = {.lanes = 5, .length = 15, .back_edges = true};
   Group group(

@@ -59,9 +59,10 @@ ExitStatus show_profile(const ManifestEntry& entry, const ShowOptions& options) 
   require_fixed_length(program, "--profile");
   nlohmann::json job = {{"file", entry.file}, {"params", params_json(program)}};
   try {
-    const std::optional<Profile> profile =
-        Errands(ChildControl{.alone = true}).profile_or_fail(program.variant);
-    job["profile"] = profile ? profile_json(*profile) : nlohmann::json();
+    const Errands errands(ChildControl{.alone = true});
+    const Profile profile = errands.profile_or_fail(program.variant);
+    job["profile"] = profile_json(profile);
+    job["cheaper_settings"] = cheaper_settings_json(profile, errands.cheaper_settings(program, profile));
     add_reductions_off(job, Errands().reductions_off({&program, 1}, kHasty));
   } catch (const ChildFailed& error) {
     print_note(fmt::format("{}: error: {}", variant_label(job), error.what()));

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "cli/jobs.h"
 #include "cli/manifest.h"
 #include "cli/night_entries.h"
 #include "cli/night_submission.h"
@@ -12,7 +13,9 @@
 #include "cli/options.h"
 #include "cli/origin.h"
 #include "cli/terminal.h"
+#include "coordinator/api/submission.h"
 #include "coordinator/common/clock.h"
+#include "coordinator/common/refusal.h"
 #include "coordinator/store/records.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
@@ -36,6 +39,17 @@ struct NightlyOptions {
 
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
+// Makes the checks that a coordinator would, and puts an error in the place of an entry that fails them.
+void check_as_cluster(json& entry, const std::string& user) {
+  json request = identity_json(user);
+  request["jobs"] = json::array({entry});
+  try {
+    coordinator::read_submission(json_line(request), {.role = coordinator::Role::kAdmin});
+  } catch (const coordinator::Refusal& refusal) {
+    entry = error_entry(entry.at("file"), entry.at("variant").at("defines"), entry, refusal.what());
+  }
+}
+
 ExitStatus run_nightly(const NightlyOptions& options) {
   if (!options.dry_run) void_old_reports(options.report);
   check_report_outputs(options.report);
@@ -55,6 +69,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     return std::ranges::all_of(all, compiles) ? ExitStatus::kOk : ExitStatus::kBadInput;
   };
   if (options.dry_run) {
+    for (json& entry : entries) check_as_cluster(entry, options.user);
     print_note(fmt::format("{} of {} compile. Nothing was submitted.",
                            std::ranges::count_if(entries, compiles), counted(entries.size(), "variant")));
     return status(entries);

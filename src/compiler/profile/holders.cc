@@ -3,6 +3,9 @@
 #include <xxhash.h>
 
 #include <map>
+#include <set>
+
+#include "language/frontend.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -13,6 +16,30 @@ void add_bits(Holder& holder, const std::vector<uint64_t>& mask) {
   for (uint32_t word = 0; word < mask.size(); ++word) {
     if (mask[word] != 0) holder.bits.push_back({word, mask[word]});
   }
+}
+
+std::vector<std::string> lines_where(const Program& program, std::span<const Thread> threads,
+                                     const auto& matters) {
+  std::set<std::pair<uint32_t, uint32_t>> places;
+  for (const Thread& thread : threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.where.line != 0 && matters(at)) places.emplace(at.where.file, at.where.line);
+    }
+  }
+  std::vector<std::string> lines;
+  lines.reserve(places.size());
+  for (const auto& [file, line] : places)
+    lines.push_back(file == 0 ? std::to_string(line) : file_and_line(program.variant, {file, line}));
+  return lines;
+}
+
+// Whether it writes that array, or posts on that end.
+bool fills(const Instruction& at, const Layout& layout, size_t component) {
+  if (at.code != Code::kPost) return writes_word(at.code) && at.word.array == component;
+  return (has_target(at.post.verb) && at.post.remote.array == component) ||
+         (has_result(at.post.verb) && at.post.local.array == component) ||
+         std::ranges::any_of(at.pick.ids,
+                             [&](EndId end) { return layout.direction_component(end) == component; });
 }
 
 // Variables of one name, as in each call of a routine, are one holder. Temporaries go with the position.
@@ -41,9 +68,15 @@ void add_thread(const Plan& plan, const Layout& layout, uint32_t id, std::vector
   for (auto& [name, holder] : by_name) {
     holder.kind = name.empty() ? "position" : "variable";
     holder.name = name.empty() ? thread.name : thread.name + "." + name;
+    holder.lines = lines_where(plan.program, {&thread, 1}, [&](const Instruction& at) {
+      return !name.empty() && at.variable != kNone && thread.variables[at.variable].name == name;
+    });
     holders.push_back(std::move(holder));
   }
   add_bits(holders.emplace_back(Holder{"store buffer", thread.name}), unclaimed);
+  holders.back().lines = lines_where(plan.program, {&thread, 1}, [&](const Instruction& at) {
+    return buffers_store(plan.program, at.code);
+  });
 }
 
 const char* kind_of_component(const Layout& layout, size_t component) {
@@ -75,6 +108,8 @@ std::vector<Holder> holders_of(const Plan& plan, const Layout& layout) {
     } else {
       add_bits(holders.emplace_back(Holder{kind_of_component(layout, index), component.name}),
                component.mask);
+      holders.back().lines = lines_where(plan.program, plan.program.threads,
+                                         [&](const Instruction& at) { return fills(at, layout, index); });
     }
   }
   std::erase_if(holders, [](const Holder& holder) { return holder.bits.empty() && holder.scalars.empty(); });

@@ -28,6 +28,7 @@ struct Holder {
   std::string name;
   std::vector<Bits> bits;
   std::vector<Scalar> scalars;
+  std::vector<std::string> lines;  // As in StateSource.
 };
 
 // They point into `layout`. What takes no bits is left out.

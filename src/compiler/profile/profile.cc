@@ -3,10 +3,12 @@
 #include <xxhash.h>
 
 #include <bit>
+#include <functional>
 #include <unordered_map>
 
 #include "compiler/native_model.h"
 #include "compiler/profile/holders.h"
+#include "compiler/pull/bit_set.h"
 
 namespace ringcheck {
 namespace {
@@ -46,9 +48,21 @@ class HashSet {
   std::vector<uint64_t> slots_;
 };
 
-// Gives the records of as many whole levels as the limits allow, and describes them in `profile`. Part of a
-// level counts only if the whole ones are next to nothing beside it.
-std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profile& profile) {
+uint64_t most_delivered(const Model& model, std::span<const uint64_t> records) {
+  uint64_t most = 0;
+  for (size_t at = 0; at < records.size(); at += model.state_words()) {
+    uint64_t sum = 0;
+    for (const BitField field : model.progress_fields())
+      sum += (records[at + field.word] & compiler::mask_of(field)) >> field.shift;
+    most = std::max(most, sum);
+  }
+  return most;
+}
+
+// Gives the records of as many whole levels as the limits allow, or as are enough, and describes them in
+// `profile`. Part of a level counts only if the whole ones are next to nothing beside it.
+std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profile& profile,
+                                   const std::function<bool()>& is_enough) {
   const size_t words = model.state_words();
   std::vector<uint64_t> records;
   records.reserve(most_states * words);  // So that a batch stays in place while its successors are added.
@@ -75,11 +89,14 @@ std::vector<uint64_t> first_levels(const Model& model, size_t most_states, Profi
   for (size_t next = 0;; ++profile.depth) {
     const size_t level_end = records.size();
     profile.states = level_end / words;
+    profile.delivered = std::max(profile.delivered, most_delivered(model, std::span(records).subspan(next)));
+    if (is_enough()) return records;
     while (next < level_end) {
       const size_t size = std::min(kBatchStates * words, level_end - next);
       if (!add_successors(std::span(records).subspan(next, size))) {
         if (records.size() > kMostGrowth * level_end) {
           profile.states = records.size() / words;
+          profile.delivered = most_delivered(model, records);
           ++profile.depth;
         }
         records.resize(profile.states * words);
@@ -198,6 +215,7 @@ std::vector<StateSource> greatest_sources(const std::vector<Holder>& holders, Re
     for (const size_t other : best.implied) {
       if (other != best.holder) best.source.implies.emplace_back(holders[other].kind, holders[other].name);
     }
+    best.source.lines = holders[best.holder].lines;
     sources.push_back(best.source);
     remembered.forget(best.implied);
     const auto is_forgotten = [&](size_t holder) { return std::ranges::count(best.implied, holder) != 0; };
@@ -218,11 +236,23 @@ Profile profile_states(const Program& program) {
   const std::vector<Holder> holders = holders_of(model.plan, model.layout);
   const size_t words = model.state_words();
   Profile profile;
-  const std::vector<uint64_t> records = first_levels(
-      model, std::min({kMostStates, kMostWords / words, kMostValues / (holders.size() + 1)}), profile);
+  const std::vector<uint64_t> records =
+      first_levels(model, std::min({kMostStates, kMostWords / words, kMostValues / (holders.size() + 1)}),
+                   profile, [] { return false; });
   Remembered remembered(holders, records, words);
   profile.sources = greatest_sources(holders, remembered);
   return profile;
+}
+
+std::optional<uint64_t> states_to_pass(const Program& program, const Profile& sample, uint64_t most) {
+  const compiler::NativeModel model(program, {kHasty}, {});
+  if (model.initial_violation() || most == 0) return {};
+  Profile own;
+  bool passed = false;
+  first_levels(model, std::min(most, kMostWords / model.state_words()), own, [&] {
+    return passed = !sample.whole && (own.depth >= sample.depth || own.delivered > sample.delivered);
+  });
+  return passed || own.whole ? std::optional(own.states) : std::nullopt;
 }
 
 }  // namespace ringcheck

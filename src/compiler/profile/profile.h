@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,7 +23,7 @@ struct StateSource {
   uint64_t left = 0;    // Those left if the sources before it are forgotten too.
   // The kind and name of each thing whose value can be told from this one's. They are forgotten together.
   std::vector<std::pair<std::string, std::string>> implies;
-  std::vector<std::string> lines;  // The first few that change it, each as FILE:LINE.
+  std::vector<std::string> lines;  // Those that change it, as "12", or as "lib.ring:12" in an import.
 };
 
 struct Profile {
@@ -30,10 +31,15 @@ struct Profile {
   uint32_t depth = 0;
   bool whole = false;  // The variant has no others.
   std::vector<StateSource> sources;
+  uint64_t delivered = 0;  // The most messages that any of the states has delivered.
 };
 
 // Compiles the program in this process, and throws as compile() does. The rest takes a few seconds, and under
 // 100 MiB.
 Profile profile_states(const Program& program);
+
+// How many states it takes the program to get as far as the sample of another: to its own end, to that depth,
+// or to more messages. Nothing, if that is more than `most`. It costs and throws as profile_states() does.
+std::optional<uint64_t> states_to_pass(const Program& program, const Profile& sample, uint64_t most);
 
 }  // namespace ringcheck

@@ -3,6 +3,33 @@
 #include "compiler/pull/shapes.h"
 
 namespace ringcheck::compiler {
+namespace {
+
+// LLVM takes minutes over a few thousand of them in a row.
+constexpr size_t kMostUnrolledPieces = 128;
+
+void write_key_in_a_loop(Emitter& code, std::vector<KeyPiece> pieces, size_t first) {
+  std::ranges::sort(pieces, {}, &KeyPiece::word);
+  const Cell key = code.cell(0);
+  const Cell last_word = code.cell(0);
+  code.for_range(0, std::ssize(pieces), [&](Value index) {
+    const auto of_piece = [&](const auto& field) {
+      std::vector<uint64_t> entries(pieces.size());
+      std::ranges::transform(pieces, entries.begin(), field);
+      return code.table(entries, index);
+    };
+    const Value bits = code.state_word(of_piece([](const KeyPiece& piece) { return piece.bits.index; })) &
+                       of_piece([](const KeyPiece& piece) { return piece.bits.mask; });
+    const Value rotation = of_piece(&KeyPiece::rotation);
+    const Value word = of_piece(&KeyPiece::word);
+    key.set(select(word == last_word.get(), key.get(), 0) | bits << rotation |
+            bits >> ((64 - rotation) & 63));
+    last_word.set(word);
+    code.set_other_word(word + static_cast<int64_t>(first), key.get());
+  });
+}
+
+}  // namespace
 
 BitSet activity_of(const DirectionLayout& state) {
   BitSet bits;
@@ -51,6 +78,9 @@ void define_shape_keys(const Codegen& codegen) {
       code.set_other_word(next++, active);
       const std::vector<KeyPiece> pieces = pieces_of(shape_bits(codegen.layout, end));
       code.when(active, [&] {
+        if (pieces.size() > kMostUnrolledPieces) {
+          return write_key_in_a_loop(code, pieces, next);
+        }
         std::vector<Value> key(words_of(pieces));
         for (const auto& [bits, word, rotation] : pieces) {
           key[word] =
