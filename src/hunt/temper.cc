@@ -9,6 +9,8 @@ namespace {
 constexpr int64_t kChoices = 1 << 10;
 constexpr int64_t kNoise = kChoices << 16U;
 constexpr int64_t kHeld = kNoise << 8U;
+// A score counts in so many parts of those units, which lets it rank the choices of the first few ages.
+constexpr int64_t kGrain = int64_t{4} * kPerAge / kChoices;
 
 int64_t hash_below(int64_t bound, uint64_t seed, uint64_t value) {
   return static_cast<int64_t>(mix(seed, value) & static_cast<uint64_t>(bound - 1));
@@ -31,20 +33,21 @@ int64_t Temper::lane_score(StepId step) const {
 }
 
 int64_t Temper::choice_score(StepId step) const {
-  const int64_t choice = std::min<uint32_t>(step, kChoices);
+  const int64_t choice = std::min<uint32_t>(step, kGrain * kChoices);
   switch (whim_ ? Taste::kAny : taste_) {
     case Taste::kFirst:
       return -choice;
     case Taste::kLast:
       return choice;
     case Taste::kFavourites:
-      return hash_below(kChoices, speed_seed_, step) - (hash_below(4, hold_seed_, step) == 0 ? kHeld : 0);
+      return kGrain *
+             (hash_below(kChoices, speed_seed_, step) - (hash_below(4, hold_seed_, step) == 0 ? kHeld : 0));
     default:
-      return hash_below(kChoices, step_seed_, step);
+      return kGrain * hash_below(kChoices, step_seed_, step);
   }
 }
 
-int64_t Temper::score(StepId step) const { return lane_score(step) + choice_score(step); }
+int64_t Temper::score(StepId step) const { return kGrain * lane_score(step) + choice_score(step); }
 
 void Temper::begin_step() {
   step_seed_ = dice_.roll();

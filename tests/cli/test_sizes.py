@@ -6,7 +6,7 @@ from cli_support import ROOT, run, run_json
 
 SIZES = ROOT / "tests/cli/sizes"
 KINDS = {"send-queue": "overflow", "in-flight": "assertion", "pool": "stuck", "arms": "assertion",
-         "slots": "corrupt"}
+         "slots": "corrupt", "widest": "invariant"}
 TOO_WIDE = """fabric { } host tx { mem from[64]: 0..1 << 40; } host rx { mem to[64]: 0..1 << 40; }
     qp link: tx <-> rx { depth = 4096; }
     process sender on tx { from[0] = 1 << 40; write_from(link, rx.to[0], from[0], words = 64); }

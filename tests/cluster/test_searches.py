@@ -99,11 +99,12 @@ def test_a_reduced_search_gives_what_check_gives(cluster, design, defines, metho
         assert all(job[key] == alone[key] for key in ("verdict", "method", "states", "digest", "caveats"))
 
 
-@pytest.mark.parametrize("name", ["send-queue", "slots"])
-def test_a_bug_at_a_real_size_is_found_and_replays(cluster, tmp_path, name):
+@pytest.mark.parametrize("name, kind", [("send-queue", "overflow"), ("slots", "corrupt"),
+                                        ("widest", "invariant")])
+def test_a_bug_at_a_real_size_is_found_and_replays(cluster, tmp_path, name, kind):
     variant = [ROOT / "tests/cli/sizes" / f"{name}.ring", "-DBUG=true"]
     [job] = cluster.jobs("submit", *variant, "--workers", 3, "--wait")
-    assert job["verdict"] == "violation" and job["depth"] > 1000
+    assert (job["violation"]["kind"], job["workers"]) == (kind, 3)
     cluster.run("trace", job["job"], "--trace-out", tmp_path / "bug.trace")
     assert cluster.run("replay", tmp_path / "bug.trace").returncode == 1
 
