@@ -223,8 +223,9 @@ def test_a_search_that_outgrows_its_budget_is_undecided(tmp_path):
 
 
 def test_a_state_that_would_be_too_wide_is_undecided(tmp_path):
-    file = variant(tmp_path, """fabric { } host h { mem m[1011]: 0..1000000000; }
-        process p on h { for (i in 0..1010) { m[i] = m[1010 - i] + 1; } } invariant h.m[0] != 7;""")
+    file = variant(tmp_path, """fabric { } host h { mem m[16384]: 0..1 << 40; }
+        process p on h { var own[16378]: 0..1 << 40;
+          for (i in 0..11) { own[i] = m[16383 - i]; m[i] = own[i] + 1; } } invariant h.m[0] != 7;""")
     assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
     assert "still waits with `stores = 6`" in check(file, status=3)["reason"]
 

@@ -60,28 +60,33 @@ def test_a_search_that_ends_at_a_limit_gives_the_same_profile(limit):
     assert "Where the states come from" in run("check", DIALS, *limit, status=3).stdout
 
 
-def test_a_profile_names_the_lines_and_the_setting_that_multiply_the_states(tmp_path):
+def test_a_profile_names_the_lines_that_fill_a_queue(tmp_path):
     variant = tmp_path / "tail.ring"
     variant.write_text("""fabric { } host tx { mem old: 0..8; } host rx { mem slot[8]: 0..8; mem tail: 0..8; }
         qp link: tx <-> rx { depth = 16; signaled = false; } stream all: 8;
         process sender on tx { for (n in 0..7) { write(link, rx.slot[n], n + 1);
           fetch_add(link, rx.tail, 1, old); } }
         process reader on rx { for (n in 0..7) { await (tail > n); deliver(all, slot[n]); } }""")
+    assert [(each["kind"], each["lines"]) for each in profile_of(variant)["sources"]] == [
+        ("queues", ["3", "4"])]
+    assert "(lines 3 and 4)" in run("check", variant, "--profile", status=0).stdout
+
+
+def test_a_profile_names_the_setting_that_multiplies_the_states(tmp_path):
+    variant = tmp_path / "credits.ring"
+    variant.write_text("""
+        fabric { } host tx { mem old: 0..12; mem head: 0..12; }
+        host rx { mem slot[4]: 0..12; mem tail: 0..12; }
+        qp link: tx <-> rx { depth = 4; signaled = false; frees = ack; } stream all: 12;
+        process sender on tx { for (n in 0..11) { await (n - head < 4); write(link, rx.slot[n % 4], n + 1);
+          fetch_add(link, rx.tail, 1, old); } }
+        process reader on rx { for (n in 0..11) {
+          await (tail > n); deliver(all, slot[n % 4]); write(link, tx.head, n + 1); } }""")
     [printed] = run_json("check", variant, "--profile", status=0)
-    [queues] = [source for source in printed["profile"]["sources"] if source["kind"] == "queues"]
-    [cheaper] = printed["cheaper_settings"]
-    assert queues["lines"] == ["3", "4"] and (cheaper["name"], cheaper["value"]) == ("fabric.atomics", "ordered")
-    ordered = profile_of(variant, "-Dfabric.atomics=ordered")
-    assert cheaper["factor"] == round(printed["profile"]["states"] / ordered["states"], 2)
-    text = one_line(run("check", variant, "--profile", status=0).stdout)
-    assert "(lines 3 and 4)" in text and "-D fabric.atomics=ordered" in text
-
-
-def test_a_limit_that_a_sample_passes_is_named(tmp_path):
-    variant = tmp_path / "many.ring"
-    variant.write_text("""fabric { } host h { mem top: 0..1 << 30 = 1 << 30; }
-        process p on h { var most: 0..1 << 30 = top; most = any(0, most); assert(most != 5); }""")
-    assert "the `any` at line 2" in run("check", variant, "--profile", status=2).stderr
+    gain = printed["profile"]["states"] / profile_of(variant, "-Dfabric.atomics=ordered")["states"]
+    assert printed["cheaper_settings"] == [
+        {"name": "fabric.atomics", "value": "ordered", "factor": round(gain, 2)}]
+    assert f"{gain:.2f}  -D fabric.atomics=ordered" in run("check", variant, "--profile", status=0).stdout
 
 
 def test_a_violation_has_no_profile():

@@ -33,13 +33,16 @@ def test_the_engines_agree_on_a_long_queue_that_a_fault_cuts(tmp_path):
         qp link: tx <-> rx { depth = 300; placement = any; }
         process sender on tx { for (n in 1..5) { write(link, rx.word[n % 2], n << 36); } poll(link); }
         process reader on rx { assert(word[0] + word[1] != 1); }""")
-    [fast], [literal] = (run_json("check", variant, engine, status=0) for engine in ("--small-steps", "--reference"))
+    [fast], [literal] = (run_json("check", variant, engine, status=0)
+                         for engine in ("--small-steps", "--reference"))
     assert fast["states"] == literal["states"] > 100
 
 
-@pytest.mark.parametrize("command", [["check"], ["check", "--profile"], ["simulate"], ["nightly", "--dry-run"]])
+@pytest.mark.parametrize("command",
+                         [["check"], ["check", "--profile"], ["simulate"], ["nightly", "--dry-run"]])
 def test_a_state_past_the_limit_is_refused_with_its_largest_part(tmp_path, command):
     (tmp_path / "wide.ring").write_text(TOO_WIDE)
     (tmp_path / "night.json").write_text(json.dumps({"name": "night", "jobs": [{"file": "wide.ring"}]}))
-    error = run(*command, "night.json" if "nightly" in command else "wide.ring", status=2, cwd=tmp_path).stderr
+    file = "night.json" if "nightly" in command else "wide.ring"
+    error = run(*command, file, status=2, cwd=tmp_path).stderr
     assert "wider than the limit of 256 KiB, and its largest part is 'link from tx'" in error
