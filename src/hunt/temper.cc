@@ -9,11 +9,18 @@ namespace {
 constexpr int64_t kChoices = 1 << 10;
 constexpr int64_t kNoise = kChoices << 16U;
 constexpr int64_t kHeld = kNoise << 8U;
-// A score counts in so many parts of those units, which lets it rank the choices of the first few ages.
-constexpr int64_t kGrain = int64_t{4} * kPerAge / kChoices;
 
 int64_t hash_below(int64_t bound, uint64_t seed, uint64_t value) {
   return static_cast<int64_t>(mix(seed, value) & static_cast<uint64_t>(bound - 1));
+}
+
+// Ages lie closer here than in a step's id, so that a taste can tell the first few apart.
+constexpr uint32_t kRanksOfAnAge = kChoices / 4;
+uint32_t rank_of_choice(uint32_t choice) { return arm_of(choice) + choice / kPerAge * kRanksOfAnAge; }
+
+// The step with its rank for a choice, and above that whatever tells it from others of that rank.
+StepId ranked(StepId step) {
+  return lane_of(step) << 32U | arm_of(step) / kRanksOfAnAge << 24U | rank_of_choice(step);
 }
 
 }  // namespace
@@ -33,21 +40,21 @@ int64_t Temper::lane_score(StepId step) const {
 }
 
 int64_t Temper::choice_score(StepId step) const {
-  const int64_t choice = std::min<uint32_t>(step, kGrain * kChoices);
+  const int64_t choice = std::min<uint32_t>(rank_of_choice(step), kChoices);
   switch (whim_ ? Taste::kAny : taste_) {
     case Taste::kFirst:
       return -choice;
     case Taste::kLast:
       return choice;
     case Taste::kFavourites:
-      return kGrain *
-             (hash_below(kChoices, speed_seed_, step) - (hash_below(4, hold_seed_, step) == 0 ? kHeld : 0));
+      return hash_below(kChoices, speed_seed_, ranked(step)) -
+             (hash_below(4, hold_seed_, ranked(step)) == 0 ? kHeld : 0);
     default:
-      return kGrain * hash_below(kChoices, step_seed_, step);
+      return hash_below(kChoices, step_seed_, ranked(step));
   }
 }
 
-int64_t Temper::score(StepId step) const { return kGrain * lane_score(step) + choice_score(step); }
+int64_t Temper::score(StepId step) const { return lane_score(step) + choice_score(step); }
 
 void Temper::begin_step() {
   step_seed_ = dice_.roll();
