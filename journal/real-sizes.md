@@ -17,6 +17,9 @@ They now stop at 4,096 and at 256 KiB. A state still costs what its queues could
 | A leader's report carries the state of a walk | 256 KiB in each | Left out past 32 KiB, as for a deep walk |
 | Code for each word of a queue, to remove an entry or make a key | Optimising a ring with `depth = 2048` held up one thread for over 30 s | Loops, past 64 and 128 words |
 
+Random runs hash the ids of steps, so wider ids changed the runs of each seed on Arm. One litmus test, whose bug takes about 25,000 runs and is given 20,000, then failed.
+Runs now rank choices in a way that does not depend on the limit, and those seeds give what they gave.
+
 Larger blocks were the other way to store wide states. Each of 512 partitions would then have begun with a block of up to 1 MiB for each of two levels.
 
 ## Default bounds

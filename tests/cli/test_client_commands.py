@@ -8,8 +8,8 @@ from cli_support import (BLIND_RETRY, LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT
                          WEAK_SAFE, one_line, run, run_json)
 
 PORT = 27100
-TOO_WIDE = """fabric { } host h { mem m[16000]: 0..1000000000; }
-process p on h { for (i in 0..15999) { m[i] = m[15999 - i] + i; } }"""
+TOO_WIDE = """fabric { } host h { mem m[16384]: 0..1 << 40; }
+process p on h { var v[16384]: 0..1 << 40; for (i in 0..16383) { v[i] = m[i]; m[i] = v[16383 - i] + i; } }"""
 
 
 @pytest.fixture(scope="module")

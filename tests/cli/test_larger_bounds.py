@@ -97,8 +97,9 @@ def test_the_caveat_stays_if_the_work_runs_out():
 
 
 def test_the_caveat_stays_if_the_larger_state_is_too_wide(tmp_path):
-    file = variant(tmp_path, """fabric { stores = 1; } host h { mem m[1012]: 0..1000000000; }
-        process p on h { for (i in 0..1011) { m[i] = m[1011 - i] + 1; } } invariant h.m[0] != 7;""")
+    file = variant(tmp_path, """fabric { stores = 1; } host h { mem m[16384]: 0..1 << 40; }
+        process p on h { var own[16378]: 0..1 << 40;
+          for (i in 0..11) { own[i] = m[16383 - i]; m[i] = own[i] + 1; } } invariant h.m[0] != 7;""")
     assert "bytes" in run("check", file, "-Dfabric.stores=8", status=2).stderr
     done = run("check", file, status=0)
     assert "`stores = 1` made a step wait" in done.stdout and done.stderr == ""

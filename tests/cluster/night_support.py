@@ -9,8 +9,8 @@ from local_cluster import RINGCHECK, eventually
 VARIANT = """param BUG = 0; fabric { } host a { } host b { mem x: 0..1; } qp q: a <-> b;
 process p on a { write(q, b.x, 1); poll(q); assert(BUG == 0); }"""
 BROKEN = VARIANT.replace("BUG = 0", "BUG = 1")
-TOO_WIDE = """fabric { } host h { mem m[16000]: 0..1000000000; }
-process p on h { for (i in 0..15999) { m[i] = m[15999 - i] + i; } }"""
+TOO_WIDE = """fabric { } host h { mem m[16384]: 0..1 << 40; }
+process p on h { var v[16384]: 0..1 << 40; for (i in 0..16383) { v[i] = m[i]; m[i] = v[16383 - i] + i; } }"""
 
 
 def manifest_of(folder, name, *files):
