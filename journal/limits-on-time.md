@@ -37,3 +37,16 @@ What each costs, as modelled seconds from `night_model 0.15 NIGHT`:
 | That, and turns of ten minutes | 6,694 | 1,574 |
 | That, and turns of half an hour (chosen) | 6,507 | 1,574 |
 | The same, but no 20 s for a job that is forecast to be long | 6,507 | 1,569 |
+
+A tester then tried to give the 20 s only where the line has *stalled*: no job has been admitted for some time.
+
+| after a stall of | `backlog` | `rings-backlog` |
+|---|---|---|
+| 1 minute, or 2 | 6,459, 6,416 | 1,543, 1,541 |
+| Any length, with a loan of a tenth of it. Jobs were set aside 11 to 20 times as often | 6,135 | 1,563 |
+| 40 s, with a loan that doubles from 5 s. The short job of the test was late | 6,490 | 1,558 |
+| A minute for each worker of the largest group, up to 5 | 6,506 | 1,546 |
+| A minute for each worker of the smallest, up to 10. A large fleet would always wait the 10 | 6,289 | 1,546 |
+| That, times the group's share of the fleet, from 1 minute to 30 (chosen) | 6,330 | 1,546 |
+
+In `backlog` about as many jobs still get their loan, but at moments when it costs less.

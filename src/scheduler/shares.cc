@@ -17,6 +17,7 @@ constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 100;
 constexpr uint32_t kWorkersPerBorrower = 8;
 constexpr int64_t kAssuredLoanMs = 20'000;
+constexpr int64_t kLeastStallMs = 60'000;
 constexpr int64_t kFirstTurnMs = 1'800'000;
 
 // Each user's first job, then each user's second, and so on. `turns` are those that users have had already.
@@ -109,11 +110,25 @@ uint32_t grant_to_running(const JobEntry& job, uint32_t need, uint32_t left) {
   return job.progress.phase == MemberPhase::kNeedsRoom && size <= left ? size : 0;
 }
 
+// A borrower slows the whole of the smallest group. So the larger that is, in itself and as a share of the
+// fleet, the longer the line is given to move by itself.
+bool line_is_stalled(const State& state, const std::vector<Allotment>& shares) {
+  const int64_t fleet = std::max<int64_t>(state.in_service, 1);
+  int64_t smallest = fleet;
+  for (const Allotment& share : shares) {
+    if (share.target > 0) smallest = std::min<int64_t>(smallest, share.target);
+  }
+  const int64_t patience_ms =
+      std::clamp(kLeastStallMs * smallest * smallest / fleet, kLeastStallMs, kFirstTurnMs);
+  return state.now_ms - std::max(state.line_moved_ms, state.started_ms) > patience_ms;
+}
+
 // The newest short jobs that have no workers borrow a core, with users taking turns. So does the oldest that
-// they have kept from having any.
+// they have kept from having any, if the line has stalled.
 void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   std::vector<JobEntry*> jobs;
   const JobEntry* passed_over = nullptr;
+  const bool is_stalled = line_is_stalled(state, shares);
   for (const Allotment& share : shares) {
     JobEntry& job = *share.job;
     const bool fits = 2 * job.note.peak_bytes <= state.memory_bytes &&
@@ -121,7 +136,7 @@ void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
     if (share.need > 0 || job.runs() || !fits) continue;
     const int64_t age_ms = state.now_ms - job.arrived_ms;
     if (job.note.served_ms < kShortMs && age_ms < 3 * kShortMs) jobs.push_back(&job);
-    if (job.note.served_ms < kAssuredLoanMs && age_ms > 2 * kAssuredLoanMs &&
+    if (is_stalled && job.note.served_ms < kAssuredLoanMs && age_ms > 2 * kAssuredLoanMs &&
         (passed_over == nullptr || job.id() < passed_over->id()))
       passed_over = &job;
   }

@@ -158,10 +158,12 @@ struct JobNote {
   std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().
   Strikes strikes;
   std::vector<uint8_t> stage;  // As in JobSpec.
+  uint32_t searches = 1;       // How many it has begun.
 
   std::string identity;                     // Of its present search, of which the rest speaks.
   std::vector<uint8_t> stage_if_too_large;  // These two are as in JobResult.
   Reach whole;
+  std::string purpose;       // Empty for the first search.
   uint32_t too_few = 0;      // The most workers on which it has run out of room.
   uint32_t best_levels = 0;  // The most that it has ever closed.
   uint32_t best_traced = 0;
@@ -311,6 +313,7 @@ struct State {
   uint32_t in_service = 0;    // Those of them that were neither draining nor sick when this plan began.
   uint64_t memory_bytes = 0;  // The mean of theirs.
   bool unequal = false;       // Some that are present have over twice the memory of others.
+  int64_t line_moved_ms = 0;  // When a job was last admitted.
   JobId foremost = 0;         // The first in the line.
   JobId last_job = 0;         // The newest that it has been given.
   const int64_t started_ms;

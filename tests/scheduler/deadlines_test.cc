@@ -93,6 +93,14 @@ TEST(HopelessJobs, DoNotKeepAShortOneWaiting) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[small].result == "safe"; }, 150));
 }
 
+TEST(HopelessJobs, NoLoanSlowsALineThatMoves) {
+  ModelFleet fleet(1);
+  std::vector<JobId> jobs(20);
+  for (JobId& job : jobs) job = fleet.submit({.states = 2.5e7, .states_per_second = 1e6});
+  fleet.run_for(200);
+  EXPECT_LT(fleet.searches[jobs[6]].searched, 5e6);
+}
+
 TEST(HopelessJobs, TakeTurnsWithLongOnesAndLoseNoWork) {
   ModelFleet fleet(1);
   const JobId hopeless = fleet.submit({.states = 1e7, .levels = 1e4, .states_per_second = 2000});
