@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <regex>
+#include <utility>
 
 #include "base/error.h"
 #include "base/rung.h"
@@ -23,7 +24,7 @@ bool names(const std::string& formula, const std::string& parameter) {
 }
 
 // The language works it out, as the default of a parameter.
-std::string value_of_formula(const std::string& name, const std::string& formula, const Defines& known) {
+std::optional<std::string> value_of_formula(const std::string& formula, const Defines& known) {
   std::string text;
   for (const auto& [other, value] : known) {
     if (names(formula, other)) text += fmt::format("param {} = {};\n", other, value);
@@ -34,8 +35,7 @@ std::string value_of_formula(const std::string& name, const std::string& formula
     const Program program = build_program({{{"formula", text}}, {}});
     return Defines(program.params.begin(), program.params.end()).at("tied_value");
   } catch (const InputError&) {
-    throw InputError(fmt::format(
-        "{}={} must give a whole number, from parameters that are set to numbers beside it", name, formula));
+    return {};
   }
 }
 
@@ -54,10 +54,29 @@ std::vector<uint64_t> Growth::sizes() const {
 Defines Growth::defines_at(uint64_t size, Defines defines) const {
   if (!defines.emplace(parameter, std::to_string(size)).second)
     throw InputError(fmt::format("{} cannot both grow and be set", parameter));
-  Defines known = defines;
-  std::erase_if(known, [&](const auto& define) { return names(define.second, parameter); });
-  for (auto& [name, value] : defines) {
-    if (!known.contains(name)) value = value_of_formula(name, value, known);
+  const auto names_any = [](const std::string& formula, const Defines& among) {
+    return std::ranges::any_of(among, [&](const auto& other) { return names(formula, other.first); });
+  };
+  Defines tied;
+  for (size_t before = SIZE_MAX; std::exchange(before, tied.size()) != tied.size();) {
+    for (const auto& [name, value] : defines) {
+      if (names(value, parameter) || names_any(value, tied)) tied.emplace(name, value);
+    }
+  }
+  while (!tied.empty()) {
+    const auto next =
+        std::ranges::find_if(tied, [&](const auto& tie) { return !names_any(tie.second, tied); });
+    if (next == tied.end())
+      throw InputError(fmt::format("{}={} needs a value that is tied to itself", tied.begin()->first,
+                                   tied.begin()->second));
+    const std::optional<std::string> value = value_of_formula(next->second, defines);
+    if (!value) {
+      throw InputError(fmt::format(
+          "with {}={}, {}={} must give a whole number, from parameters that are set to numbers beside it",
+          parameter, size, next->first, next->second));
+    }
+    defines[next->first] = *value;
+    tied.erase(next);
   }
   return defines;
 }

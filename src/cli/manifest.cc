@@ -127,6 +127,7 @@ void add_ladder(Manifest& manifest, ManifestEntry entry, const Defines& defines,
                                          growth.from, growth.to);
   for (const uint64_t size : growth.sizes()) {
     entry.defines = growth.defines_at(size, defines);
+    entry.rung_label = fmt::format("{} at {}={}", variant_label(entry.file, defines), growth.parameter, size);
     entry.rung = {ladder, growth.parameter, size, growth.to};
     manifest.entries.push_back(entry);
   }
@@ -173,9 +174,7 @@ Manifest manifest_from(const json& root, const std::filesystem::path& path) {
 
 }  // namespace
 
-std::string ManifestEntry::label() const {
-  return rung ? fmt::format("{} at {}", rung.ladder, rung.size) : variant_label(file, defines);
-}
+std::string ManifestEntry::label() const { return rung ? rung_label : variant_label(file, defines); }
 
 Manifest read_manifest(const std::string& path) {
   const std::string text = read_input_file(path, kMaxManifestBytes);

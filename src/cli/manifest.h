@@ -19,8 +19,9 @@ struct ManifestEntry {
   JobLimits limits;
   std::string finish_by;  // As written. `limits` has the time that it means now.
   bool require_covers = false;
-  size_t sweep = 0;  // The same for the combinations of one sweep, which stand together.
-  Rung rung;         // Each ladder is a sweep of its own.
+  size_t sweep = 0;        // The same for the combinations of one sweep, which stand together.
+  Rung rung;               // Each ladder is a sweep of its own.
+  std::string rung_label;  // The same on a ladder with other ends, so that nights can be compared.
 
   std::string label() const;
 };

@@ -23,6 +23,21 @@ bool may_be_one_number(const std::string& list, const std::vector<std::string>& 
          std::ranges::adjacent_find(values, breaks_doubling) != values.end();
 }
 
+// A comma in parentheses belongs to a formula, as in min(SLOTS,16).
+std::vector<std::string_view> items_of_list(std::string_view list) {
+  std::vector<std::string_view> items;
+  size_t start = 0;
+  int open = 0;
+  for (size_t at = 0; at < list.size(); ++at) {
+    open += list[at] == '(' ? 1 : list[at] == ')' ? -1 : 0;
+    if (list[at] != ',' || open > 0) continue;
+    items.push_back(list.substr(start, at - start));
+    start = at + 1;
+  }
+  items.push_back(list.substr(start));
+  return items;
+}
+
 }  // namespace
 
 Sweep parse_sweep(const std::vector<std::string>& options) {
@@ -40,7 +55,7 @@ Sweep parse_sweep(const std::vector<std::string>& options) {
     const std::string list = option.substr(equals + 1);
     const size_t brackets = list.size() > 2 && list.starts_with('[') && list.ends_with(']') ? 1 : 0;
     for (const auto value :
-         std::string_view(list).substr(brackets, list.size() - 2 * brackets) | std::views::split(',')) {
+         items_of_list(std::string_view(list).substr(brackets, list.size() - 2 * brackets))) {
       if (value.empty()) throw InputError(fmt::format("-D {}: error: one of the values is empty", option));
       const std::string& text = values.emplace_back(value.begin(), value.end());
       if (values.size() > 1 && text.size() > 1 && text[0] == '0' &&

@@ -38,3 +38,12 @@ def test_each_combination_is_one_case_of_a_report(tmp_path):
 def test_a_bad_ladder_is_refused(arguments, error):
     done = run("check", RING, *arguments, status=2)
     assert error in one_line(done.stdout + done.stderr)
+
+
+def test_a_tie_may_name_another_and_hold_commas(tmp_path):
+    (tmp_path / "a.ring").write_text("param WINDOW = 1;" + RING.read_text())
+    ladder = ["check", tmp_path / "a.ring", "--grow=SLOTS=1..3", "-DMESSAGES=WINDOW+1"]
+    results = run_json(*ladder, "-DWINDOW=min(SLOTS,2),SLOTS", status=0)
+    assert [each["params"]["MESSAGES"] for each in results] == [2, 3, 3, 2, 3, 4]
+    assert "tied to itself" in run(*ladder, "-DWINDOW=MESSAGES+SLOTS", status=2).stderr
+    assert "with SLOTS=2, WINDOW=" in run(*ladder, "-DWINDOW=6/(2-SLOTS)", status=2).stderr

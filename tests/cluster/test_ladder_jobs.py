@@ -48,6 +48,14 @@ def test_the_dashboard_has_a_line_for_each(browser, cluster, manifest):
     assert page.errors() == []
 
 
+def test_a_rung_is_compared_with_last_night_though_the_range_has_changed(cluster, tmp_path):
+    for night, top in ("2020-01-01", 2), ("2020-01-02", 3):
+        job = {"file": str(RING), "grow": f"SLOTS=1..{top}"}
+        (tmp_path / "range.json").write_text(json.dumps({"jobs": [job]}))
+        text = cluster.run("nightly", tmp_path / "range.json", "--wait", "--night", night).stdout
+    assert "No verdict changed since" in text and "not on this one" not in text
+
+
 def test_its_rungs_share_its_time(cluster, tmp_path):
     (tmp_path / "steep.ring").write_text(STEEP)
     cluster.run("submit", tmp_path / "steep.ring", "-DN=1", "--wait")
