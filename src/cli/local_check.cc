@@ -193,7 +193,7 @@ Searched search(const Program& program, const CheckOptions& options,
   std::optional<JobVerdict> shown;
   std::optional<NextSearch> next;
   for (JobPlan plan = plan_of(program, options);; plan = plan.after(next.value())) {
-    LocalHunt hunt(plan, options.show, progress.watch, shown);
+    LocalHunt hunt(plan, options.show, progress.watch, shown, options.time.first_trace);
     const auto cut_short = [&](Cause cause, const std::string& why) {
       return Searched{hunt.with_shown(plan.cut_short(progress.cut_short(cause, why), false)),
                       progress.watch.seconds()};
@@ -356,10 +356,11 @@ JobVerdict verdict_of_check(const Program& program, const CheckOptions& options)
 
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
                          const ShowChecked& show) {
+  const bool has_time = options.time.reached(0, coordinator::unix_time_ms(), false) == Cause::kNone;
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
-  explain_cost_until_interrupt(searched.verdict, options.time, searched.seconds);
+  if (has_time) explain_cost_until_interrupt(searched.verdict, options.time, searched.seconds);
   nlohmann::json job = result_json(searched.verdict, searched.seconds);
   job["file"] = file;
   if (options.assumptions && searched.verdict.is(Verdict::kSafe))

@@ -64,8 +64,9 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
   }
   save_trace(early->trace,
              {.trace_out = if_rewritable(options_.trace_out), .html = if_rewritable(options_.html)});
-  print_note(first ? text + "\nThe search goes on for the shortest trace. Ctrl-C ends it with this one."
-                   : text);
+  print_note(first && !ends_at_first_
+                 ? text + "\nThe search goes on for the shortest trace. Ctrl-C ends it with this one."
+                 : text);
 }
 
 bool LocalHunt::has_shown() const {

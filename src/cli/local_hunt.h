@@ -19,8 +19,8 @@ class LocalHunt final : MemberClock {
  public:
   // These must outlive it. `shown` is the last trace that was shown for the job, in any of its searches.
   LocalHunt(const JobPlan& plan, const ShowOptions& options, const Stopwatch& watch,
-            std::optional<JobVerdict>& shown)
-      : plan_(plan), options_(options), watch_(watch), shown_(shown) {}
+            std::optional<JobVerdict>& shown, bool ends_at_first = false)
+      : ends_at_first_(ends_at_first), plan_(plan), options_(options), watch_(watch), shown_(shown) {}
   ~LocalHunt() override { stop_replay(); }
 
   // Without this, the calls below do nothing.
@@ -44,6 +44,7 @@ class LocalHunt final : MemberClock {
   void stop_replay();
   void show(const std::optional<JobVerdict>& early);
 
+  const bool ends_at_first_;
   const JobPlan& plan_;
   const ShowOptions& options_;
   const Stopwatch& watch_;

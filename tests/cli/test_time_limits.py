@@ -25,8 +25,10 @@ def test_the_reference_checker_heeds_it_too():
 
 
 def test_the_first_trace_ends_the_search(tmp_path):
-    [result] = run_json("check", *HOPELESS, "-DSETTLE=0", "--trace=first", "--trace-out", tmp_path / "t",
-                        status=1)
+    options = ["-DSETTLE=0", "--trace=first", "--trace-out", tmp_path / "t", "--json"]
+    done = run("check", *HOPELESS, *options, status=1)
+    assert "goes on" not in done.stderr
+    result = json.loads(done.stdout)
     assert (result["cause"], result["violation"]["minimal"]) == ("first_trace", False)
     run("replay", tmp_path / "t", status=1)
 
@@ -34,6 +36,7 @@ def test_the_first_trace_ends_the_search(tmp_path):
 def test_a_manifest_ends_by_the_clock(tmp_path):
     [result] = run_json("check", manifest_of(tmp_path, finish_by="2020-01-01 07:00"), status=3)
     assert (result["cause"], result["standing"]) == ("finish_by", "undecided")
+    assert "profile" not in result  # No time is spent on a variant that never began.
     run("check", manifest_of(tmp_path, finish_by="2999-01-01 07:00", max_time="1.5h"), status=0)
 
 
