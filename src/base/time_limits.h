@@ -2,7 +2,9 @@
 // of what the job is, and its result is never reused. Thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/cause.h"
 
@@ -23,6 +25,13 @@ struct TimeLimits {
     if (first_trace && has_trace) return Cause::kFirstTrace;
     if (max_ms > 0 && spent_ms + elapsed_ms >= max_ms) return Cause::kMaxTime;
     return finish_by_ms > 0 && unix_ms >= finish_by_ms ? Cause::kFinishBy : Cause::kNone;
+  }
+
+  // Until the nearer limit, if it has any and keeps its workers.
+  std::optional<int64_t> left_ms(int64_t elapsed_ms, int64_t unix_ms) const {
+    if (max_ms == 0 && finish_by_ms == 0) return {};
+    return std::max<int64_t>(0, std::min(max_ms > 0 ? max_ms - spent_ms - elapsed_ms : INT64_MAX,
+                                         finish_by_ms > 0 ? finish_by_ms - unix_ms : INT64_MAX));
   }
 };
 

@@ -12,6 +12,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/printable.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
 #include "language/frontend.h"
@@ -72,8 +73,10 @@ std::string waiting_progress(const Jobs& jobs) {
           ? fmt::format("; `ringcheck trace {}` shows a violation", jobs[0].at("job").get<std::string>())
           : "";
   if (running == 0) return "queued" + early;
-  return fmt::format("{}, depth {}, on {}{}", states_text(jobs[0]), jobs[0].at("depth").dump(),
-                     counted(jobs[0].at("workers"), "worker"), early);
+  const json purpose = jobs[0].value("purpose", json());
+  return fmt::format("{}, depth {}, on {}{}{}", states_text(jobs[0]), jobs[0].at("depth").dump(),
+                     counted(jobs[0].at("workers"), "worker"), early,
+                     purpose.is_null() ? "" : ". " + printable(purpose.get<std::string>()));
 }
 
 // The ladder stands for the rungs that it did not reach.

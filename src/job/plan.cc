@@ -15,6 +15,7 @@
 #include "language/tables/settings.h"
 #include "reference/checker/checker.h"
 #include "report/result.h"
+#include "report/words.h"
 
 namespace ringcheck {
 namespace {
@@ -154,6 +155,32 @@ JobPlan JobPlan::after(const NextSearch& next) const {
   JobPlan plan(job_, options_, next.note);
   plan.chosen_ = next.chosen ? next.chosen : chosen_;
   return plan;
+}
+
+std::string JobPlan::purpose() const {
+  std::vector<std::string> whys;
+  if (progress_.states_for_hangs != 0) {
+    whys.emplace_back("to look in smaller steps for a hang that is shorter than its violation");
+  } else if (progress_.kept) {
+    whys.emplace_back("to look for a shorter violation");
+  } else if (progress_.phase == Phase::kLastResort) {
+    whys.emplace_back("only to look for a violation, since it was too large with more room");
+  } else {
+    if (has_any_length(*job_)) {
+      whys.emplace_back(due_.aim == Search::Aim::kProve ? "to try a proof for all lengths"
+                                                        : "to check one length by itself");
+    } else if (due_.part != kNone) {
+      whys.emplace_back("since independent parts are proved one by one");
+    }
+    if (!due_.raised.empty()) whys.emplace_back("since the defaults left out some runs");
+    if (progress_.every_step) whys.emplace_back("since a quicker search could not rule out a hang");
+    if (whys.empty() && !progress_.round.empty()) whys.emplace_back("since its parts gave no proof");
+  }
+  std::string text = due_.name.empty() ? "the whole variant" : due_.name;
+  if (!whys.empty()) text += ", " + listed(whys);
+  if (due_.limits.max_states < options_.limits.max_states / 2)
+    text += ", for up to " + counted(due_.limits.max_states, "state");
+  return text;
 }
 
 JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const {

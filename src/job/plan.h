@@ -53,6 +53,8 @@ class JobPlan {
   JobPlan after(const NextSearch& next) const;
 
   const Search& due() const { return due_; }
+  // Which search that is and why, as "part 2 of 3, since parts that share nothing are proved one by one".
+  std::string purpose() const;
   bool has_random_runs() const { return due_.aim == Search::Aim::kDecide && !options_.exhaustive; }
 
   // Each takes the outcome of the search that is due, and throws as the errands do.

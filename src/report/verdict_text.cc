@@ -142,6 +142,8 @@ const char* why_not_minimal(const json& job) {
 
 std::string table_note(const json& job, bool findings) {
   std::string note = field(job, "expected_states").is_null() ? "" : states_text(job);
+  if (const json& purpose = field(job, "purpose"); !purpose.is_null())
+    note = plain(purpose) + (note.empty() ? "" : " " + note);
   if (!findings && field(job, "verdict") == "incomplete") note = plain(job.at("reason"));
   if (const size_t n = field(job, "caveats").size(); n > 0 && !findings) note = counted(n, "caveat");
   if (fabric_version_of(job) < kFabricVersion) {
@@ -220,6 +222,9 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   out += '\n';
   if (const std::string note = length_note(job); !note.empty()) out += style.paragraph("  ", note);
   if (!field(job, "reason").is_null()) out += style.paragraph("  ", as_sentence(plain(job.at("reason"))));
+  for (const char* key : {"purpose", "outlook"}) {
+    if (!field(job, key).is_null()) out += style.paragraph("  ", plain(job.at(key)));
+  }
   if (const std::string why = plain(field(job, "waiting")); !why.empty())
     out += style.paragraph("  ", "Waiting: " + why);
   for (const json& caveat : field(job, "caveats"))

@@ -189,7 +189,8 @@ void check_fit(State& state, JobEntry& job) {
     if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
     peak = 1;
     job.progress = {};
-    begin_search(state, job, job.note.stage_if_too_large);
+    begin_search(state, job, job.note.stage_if_too_large,
+                 "another way, since the last one fitted on no group of workers");
   }
 }
 

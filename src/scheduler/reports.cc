@@ -273,7 +273,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
       take_early_trace(state, {finished.job,
                                finished.identity,
                                {finished.result.json, finished.result.trace, finished.result.gist}});
-    begin_search(state, *job, std::move(finished.result.next_stage));
+    begin_search(state, *job, std::move(finished.result.next_stage), std::move(finished.result.next_purpose));
     job->note.whole = finished.result.whole;
     job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
   }

@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
                                                 stage_if_too_large, earlier_bytes, whole, attempt,
-                                                searched_by, fit, walk, turn_ms)
+                                                searched_by, fit, walk, turn_ms, searches, purpose)
 
 namespace {
 

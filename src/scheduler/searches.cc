@@ -43,12 +43,15 @@ JobNote lasting_part(JobNote note) {
           .attempt = note.attempt,
           .searched_by = std::move(note.searched_by),
           .strikes = std::move(note.strikes),
-          .stage = std::move(note.stage)};
+          .stage = std::move(note.stage),
+          .searches = note.searches};
 }
 
-void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage) {
+void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose) {
   trim_group(state, job);
   job.note = lasting_part(std::move(job.note));
+  ++job.note.searches;
+  job.note.purpose = std::move(purpose);
   JobSpec spec = *job.spec;
   spec.stage = job.note.stage = std::move(stage);
   spec.attempt = job.note.attempt;
@@ -67,7 +70,7 @@ void begin_again(State& state, JobEntry& job) {
   ++job.note.attempt;
   job.note.searched_by.clear();
   job.saved_names = 0;
-  begin_search(state, job, {});
+  begin_search(state, job, {}, "the first one again, since a worker that had a part in it may be revoked");
 }
 
 // The group is of no use if the outcome came from outside it, as it can under a new scheduler. The leader

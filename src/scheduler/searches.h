@@ -7,7 +7,7 @@ namespace ringcheck::fleet {
 
 // Drops all that is known of the job's search, but not of its size or the machines. Its members start the
 // search that `stage` names.
-void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage);
+void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose);
 
 // The same from its first search, as a new attempt that uses nothing of the old one.
 void begin_again(State& state, JobEntry& job);

@@ -11,6 +11,8 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
           {"running", status.running},
           {"waiting", status.waiting},
           {"search", status.search},
+          {"purpose", status.purpose},
+          {"outlook", status.outlook},
           {"states", status.states},
           {"depth", status.depth},
           {"states_per_s", status.states_per_s},

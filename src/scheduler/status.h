@@ -21,6 +21,8 @@ struct JobStatus {
   bool running = false;  // Otherwise it is queued.
   std::string waiting;   // What it waits for. For a running job, it is empty unless something holds it up.
   std::string search;    // The identity of its present search.
+  std::string purpose;   // Which search that is, and why, as a sentence.
+  std::string outlook;   // How long it may take, likewise.
   uint64_t states = 0;
   std::optional<StateRange> expected_states;
   uint32_t depth = 0;

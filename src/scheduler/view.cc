@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "report/words.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -35,6 +37,32 @@ std::string delay_of(const State& state, const JobEntry& job) {
   if (progress.phase == MemberPhase::kNeedsRoom) return "more workers, as it is out of room";
   if (progress.phase != MemberPhase::kSearching || progress.level + 2 >= levels) return "";
   return fmt::format("levels {} to {} to be searched again", progress.level, levels - 1);
+}
+
+std::string purpose_of(const JobEntry& job) {
+  if (job.found && is_time_limit(job.found->cause))
+    return "Its time is up, and a worker is finding out what made it large.";
+  if (!job.note.purpose.empty()) return fmt::format("Search {}: {}.", job.note.searches, job.note.purpose);
+  return "It is in its first search.";
+}
+
+std::string outlook_of(const State& state, const JobEntry& job) {
+  std::string text =
+      job.note.finding.empty() ? "This search has no estimate yet" : "It is tracing a violation";
+  if (job.found) {
+    text = "This search has ended";
+  } else if (const auto& range = job.progress.expected_states;
+             range && rate_of(job) > 0 && job.note.finding.empty()) {
+    const auto time_to = [&](uint64_t states) {
+      const uint64_t ahead = states - std::min(states, job.progress.states);
+      return duration_text(static_cast<double>(ahead) / static_cast<double>(rate_of(job)));
+    };
+    text = fmt::format("At this rate all its states would take {} to {} more", time_to(range->least),
+                       time_to(range->most));
+  }
+  const std::optional<int64_t> left_ms = job.spec->time.left_ms(state.elapsed_ms(job), state.unix_ms);
+  if (!left_ms) return text + ", and the job has no limit on time.";
+  return fmt::format("{}, and the job has {} left.", text, duration_text(in_seconds(*left_ms)));
 }
 
 // Whether it is listed as that, and not by its entry in the roster.
@@ -88,6 +116,8 @@ JobStatus view_job(const State& state, const JobEntry& job) {
                    .recoveries = std::max(job.note.recoveries, job.progress.recoveries),
                    .levels = job.levels};
   status.waiting = delay_of(state, job);
+  if (!job.members.empty() || !job.note.purpose.empty()) status.purpose = purpose_of(job);
+  if (!job.members.empty()) status.outlook = outlook_of(state, job);
   for (const MemberEntry& member : job.members) {
     status.memory_bytes += member.report.status.memory_bytes;
     status.disk_bytes += member.report.status.disk_bytes;

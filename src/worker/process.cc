@@ -53,6 +53,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
       is_time_limit(outcome.cause) ? plan.cut_short(outcome, false) : plan.next(outcome, errands);
   if (auto* next = std::get_if<NextSearch>(&step)) {
     JobResult result = job_result(std::move(next->early), 0);
+    result.next_purpose = plan.after(*next).purpose();
     result.next_stage = std::move(next->note);
     result.stage_if_too_large = std::move(next->note_if_too_large);
     result.whole = next->whole;

@@ -365,3 +365,18 @@ def test_the_list_shows_a_long_id_on_one_line_and_all_of_an_estimate(page, clust
         const [id, note] = ["#jobs td.id", "#jobs .note"].map((name) => document.querySelector(name));
         return [id.firstChild.getClientRects().length, id.scrollWidth > id.clientWidth,
                 note.scrollWidth > note.clientWidth]""") == [1, False, False]
+
+
+def test_a_running_job_says_which_search_it_is_in_and_how_long_it_may_take(page, cluster):
+    # Each of its parts takes far longer than any test.
+    variant = variant_of((ROOT / "examples/lanes.ring").read_text(), STATES=str(10**9))
+    [job] = cluster.submit(0, {"variant": variant, "max_depth": 10**9, "max_time": 36_000})
+    page.go(f"job/{job['job']}")
+    page.expect("#purpose", "since independent parts are proved one by one")
+    page.expect("#purpose", "the job has 9 h")
+    page.screenshot("purpose")
+    page.go("")
+    page.expect("#jobs .note", "independent parts")
+    for ids in [job["job"]], []:
+        eventually(lambda ids=ids: "independent parts" in " ".join(cluster.run("status", *ids).stdout.split()))
+    assert "purpose" not in cluster.jobs("cancel", job["job"])[0]

@@ -109,6 +109,7 @@ export function jobView({ id, refresh }) {
     patch(body, heading(job, cluster, weakened, editable),
       html("div", { id: "findings" }, findings(job, weakened)),
       job.state === "queued" || (job.waiting && !finished) ? waiting : [],
+      job.purpose ? html("p", { id: "purpose" }, `${job.purpose} ${job.outlook ?? ""}`) : [],
       job.state === "queued" ? [] : section("Search", figures(job, progress), charts(progress, rates)),
       section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job)])));
     if (variant) patch(source, section("Source", sourceFiles(variant)));

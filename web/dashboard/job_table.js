@@ -11,7 +11,8 @@ function note(job) {
   if (job.state === "running") {
     return `depth ${job.depth}, ${compact(job.states_per_second)} states/s on ` +
       counted(job.workers, "worker") +
-      (job.expected_states ? `; likely ${rangeText(job.expected_states)} states in all` : "");
+      (job.expected_states ? `; likely ${rangeText(job.expected_states)} states in all` : "") +
+      (job.purpose ? `. ${job.purpose}` : "");
   }
   if (job.verdict === "violation") return job.violation.message;
   if (job.verdict === "incomplete") return job.reason;

@@ -35,6 +35,8 @@ json unfinished_object(const json& status) {
                  {"states_per_second", 0},
                  {"waiting", nullptr},
                  {"search", nullptr},
+                 {"purpose", nullptr},
+                 {"outlook", nullptr},
                  {"expected_states", nullptr}};
   if (status.is_null()) return object;
   for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"})
@@ -43,7 +45,9 @@ json unfinished_object(const json& status) {
   object["expected_states"] = status.value("expected_states", json());
   object["search"] = status.value("search", json());
   if (status.at("running") == true) object["state"] = "running";
-  if (!status.at("waiting").get<std::string>().empty()) object["waiting"] = status.at("waiting");
+  for (const char* key : {"waiting", "purpose", "outlook"}) {
+    if (!status.value(key, "").empty()) object[key] = status.at(key);
+  }
   return object;
 }
 
