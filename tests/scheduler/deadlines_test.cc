@@ -97,8 +97,8 @@ TEST(HopelessJobs, NoLoanSlowsALineThatMoves) {
   ModelFleet fleet(1);
   std::vector<JobId> jobs(20);
   for (JobId& job : jobs) job = fleet.submit({.states = 2.5e7, .states_per_second = 1e6});
-  fleet.run_for(200);
-  EXPECT_LT(fleet.searches[jobs[6]].searched, 5e6);
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[jobs[4]].result.has_value(); }, 1000));
+  EXPECT_LT(fleet.searches[jobs[5]].searched + fleet.searches[jobs[6]].searched, 8e6);
 }
 
 TEST(HopelessJobs, TakeTurnsWithLongOnesAndLoseNoWork) {
