@@ -204,6 +204,7 @@ class Witnesses {
   Aftermath aftermath_of(uint32_t pair) const {
     std::vector<std::vector<bool>> follows;
     Channels results;
+    follows.reserve(program_.threads.size());
     for (const Thread& thread : program_.threads) follows.emplace_back(thread.code.size());
     std::set<uint32_t> used = {pair};  // Their completions and errors can carry news too.
     const auto is_used = [&](EndId end) { return used.contains(end / 2); };
