@@ -237,9 +237,9 @@ struct JobEntry : SearchEntry {
   bool has_untried = false;  // There are workers that have not charged it, so it keeps off those that have.
 
   int64_t arrived_ms = 0;
-  int64_t waits_since_ms = 0;    // When it arrived, or last had workers of its own.
-  int64_t noted_elapsed_ms = 0;  // See deadlines.h for these two.
-  std::optional<int64_t> time_up_ms;
+  int64_t waits_since_ms = 0;         // When it arrived, or last had workers of its own.
+  int64_t noted_elapsed_ms = 0;       // How long it had run when `max_time` last had its note saved.
+  std::optional<int64_t> time_up_ms;  // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;

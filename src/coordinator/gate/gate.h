@@ -126,9 +126,8 @@ class GateRound {
   std::optional<GateOrder> order() const;
   void advance(const GateReport& report);
   GateObstacle obstacle() const { return obstacle_; }
-  int source() const {
-    return source_;
-  }  // The disk for the operator's word, if any, or the odd one of a fork.
+  // The disk for the operator's word, if any, or the odd one of a fork.
+  int source() const { return source_; }
   // The lost disks that have saved what the sound ones lack.
   const std::vector<int>& sole_holders() const { return sole_holders_; }
 

@@ -144,8 +144,7 @@ std::string Peers::advice() const {
   if (obstacle == GateObstacle::kForked) {
     return fmt::format(
         "; the disk of coordinator {} has served apart from another, and each has saved what the other "
-        "lacks. "
-        "Only one history can go on, so move either that folder or the other two to a safe place",
+        "lacks. Only one history can go on, so move either that folder or the other two to a safe place",
         rounds.source);
   }
   if (obstacle == GateObstacle::kTwoDisksLost) {

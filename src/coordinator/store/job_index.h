@@ -30,8 +30,8 @@ struct Job {
   // Of its ending, or the one that it reuses; null if that names none. They last as long as the index.
   std::shared_ptr<const std::vector<const WorkerIdentity*>> searched_by;
   bool names_are_lost = false;  // With the entry of the ending that it reuses. Any revocation then voids it.
-  bool may_be_void =
-      false;  // A restore came after its `safe`, and may have lost a revocation. It is not reused.
+  // A restore came after its `safe`, and may have lost a revocation. It is not reused.
+  bool may_be_void = false;
   std::shared_ptr<const VoidedResult> voided;
   JobId below = 0;  // The next smaller rung of its ladder that compiles, among the jobs before it.
 
