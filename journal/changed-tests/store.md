@@ -24,4 +24,13 @@ Read by a second reader (a model).
 - `test_an_old_disk_that_has_served_does_not_outrank_later_ones` was an expected failure. It is stricter now: it allows no `restore` at all, and runs with the note on either kind of disk.
 - `job_store_test.cc`: only a callback's signature changed.
 - `records_test.cc`: it gained `at_ms`, and still pins every earlier field.
-- `reuse_is_as_asked` in the campaign demanded the reuse of a `safe` from before a restore, and now forbids it. All other reuse is demanded as before. This reader made that change, so it awaits another.
+- `reuse_is_as_asked` in the campaign demanded the reuse of a `safe` from before a restore, and now forbids it. All other reuse is demanded as before. This reader made that change.
+
+## The campaign's check of reuse
+
+Read by a further reader (a model), who changed neither the check nor the rule.
+
+- **The rule is right, so the old check was wrong.** A restore may lose the only copy of [a revocation](../bugs/store-new-restore-forgets-a-revoked-worker.md), and the store cannot tell. Reuse could then spread a void `safe`; a search costs only time.
+- **The new check is as strict.** It still demands the reuse of every violation, and of every `safe` since the last restore. What it no longer demands, it forbids. No fault, limit, timing or seed changed.
+- **Times near a restore cannot make it flake.** `since` is taken while all three coordinators are dead, and they save nothing more until the restore is recorded. It is compared with their own stamps, so only a step of the wall clock could mislead it.
+- **Nor can other ends of reuse.** The campaign asks for a restore only with two disks emptied, so it is always needed. It founds only before its first job. A lost entry would fail this check, but no fault of the campaign may cause one.

@@ -21,6 +21,12 @@ When [calls joined the store buffer](../bugs/verdicts-poll-passes-plain-store.md
 
 A second reader (a model) found the first outdated by design, and the second as strict: each old case is in one of the two files. The third has the same assertions, but left no test of that job as written. `Chain.PartsGoOnOnceTheirReceivesAreLate` is one.
 
-Changed by that reader, when [a `recv` got a store](../bugs/verdicts-nothing-passed-a-recv.md), and yet to be read by another:
+Changed by that reader, when [a `recv` got a store](../bugs/verdicts-nothing-passed-a-recv.md), and read by another (a model):
 
 - `test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothing` asked that nothing is raised. Its receives are now late, so it asks that only they and the store buffer that holds them are raised, and no queue.
+  Finding: outdated by design, and as strict. The comparison is exact, so a raise of `notices` still fails it.
+
+That reader also read a change to `efa-old-packet-shows-no-doorbell.ring`, whose last case now states the late receives that its job would raise:
+
+- Finding: right. `test_expectations.py` compared 61 pulled states with 50 in small steps, but those were counts of two programs. Chosen steps report the variant as written, and the usual searches then confirm the `safe`.
+  All engines now search the program that has more runs, in 61 states. The case as it was is no longer tested; by hand, it is `safe` on all three.
