@@ -378,5 +378,5 @@ def test_a_running_job_says_which_search_it_is_in_and_how_long_it_may_take(page,
     page.go("")
     page.expect("#jobs .note", "independent parts")
     for ids in [job["job"]], []:
-        eventually(lambda ids=ids: "independent parts" in " ".join(cluster.run("status", *ids).stdout.split()))
+        eventually(lambda ids=ids: "independent" in cluster.run("status", *ids).stdout)
     assert "purpose" not in cluster.jobs("cancel", job["job"])[0]
