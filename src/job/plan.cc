@@ -215,7 +215,9 @@ JobPlan::Step JobPlan::next(const ReferenceResult& found) const {
 
 JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const {
   if (!may_be_false) return verdict;
-  NextSearch usual = go_on({.build = progress_.build});
+  Progress first;
+  first.build = progress_.build;
+  NextSearch usual = go_on(first);
   if (verdict.is(Verdict::kSafe)) usual.chosen = std::move(verdict);
   return usual;
 }
