@@ -177,6 +177,8 @@ struct QueuePair {
   // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
   bool lends[2] = {false, false};
   Strays strays[2];
+  // Only these bits count of the number by which a `reset` names its connection.
+  static constexpr int64_t kConnectionMask = (1 << 24) - 1;
 
   bool holds_places() const { return overflows || !frees_on_ack; }
   // Whether an accepted notice can fall behind later requests. A piece has no place in any order.

@@ -84,6 +84,20 @@ inline uint32_t unordered_places(const Program& program, EndId end) {
   return program.queue_pair_of(end).any_arrival ? longest * program.queue_pair_of(end).unplaced : 0;
 }
 
+// The highest number by which a `reset` of this end can name its connection, or -1 if none names one.
+inline int64_t last_connection(const Program& program, EndId end) {
+  int64_t last = -1;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code == Code::kReset && at.value != kNone && std::ranges::count(at.pick.ids, end) != 0) {
+        const Type& range = program.exprs[at.value].range;
+        last = std::max(last, range.low < 0 ? INT64_MAX : range.high);
+      }
+    }
+  }
+  return std::min(last, QueuePair::kConnectionMask);
+}
+
 // The expression itself, if there is one, then the parts of its operands.
 template <typename Visit>
 void for_each_part(const Program& program, ExprId id, const Visit& visit) {

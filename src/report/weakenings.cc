@@ -7,6 +7,7 @@
 
 #include "language/length/length.h"
 #include "language/tables/settings.h"
+#include "language/traverse.h"
 #include "merge/usage.h"
 #include "report/length_text.h"
 #include "report/verdict_text.h"
@@ -34,7 +35,10 @@ bool post_feels(const Post& post, Weaker::Needs needs) {
 bool pair_feels(const Program& program, const Usage& usage, uint32_t pair, Weaker::Needs needs) {
   if (needs == Weaker::kRelaxedWrites && program.queue_pairs[pair].placement != Placement::kAny) return false;
   if (needs == Weaker::kNotices && program.queue_pairs[pair].is_ud()) return false;
-  if (needs == Weaker::kResets) return usage.resets_either_end(2 * pair);
+  if (needs == Weaker::kResets) {
+    return usage.resets_either_end(2 * pair) && last_connection(program, 2 * pair) < 0 &&
+           last_connection(program, 2 * pair + 1) < 0;
+  }
   const auto feels = [&](const Post* post) { return post_feels(*post, needs); };
   return std::ranges::any_of(usage.ends[2 * pair].posts, feels) ||
          std::ranges::any_of(usage.ends[2 * pair + 1].posts, feels);

@@ -6,6 +6,7 @@
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --strays, for copies and old answers that outlive a reset;
+// --handshakes, for resets that name their connections;
 // --doorbells, for news of a receive that can outrun it;
 // --calls, for polls, receives and posts behind buffered stores;
 // --dates, for dependent loads and locks under `arm`;
@@ -30,6 +31,7 @@
 #include "random/excuses.h"
 #include "random/failures.h"
 #include "random/generator.h"
+#include "random/handshakes.h"
 #include "random/mutants.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
@@ -146,6 +148,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--strays"      ? ringcheck::random_strays
+                          : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--failures"    ? ringcheck::random_failure
                           : arguments.back() == "--loops"       ? ringcheck::loops_file

@@ -11,6 +11,7 @@
 #include "random/excuses.h"
 #include "random/failures.h"
 #include "random/generator.h"
+#include "random/handshakes.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/strays.h"
@@ -135,6 +136,16 @@ TEST_P(RandomVariants, EnginesAgreeOnStrays) {
   constexpr int kSeeds = 3;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_strays(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << "seed " << seed << "\n"
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnHandshakes) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_handshakes(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << "seed " << seed << "\n"
         << variant.files[0].text;

@@ -200,6 +200,7 @@ TEST(Errors, InDeclarations) {
             "every request is signaled"},
            {hosts + "qp q: a <-> b { transport = srd; } process p on a { reset(q); }",
             "'reset' is not modelled"},
+           {hosts + "qp q: a <-> b; process p on a { reset(q, 1); }", "needs reuse = fresh"},
            {hosts + "stream s: -1;", "must be at least 0"},
            {hosts + "invariant w;", "did you mean 'a.w'?"},
            {hosts + "qp q: a <-> b; final failed(q);", "a property reads only words"},

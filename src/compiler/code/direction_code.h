@@ -61,7 +61,7 @@ class DirectionCode {
   Value abandoned() const { return state_.abandoned.get(code_); }
 
   // Resets (direction_reset.cc).
-  void requester_resets();
+  void requester_resets(Value connection);
   void responder_resets();
   void accept_stale(Value index);
   void lose_stale() const;
@@ -289,7 +289,7 @@ class DirectionCode {
 };
 
 // Gives the wake set.
-int64_t reset_end(std::vector<DirectionCode>& directions, EndId end);
+int64_t reset_end(std::vector<DirectionCode>& directions, EndId end, Value number);
 
 void change_key(const Codegen& codegen, uint32_t region);
 void post_receive(const Codegen& codegen, uint32_t pool);

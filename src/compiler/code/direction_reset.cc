@@ -54,7 +54,7 @@ void DirectionCode::make_stale() const {
   });
 }
 
-void DirectionCode::requester_resets() {
+void DirectionCode::requester_resets(Value connection) {
   strays_meet_requesters_reset();
   if (plan_.used) {
     truncate_items(first_untransmitted());
@@ -73,9 +73,11 @@ void DirectionCode::requester_resets() {
   }
   state_.error.set(code_, state_.silent.get(code_));
   state_.displaced.set(code_, displaced() || !peer_is_rejoining());
-  const Column& peer_rejoining = codegen_.layout.directions[peer_of(end_)].rejoining;
-  state_.rejoining.set(code_, !peer_rejoining.get(code_));
-  peer_rejoining.set(code_, 0);
+  const DirectionLayout& peer = codegen_.layout.directions[peer_of(end_)];
+  const Value joins = peer_is_rejoining() && peer.connection.get(code_) == connection;
+  state_.rejoining.set(code_, !joins);
+  state_.connection.set(code_, select(joins, 0, connection));
+  code_.when(joins, [&] { Column::set_all(code_, {{&peer.rejoining, 0}, {&peer.connection, 0}}); });
 }
 
 void DirectionCode::responder_resets() {
@@ -216,11 +218,11 @@ void DirectionCode::lose_stale() const {
   code_.when(stale() > 0, [&] { state_.stale.set(code_, stale() - 1, Part::kLast, 1); });
 }
 
-int64_t reset_end(std::vector<DirectionCode>& directions, EndId end) {
+int64_t reset_end(std::vector<DirectionCode>& directions, EndId end, Value number) {
   DirectionCode& sending = directions[end];
   DirectionCode& receiving = directions[peer_of(end)];
   receiving.strays_meet_responders_reset();  // While the peer is still rejoining.
-  sending.requester_resets();
+  sending.requester_resets(number & QueuePair::kConnectionMask);
   receiving.responder_resets();
   return sending.wake_self() | sending.wake_senders() | sending.wake_receivers() | receiving.wake_self() |
          receiving.wake_receivers();

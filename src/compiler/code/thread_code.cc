@@ -274,7 +274,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end)); }); }); break;
+      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end, at.value == kNone ? Value(0) : value(at.value))); }); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);

@@ -309,6 +309,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   layout.stale.lay_out((stale_requests + forestalled) * longest, packer, component);
   counter(layout.displaced, queue_pair.reuses && depth != 0 && plan.usage.resets_either_end(end) ? 1 : 0);
   counter(layout.rejoining, usage.resets() ? 1 : 0);
+  counter(layout.connection, std::max<int64_t>(last_connection(plan.program, end), 0));
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
   const uint32_t in_flight = depth + forestalled + (stale_requests + layout.copies.capacity() > 0 ? 1 : 0);
   layout.items.lay_out(in_flight * longest + placeable, packer, component);

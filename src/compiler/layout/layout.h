@@ -123,6 +123,7 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
 
   Column error;      // Of the requester.
   Column rejoining;  // Likewise, as in the reference checker's EndState.
+  Column connection;
   Column severed;
   Column displaced;
   Column precursor;

@@ -132,6 +132,8 @@ class Marking {
           load(at, at.code == Code::kRecv ? at.variable : kNone, cells_.notices(end), notices_[peer_of(end)]);
         }
         return;
+      case Code::kReset:
+        return at.value == kNone ? void() : take(at.value, shapes_.plain(at.value));
       case Code::kDeliver:
         return store_in_picked(at, at.value, [&](uint32_t stream) { return cells_.stream(stream); });
       case Code::kDate:
@@ -155,7 +157,6 @@ class Marking {
       case Code::kClose:
       case Code::kBeginSettle:
       case Code::kFinishSettle:
-      case Code::kReset:
       case Code::kBeginRevoke:
       case Code::kFinishRevoke:
       case Code::kFence:

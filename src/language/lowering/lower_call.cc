@@ -286,20 +286,23 @@ ExprId Lowering::step_on_end(Code code, const Node& call) {
   if (code == Code::kPoll) {
     return poll(call);
   }
-  expect_arguments(call, 1, 1);
+  expect_arguments(call, 1, code == Code::kReset ? 2 : 1);
+  const bool has_number = call.children.size() == 2;
+  const bool may_change = has_number && sets_variable(call.children[1]);
   Pick pick =
-      code == Code::kHasCompletion ? completions(call.children[0], false) : end(call.children[0], false);
+      code == Code::kHasCompletion ? completions(call.children[0], false) : end(call.children[0], may_change);
+  const ExprId number = has_number ? out_.keep(value(call.children[1]), false) : kNone;
   // On a loopback queue pair, threads post at the first end, so all arrives at the second.
   const bool loops_back =
       pick.completion_queue == kNone && builder_.program.queue_pair_of(pick.ids[0]).is_loopback();
   if (loops_back && code == Code::kReset) {
-    out_.emit({.code = code, .where = call.where, .pick = pick});
+    out_.emit({.code = code, .where = call.where, .value = number, .pick = pick});
   }
   if (loops_back && (needs(code, kOfArrivals) || code == Code::kBeginSettle || code == Code::kReset)) {
     std::ranges::transform(pick.ids, pick.ids.begin(), peer_of);
   }
   const uint32_t result = kInstructions[code].gives == InstructionRow::kNothing ? kNone : out_.temporary();
-  out_.emit({.code = code, .where = call.where, .variable = result, .pick = pick});
+  out_.emit({.code = code, .where = call.where, .variable = result, .value = number, .pick = pick});
   if (code == Code::kBeginSettle) {
     out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
   }

@@ -42,11 +42,27 @@ std::string_view unfit_for_ud(const Instruction& at) {
                                    : "";
 }
 
+bool is_on_pair(const Program& program, const Instruction& at, const QueuePair& pair) {
+  return is_on_end(at.code) &&
+         std::ranges::any_of(at.pick.ids, [&](EndId end) { return &program.queue_pair_of(end) == &pair; });
+}
+
+// A number stands for queue pair numbers, or first sequence numbers, that no earlier connection had.
+void check_named_connections(const Program& program, const QueuePair& pair) {
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (pair.reuses && at.code == Code::kReset && at.value != kNone && is_on_pair(program, at, pair)) {
+        refuse(at.where, "'{}' needs reuse = fresh for a 'reset' that names its connection", pair.name);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void check_transport(const Program& program, QueuePair& pair, Location where) {
   if (pair.transport == Transport::kRc) {
-    return;
+    return check_named_connections(program, pair);
   }
   if (!pair.has_pieces()) {
     refuse(where, "'{}' has transport = uc, but only rc, srd and ud are modelled", pair.name);
@@ -56,9 +72,7 @@ void check_transport(const Program& program, QueuePair& pair, Location where) {
   pair.any_arrival = true;
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
-      const bool uses = is_on_end(at.code) && std::ranges::any_of(at.pick.ids, [&](EndId end) {
-                          return &program.queue_pair_of(end) == &pair;
-                        });
+      const bool uses = is_on_pair(program, at, pair);
       const std::string_view why = !uses ? "" : pair.is_ud() ? unfit_for_ud(at) : unfit_for_srd(program, at);
       if (!why.empty()) {
         refuse(at.where, "'{}' has transport = {}, {}", pair.name, pair.is_ud() ? "ud" : "srd", why);

@@ -161,10 +161,17 @@ bool peer_is_gone(const State& state, EndId requester) {
          (state.ends[peer_of(requester)].error || end.severed || is_disconnected(state, requester));
 }
 
-void reset(Move& move, EndId end) {
+void reset(Move& move, EndId end, int64_t number) {
   reset_requester(move, end);
   reset_responder(move, end);
-  move.state.ends[end].rejoining = !std::exchange(move.state.ends[peer_of(end)].rejoining, false);
+  EndState& own = move.state.ends[end];
+  EndState& peer = move.state.ends[peer_of(end)];
+  own.rejoining = true;
+  own.connection = number & QueuePair::kConnectionMask;
+  if (peer.rejoining && peer.connection == own.connection) {
+    own.rejoining = peer.rejoining = false;
+    own.connection = peer.connection = 0;
+  }
 }
 
 uint32_t first_stale_accepted(const Program& program, const State& state, EndId requester, uint32_t index) {

@@ -145,7 +145,7 @@ void trim_settles(State& state);
 // Whether the peer serves nothing for this end now; and whether the end can time out without a fault.
 bool is_refused(const Program& program, const State& state, EndId requester);
 bool peer_is_gone(const State& state, EndId requester);
-void reset(Move& move, EndId end);
+void reset(Move& move, EndId end, int64_t number);
 // Accepting stale packet `index` takes those from here up to it. kNone if it cannot go first.
 uint32_t first_stale_accepted(const Program& program, const State& state, EndId requester, uint32_t index);
 Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);

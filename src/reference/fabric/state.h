@@ -184,6 +184,7 @@ struct EndAtRest {
   uint32_t abandoned = 0;    // So many of `unexecuted` were there when its peer went into error or was reset.
   bool displaced = false;    // A reset has left its peer ahead of it in their sequence numbers.
   bool rejoining = false;    // It has reset, and its peer has yet to.
+  uint32_t connection = 0;   // The number that its reset named. 0 unless it is rejoining.
   bool severed = false;      // Its peer has reset, and forgotten an atomic that a request still waits for.
   uint32_t answered = 0;     // So many of its oldest reads, atomics and flushes no longer hold up a fence.
   std::vector<Loan> loans;   // One for each place that is taken in the send queue, if the end lends.

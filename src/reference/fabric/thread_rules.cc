@@ -154,7 +154,7 @@ class ThreadRun {
       case Code::kQuiet: test_quiet(at); break;
       case Code::kClose: see_doorbells(move_, id); go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
-      case Code::kReset: see_doorbells(move_, id); drop_buffered_calls(move_, id); reset(move_, id); break;
+      case Code::kReset: see_doorbells(move_, id); drop_buffered_calls(move_, id); reset(move_, id, at.value == kNone ? 0 : value(at.value)); break;
       case Code::kBeginRevoke: begin_revoke(move_, at.number); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;

@@ -56,6 +56,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);
     words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
+    if (at.code == Code::kReset && at.value != kNone) {
+      words.detail = fmt::format(" for connection {}", fabric.operand(before, thread, at.value));
+    }
   } else if (is_on_region(at.code)) {
     words.action += " " + program.regions[at.number].name;
   } else if (at.code == Code::kPostRecv) {

@@ -58,10 +58,13 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
       watch_run(before, packet, event.request, index);
     }
   } else if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
+    const bool both = before.ends[step.actor].rejoining && before.ends[peer_of(step.actor)].rejoining;
     told_ = event.request;
     found_[Hazard::kStale] = {
-        index, fmt::format("{} timed out without any fault, because only one end of {} had been reset.",
-                           named(event.request), fabric_.program().queue_pair_of(step.actor).name)};
+        index, fmt::format("{} timed out without any fault, because {} of {} had been reset{}.",
+                           named(event.request), both ? "the ends" : "only one end",
+                           fabric_.program().queue_pair_of(step.actor).name,
+                           both ? " for different connections" : "")};
   } else if (step.kind == StepKind::kDeny) {
     watch_denial(before, event, index);
   } else if (step.kind == StepKind::kAcceptStale) {
