@@ -30,3 +30,8 @@ The second round has no dead values, since a copy brings a value back, and no pu
 - The native reset looked at `rejoining` after it had cleared it, and so called a ring `safe` that the literal rule left undecided. A test of each row of that list found it.
 - That row was also a false `safe` from before. If a responder takes a packet between its requester's reset and its own, the requester is ahead for good. Only the bit for strays noticed, so a wait for `quiet()` hid it.
 - With a full log, merged steps reach fewer states than literal ones: an eager post skips the expiry that would have made room. Both searches are then undecided, so the comparison holds only native code against merged steps there.
+
+## Named connections
+
+Resets were paired by their order. A client that rebuilt its end twice, and a server that answered both requests, thus ended disconnected, and the fix of `stale-handshake` had a false violation.
+`reset(q, N)` pairs them by a number, which is kept only while its end is disconnected. That fix is now `safe` in 67 states. Under `reuse = same` the number would have to travel with each stray, since a later connection can name it again. So it is refused there.

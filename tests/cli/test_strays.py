@@ -1,6 +1,6 @@
 """Under `reuse = same`, a variant is not `safe` where a request could run twice or get another's answer."""
 import pytest
-from cli_support import run_json
+from cli_support import LITMUS, run, run_json
 
 RING = """param WAITS = false; fabric { cpu = sc; }
     host tx { mem ready: bool; mem seen: bool; mem got: 0..1; mem sure: bool; }
@@ -116,3 +116,20 @@ def test_what_is_not_followed_is_never_safe(tmp_path, case):
         result, = run_json("check", tmp_path / "a.ring", *options, *engine, status=3)
         assert "after a reset of q" in result["reason"]
     run_json("check", tmp_path / "a.ring", *options, "-DWAITS=true", status=0)
+
+
+@pytest.mark.parametrize("name", ["copy-runs-after-reset", "copies-keep-their-order", "copy-with-an-old-key",
+                                  "old-acknowledgement-completes-a-write", "retries-outlast-the-strays"])
+def test_a_job_follows_strays_without_being_told(tmp_path, name):
+    text = (LITMUS / f"{name}.ring").read_text().replace(" fabric.copies.q=8", "")
+    (tmp_path / "a.ring").write_text(text.replace("expect with:", "expect:"))
+    run("test", tmp_path / "a.ring", status=0)
+
+
+@pytest.mark.parametrize("final, status", [("rx.x == 1", 0), ("rx.y == 0", 1)])
+def test_the_first_room_for_copies_decides_nothing(tmp_path, final, status):
+    """Only the copy of the last write shows."""
+    sender = "for (n in 1..20) { write(q, rx.x, 1); poll(q); } write(q, rx.y, 1); ask();"
+    (tmp_path / "a.ring").write_text(RING % (sender, "await (y == 1); y = 0;", final))
+    result, = run_json("check", tmp_path / "a.ring", "-Dfabric.unplaced=1", status=status)
+    assert result["raised"] == {"copies.q": 32}

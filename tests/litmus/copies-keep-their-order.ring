@@ -1,10 +1,10 @@
 // A responder takes copies in the order of their numbers, and skips none unless another packet has used that number.
-// expect: safe
-// expect with CLEARS=1: violation final
+// expect with fabric.copies.q=8: safe
+// expect with fabric.copies.q=8 CLEARS=1: violation final
 // The words of one write are still placed in any order.
-// expect with ONE_WRITE=1: violation assertion
-// expect with ONE_WRITE=1 fabric.placement=word: safe
-// expect with fabric.placement=any: violation assertion
+// expect with fabric.copies.q=8 ONE_WRITE=1: violation assertion
+// expect with fabric.copies.q=8 ONE_WRITE=1 fabric.placement=word: safe
+// expect with fabric.copies.q=8 fabric.placement=any: violation assertion
 param ONE_WRITE = 0;
 param CLEARS = 0;
 

@@ -1,10 +1,10 @@
 // A request may have been sent twice, though it has completed. Each reset of its responder lets it run once more.
-// expect: violation final
-// expect with MOST=2: safe
-// expect with MOST=2 RESETS=2: violation final
-// expect with MOST=3 RESETS=2: safe
-// expect with fabric.atomics=ordered: violation final
-// expect with fabric.reuse=fresh: safe
+// expect with fabric.copies.q=8: violation final
+// expect with fabric.copies.q=8 MOST=2: safe
+// expect with fabric.copies.q=8 MOST=2 RESETS=2: violation final
+// expect with fabric.copies.q=8 MOST=3 RESETS=2: safe
+// expect with fabric.copies.q=8 fabric.atomics=ordered: violation final
+// expect with fabric.copies.q=8 fabric.reuse=fresh: safe
 param MOST = 1;
 param RESETS = 1;
 

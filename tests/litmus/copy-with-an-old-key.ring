@@ -1,6 +1,6 @@
 // A revocation keeps a copy out of memory, but its denial fails the end that has just been reset.
-// expect: safe
-// expect with LOOKS=1: violation assertion
+// expect with fabric.copies.q=8: safe
+// expect with fabric.copies.q=8 LOOKS=1: violation assertion
 param LOOKS = 0;
 
 fabric { }

@@ -1,8 +1,7 @@
 // The acknowledgement of a write from before the reset has the number of the next write, which nobody has taken.
-// expect: violation assertion
-// expect with fabric.copies.q=2: violation assertion
-// expect with FIRST=0: safe
-// expect with fabric.reuse=fresh: safe
+// expect with fabric.copies.q=8: violation assertion
+// expect with fabric.copies.q=8 FIRST=0: safe
+// expect with fabric.copies.q=8 fabric.reuse=fresh: safe
 param FIRST = 1;
 
 fabric { }

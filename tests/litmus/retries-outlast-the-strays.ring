@@ -1,7 +1,7 @@
 // A copy can make the responder discard the new write, and an old acknowledgement can complete it. So the sender
 // believes only the receiver's own answer, and writes again whenever its timer runs out.
-// expect: safe
-// expect with RETRIES=0: violation stuck
+// expect with fabric.copies.q=8: safe
+// expect with fabric.copies.q=8 RETRIES=0: violation stuck
 param RETRIES = 1;
 
 fabric { cpu = sc; }
