@@ -239,15 +239,17 @@ std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
     return kind_of(bound.first) == kLateReceivesOfPair.name || kind_of(bound.first) == kCopiesOfPair.name;
   });
   if (adds_steps) return {};  // The round without them was safe, or had a hang that they may end.
-  return Progress{.build = now.build,
-                  .phase = Phase::kLastResort,
-                  .every_step = now.every_step,
-                  .too_large = {.cause = too_large.cause,
-                                .reason = fmt::format("{} with {}", too_large.reason,
-                                                      with_values_of("", now.room.raised)),
-                                .states = too_large.states,
-                                .depth = too_large.depth,
-                                .collision_probability = too_large.collision_probability}};
+  Progress last;
+  last.build = now.build;
+  last.phase = Phase::kLastResort;
+  last.every_step = now.every_step;
+  last.too_large = {
+      .cause = too_large.cause,
+      .reason = fmt::format("{} with {}", too_large.reason, with_values_of("", now.room.raised)),
+      .states = too_large.states,
+      .depth = too_large.depth,
+      .collision_probability = too_large.collision_probability};
+  return last;
 }
 
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
