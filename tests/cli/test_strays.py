@@ -97,7 +97,7 @@ LEFT_OUT = {
     "a copy has a later source": ("write_from(q, rx.x, got); got = 1; poll(q); wait(); ask();", []),
     "a refused notice has a copy": ("send(q, 0); poll(q); wait(); ask();", ["-Dfabric.rnr=fail"]),
     "the packets of two writes mix": ("write(q, rx.pair[0], {1, 1}); " + AGAIN + "write(q, rx.y, 1);", []),
-    "a forestalled write is lost": ("write(q, rx.x, 1); " + AGAIN + "write(q, rx.y, 1);", ["-Dfabric.loss=1"]),
+    "a forestalled word is lost": ("write(q, rx.x, 1); " + AGAIN + "write(q, rx.y, 1);", ["-Dfabric.loss=1"]),
     "a forestalled notice is refused": ("write(q, rx.x, 1); " + AGAIN + "send(q, 0);", []),
     "the requester is left ahead": ("reset(q); write(q, rx.x, 1); poll(q); wait(); ask();", []),
     "so it is once the strays are gone": ("reset(q); write(q, rx.x, 1); await (quiet()); wait(); ask();", []),

@@ -194,7 +194,7 @@ constexpr StepRow step_row(StepKind kind) {
         .words = {Access::kSource, 0}, .enables = of(kTransmit), .disables = of(),
         .told_of_word = "reads the source {word}| = {value} ({request} on {qp})"};
     case kTransmit: return {.name = "transmit", .grain = StepRow::kOnlyLiteral, .subject = kNextToSend, .words = kNoWords,
-        .enables = of(kFetch, kAccept, kOvertake, kAnswer, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
+        .enables = of(kFetch, kAccept, kOvertake, kAnswer, kAcknowledge, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
         .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
