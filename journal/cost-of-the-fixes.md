@@ -90,3 +90,27 @@ No fix was switched off to test these. They are what each fix's own entry predic
 
 `fixed/store/13-rolling-upgrade-fails-valid-job` and `move-during-upgrade` replace coordinators of 0.3.0 one at a time, which 0.5.0 no longer supports. Both are moved to 0.4.0, by naming that release as the old one,
 and then say "gone". The first one's trigger, a variant that only the newer release accepts, is not certain to be met there.
+
+## The second round of fixes
+
+`bench/cpu --seconds 90 --memory 3G` took the 42 jobs of the three `middling.json` files, the held-out ones among them, on 32 idle cores. The commits alternated, three runs each.
+58506928 has the order of errors, aborts with goals, shortest hangs, late `OK`s, buffered calls, doorbell counts and visible sizes. It lacks the testers' fixes, the strays and the larger limits.
+
+| commit | processor seconds | wrong | stopped at 90 s |
+|---|---|---|---|
+| b8d78e18 | 506, 544, 600 | 0 | 2 |
+| 58506928 | 571, 579, 573 | 0 | 2 |
+
+The sum is 5% higher, which is inside the first commit's range. These jobs were slower in every run:
+
+| job | before, s | after, s | states |
+|---|---|---|---|
+| `mpsc-tickets`, the smaller safe one | 2.5 to 3.0 | 4.5 | the same |
+| `mpsc-tickets`, the larger | 6.4 to 8.3 | 9.7 to 10.3 | the same |
+| `srd-reorder`, one fault | 8.7 to 11.1 | 11.3 to 11.8 | the same |
+| `rsocket-credits` | 4.2 to 5.0 | 5.6 to 6.0 | the same |
+
+The walk that [shortest hangs](bugs/verdicts-29-hang-trace-not-minimal.md) need is the likely cause where the states are the same. A search that can only prove `safe` would not need it.
+
+`cursor-rewind` with a death and `nccl-port-failover` were stopped on both commits, so their verdicts were not checked. The first had 22,000 to 27,000 states in its current search, against 181,000 to 332,000 before.
+It now starts again for late receives, but whether that explains it is not known.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 336 entries: 294 fixed, 25 partly fixed, 17 open.
+Of 353 entries: 315 fixed, 25 partly fixed, 13 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -47,7 +47,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-26](verdicts-26-small-any-called-too-large.md) | An `any` of three values was called too large | fixed | yes |
 | [verdicts-27](verdicts-27-replay-aborts-beside-limit.md) | A replay aborted if some other step would pass a limit | fixed | yes |
 | [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | yes |
-| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | partly fixed | yes |
+| [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | fixed | yes |
 | [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | by its script and random variants |
 | [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
@@ -364,7 +364,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [reports](reports-page-of-a-packed-trace.md) | The page of a packed trace drew an empty diagram | fixed |
 | [service](service-new-unready-coordinator-answers-void-token.md) | A coordinator that was not ready served `/cluster` and `/metrics` to a void token | fixed |
 | [store](store-new-early-etcd-accepted.md) | Any etcd 3.4 was accepted | fixed |
-| [store](store-new-old-disk-outranks-later-ones.md) | An old disk that has served outranks later disks that are put back beside it | open |
+| [store](store-new-old-disk-outranks-later-ones.md) | An old disk that has served outranks later disks that are put back beside it | fixed | yes |
 | [store](store-new-old-disks-after-a-founding.md) | The disks of an earlier cluster served in silence after a founding | fixed |
 | [store](store-new-restore-cuts-log-at-damaged-key.md) | A restore cut the job log at an entry whose key was damaged | fixed |
 | [verdicts](verdicts-adapter-outlives-close.md) | An end in error read no source and landed no result | fixed |
@@ -372,23 +372,40 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-close-passes-earlier-store.md) | A `close` could pass its thread's earlier stores | fixed |
 | [verdicts](verdicts-dead-lane-beside-a-live-one.md) | A ring that was dead on every schedule was `safe` beside a live one | fixed |
 | [verdicts](verdicts-default-bounds-decide.md) | Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal` | fixed |
-| [verdicts](verdicts-endless-bound-makes-a-hang.md) | An endless bound made a hang that 45 places end | partly fixed |
+| [verdicts](verdicts-endless-bound-makes-a-hang.md) | An endless bound made a hang that 45 places end | fixed | yes |
 | [verdicts](verdicts-error-completions-at-once.md) | All error completions came with the error | fixed |
 | [verdicts](verdicts-forms-miss-failed-results.md) | A form did not count a result that can land after a `close` | fixed |
-| [verdicts](verdicts-last-error-is-not-always-the-cause.md) | The last error that a thread saw is not always why it gives up | open |
-| [verdicts](verdicts-new-dependent-test-is-early.md) | Under `cpu = arm`, a test can pass the load that picks its queue pair | open |
+| [verdicts](verdicts-last-error-is-not-always-the-cause.md) | The last error that a thread saw is not always why it gives up | fixed | yes |
+| [verdicts](verdicts-new-dependent-test-is-early.md) | Under `cpu = arm`, a test can pass the load that picks its queue pair | fixed | yes |
 | [verdicts](verdicts-new-old-answers-across-a-lock.md) | Under `cpu = arm`, a test behind a lock gave wrong answers both ways | fixed |
 | [verdicts](verdicts-new-picked-value-loses-its-dependency.md) | Under `cpu = arm`, `min`, `max` and a `?:` between records passed on no dependency | fixed |
-| [verdicts](verdicts-ok-after-a-close.md) | No request gets its `OK` after a `close` | open |
+| [verdicts](verdicts-ok-after-a-close.md) | No request gets its `OK` after a `close` | fixed | yes |
 | [verdicts](verdicts-old-fault-excuses-broken-standby.md) | A failover that could never work was `safe` | fixed |
-| [verdicts](verdicts-old-packet-shows-a-doorbell.md) | On EFA, a packet from before a receive shows that receive's doorbell | open |
+| [verdicts](verdicts-old-packet-shows-a-doorbell.md) | On EFA, a packet from before a receive shows that receive's doorbell | fixed | yes |
 | [verdicts](verdicts-poll-passes-late-receive.md) | A `poll` or `recv` could pass its thread's late `post_recv` | fixed |
-| [verdicts](verdicts-poll-passes-plain-store.md) | A `poll` or `recv` can pass its thread's plain stores | open |
+| [verdicts](verdicts-poll-passes-plain-store.md) | A `poll` or `recv` could pass its thread's plain stores | fixed | yes |
 | [verdicts](verdicts-pools-room-gives-its-peer-receives.md) | Room for a pool's notices gave its peer more receives | fixed |
 | [verdicts](verdicts-recv-behind-a-receive-is-a-fence.md) | A `recv` behind a `post_recv` was a full fence | fixed |
 | [verdicts](verdicts-refused-send-arrives.md) | `RNR_EXC` proved that nothing had arrived | fixed |
 | [verdicts](verdicts-routine-error-spoils-an-excuse.md) | A peer's routine error made a violation of an `abort` after a real fault | fixed |
-| [verdicts](verdicts-stated-depth-hides-stale-requests.md) | A stated `depth` hid a violation behind endless stale requests | partly fixed |
+| [verdicts](verdicts-stated-depth-hides-stale-requests.md) | A stated `depth` hid a violation behind endless stale requests | fixed | yes |
 | [verdicts](verdicts-live-ring-may-abort-beside-a-dead-one.md) | A dead ring was `safe` while a live one was free to `abort` | fixed |
-| [verdicts](verdicts-abort-hides-a-dead-lane-of-its-thread.md) | A thread that is free to `abort` hides a dead lane of its own | open |
-| [verdicts](verdicts-idle-arm-makes-the-peer-stuck.md) | An event loop that may idle before its `abort` leaves its peer `stuck` | open |
+| [verdicts](verdicts-abort-hides-a-dead-lane-of-its-thread.md) | A thread that was free to `abort` hid a dead lane of its own | fixed | yes |
+| [verdicts](verdicts-idle-arm-makes-the-peer-stuck.md) | An event loop that may idle before its `abort` left its peer `stuck` | fixed | yes |
+| [jobs](jobs-gaps-in-limits-and-ladders.md) | Four gaps in limits on time and ladders | fixed |
+| [reports](reports-new-old-trace-meets-dated-answers.md) | A trace of 0.4.0 with a dependent test does not replay | fixed |
+| [store](store-new-long-revocation-empties-bookmarks.md) | A revoked name with many ids left the bookmarks without any revocation | fixed |
+| [store](store-new-lost-disk-is-given-up-untold.md) | Jobs on a damaged disk, or on one from before a restore, were given up untold | fixed |
+| [store](store-new-restore-forgets-a-revoked-worker.md) | A restore or a lost entry forgot that a worker was revoked | fixed |
+| [verdicts](verdicts-drained-srd-end-makes-no-ok.md) | A closed `srd` end that is `drained` makes no `OK` | open |
+| [verdicts](verdicts-late-receive-stays-unseen.md) | A job did not search a late receive that only EFA's doorbell could miss | fixed |
+| [verdicts](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md) | Beside a live lane, the code decides whether an `abort` ends a dead lane's work | open |
+| [verdicts](verdicts-new-drain-is-taken-for-work.md) | The marker of a drain is taken for new work | partly fixed |
+| [verdicts](verdicts-new-early-tests-repeat-for-ever.md) | Under `cpu = arm`, a thread can take its early tests for ever | fixed |
+| [verdicts](verdicts-new-endless-old-values-have-no-budget.md) | Old values that pile up for ever get a search without a budget | fixed |
+| [verdicts](verdicts-new-hang-beside-a-heartbeat-rests-on-order.md) | A hang beside an endless heartbeat is undecided if it rests on order | open |
+| [verdicts](verdicts-new-refused-retries-excuse-a-timer.md) | An `srd` standby that refuses every try excuses a timer | partly fixed |
+| [verdicts](verdicts-new-timer-is-blamed-for-another-channel.md) | A timer is blamed for an error on another channel | partly fixed |
+| [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | open |
+| [verdicts](verdicts-nothing-passed-a-recv.md) | Nothing passed a `recv` that followed no store | fixed |
+| [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | fixed |
