@@ -379,6 +379,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
   }
   const bool is_safe = verdict.is(Verdict::kSafe);
+  if (is_safe && next.room.skipped.empty()) next.room.mixes.drop_fixed(open.waiting);
   if (open.empty() ? is_safe && !next.room.mixes.due.empty() : is_safe || cause == Cause::kNoProof) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
     if (next.phase == Phase::kLastResort || !next.room.raise_after_round(due_, is_safe, open, errands))

@@ -53,7 +53,7 @@ class JobPlan {
   JobPlan after(const NextSearch& next) const;
 
   const Search& due() const { return due_; }
-  // Which search that is and why, as "part 2 of 3, since parts that share nothing are proved one by one".
+  // Which search that is and why, as "part 2 of 3, since independent parts are proved one by one".
   std::string purpose() const;
   bool has_random_runs() const { return due_.aim == Search::Aim::kDecide && !options_.exhaustive; }
 

@@ -24,8 +24,8 @@ void ask_if_endless(Room& room, const Search& search, const std::string& bound, 
     answers[bound] = errands.is_endless(search.written->variant, bound);
 }
 
-// Where only a violation is sought they keep in step, so that each size is tried that one line in `fabric {
-// }` could give them.
+// Where only a violation is sought they keep in step, so that each size is tried that one `fabric` setting
+// could give them.
 std::optional<Bounds> with_visible_at(const Search& search, Bounds raised, uint32_t size) {
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
     if (bound.is_visible && bound.value < size) raised[bound.name] = std::max(raised[bound.name], size);

@@ -17,8 +17,7 @@ std::string why_runs_are_left_out(const Program& program, const std::vector<bool
   return fmt::format(
       "no violation was found, but after a reset of {} a request can run twice or get another's answer "
       "in more ways than the model can try; use `reuse = fresh`, or let both ends wait for `drained` before "
-      "either "
-      "resets, and post only once both have",
+      "either resets, and post only once both have",
       first_with_stray(program, reached)->name);
 }
 

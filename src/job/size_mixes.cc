@@ -1,7 +1,5 @@
 #include "job/size_mixes.h"
 
-#include <algorithm>
-
 namespace ringcheck {
 namespace {
 
@@ -10,9 +8,12 @@ constexpr uint32_t kMostMixes = 1U << kMostFullAtOnce;
 
 }  // namespace
 
+void SizeMixes::drop_fixed(Bounds& full) const {
+  for (const std::string& name : now.fixed) full.erase(name);
+}
+
 bool SizeMixes::follow(const Bounds& full) {
   for (const auto& [name, size] : full) {
-    if (std::ranges::count(now.fixed, name) != 0) continue;
     due.emplace_back(now).sizes[name] = size + 1;
     now.fixed.push_back(name);
     ++listed;

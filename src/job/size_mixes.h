@@ -23,9 +23,11 @@ struct SizeMixes {
   std::vector<Mix> due;  // The smallest first.
   uint32_t listed = 1;
 
-  // Lists the successors of a search that found these full. False if the mixes are then too many.
+  // Of the queues that a safe search found full, leaves those that this mix must follow up.
+  void drop_fixed(Bounds& full) const;
+  // Lists a successor for each of those. False if the mixes are then too many.
   bool follow(const Bounds& full);
-  // Puts the sizes of the next mix in the place of this one's.
+  // Puts the sizes of the next mix in the place of this one's. One must be due.
   void move_on(Bounds& raised);
 };
 

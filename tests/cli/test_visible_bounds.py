@@ -100,6 +100,19 @@ def test_a_queue_that_fills_only_beside_a_larger_one_is_tried_from_4(tmp_path):
     assert check(tmp_path, BATCH % second, status=1)["raised"] == {"posts.link[0]": 7}
 
 
+@pytest.mark.parametrize("fails_at, status", [(2, 0), (1, 1)])
+def test_a_queue_that_fills_only_beside_a_full_one_is_decided(tmp_path, fails_at, status):
+    """The last mix finds only the first queue full, which an earlier mix has given more room."""
+    text = """fabric { } host tx { } host rx { mem x: bool; } qp link[2]: tx <-> rx;
+        process p on tx {
+          for (i in 0..1) {
+            for (n in 1..4) { write(link[i], rx.x, true); }
+            if (has_room(link[i])) { assert(i != %d); break; }
+          }
+        }"""
+    assert check(tmp_path, text % fails_at, status=status)["raised"] == {"posts.link[1]": 5}
+
+
 def test_what_only_a_smaller_mix_reaches_is_covered(tmp_path):
     text = TWO_BATCHES % "if (posted[0] == 5 && posted[1] == 4) { short = true; }"
     result = check(tmp_path, text, status=0)
