@@ -97,6 +97,8 @@ LEFT_OUT = {
     "a copy has a later source": ("write_from(q, rx.x, got); got = 1; poll(q); wait(); ask();", []),
     "a refused notice has a copy": ("send(q, 0); poll(q); wait(); ask();", ["-Dfabric.rnr=fail"]),
     "the packets of two writes mix": ("write(q, rx.pair[0], {1, 1}); " + AGAIN + "write(q, rx.y, 1);", []),
+    "they mix once the strays are gone": (
+        "write(q, rx.x, 1); " + AGAIN + "await (quiet()); write(q, rx.pair[0], {1, 1});", []),
     "a forestalled word is lost": ("write(q, rx.x, 1); " + AGAIN + "write(q, rx.y, 1);", ["-Dfabric.loss=1"]),
     "a forestalled notice is refused": ("write(q, rx.x, 1); " + AGAIN + "send(q, 0);", []),
     "the requester is left ahead": ("reset(q); write(q, rx.x, 1); poll(q); wait(); ask();", []),
@@ -133,3 +135,15 @@ def test_the_first_room_for_copies_decides_nothing(tmp_path, final, status):
     (tmp_path / "a.ring").write_text(RING % (sender, "await (y == 1); y = 0;", final))
     result, = run_json("check", tmp_path / "a.ring", "-Dfabric.unplaced=1", status=status)
     assert result["raised"] == {"copies.q": 32}
+
+
+@pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
+@pytest.mark.parametrize("poll", ["poll(q);", ""], ids=["copy", "stale packet"])
+def test_a_responder_that_resets_twice_can_still_lose_a_write(tmp_path, engine, poll):
+    """The old write can use the new one's number after the second reset."""
+    sender = (f"write(q, rx.x, 1); {poll} wait(); reset(q); ask(); await (ready); "
+              "write(q, rx.y, 1); sure = poll(q) == OK;")
+    (tmp_path / "a.ring").write_text(RING % (sender, "await (asked); reset(q);", "!tx.sure || rx.y == 1"))
+    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
+    assert "after a reset of q" in result["reason"]
+    run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)

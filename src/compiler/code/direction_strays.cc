@@ -16,7 +16,7 @@ void DirectionCode::leave_out_if(Value condition, Points::Queue why) const {
 
 void DirectionCode::note_post() const {
   state_.has_strays.set(code_, 1);
-  const Value can_mix = strays().are_long && (has_old_answers() || stale());
+  const Value can_mix = strays().are_long && (has_old_answers() || stale() || displaced());
   leave_out_if(can_mix || (!strays().are_plain && has_old_answers()), Points::kStray);
 }
 
@@ -92,6 +92,8 @@ void DirectionCode::strays_meet_responders_reset() const {
   const Value copies_differ = !strays().are_exact && has_strays();
   const Value is_answered_twice = !strays().are_plain && has_requests();
   leave_out_if(copies_differ || is_answered_twice || state_.forestalled.get(code_), Points::kStray);
+  const Value has_older_packets = has_old_answers() || stale();
+  leave_out_if(has_older_packets && !state_.rejoining.get(code_) && !error(), Points::kStray);
   leave_out_if(state_.has_more_copies.get(code_), Points::kCopies);
   state_.has_more_copies.set(code_, 0);
 }
