@@ -6,6 +6,7 @@
 
 #include "language/evaluate.h"
 #include "language/passes/passes.h"
+#include "language/passes/solo_graph.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
@@ -201,26 +202,6 @@ std::set<Pc> work_that_needs(const Thread& thread, const std::vector<EndId>& end
   return work;
 }
 
-// Whether the `poll` or `failed` at `look` belongs to some work that needs its ends. It does if good news
-// leads straight to that work. A `poll` also does if the thread notes the news, or if the request can be the
-// work's.
-bool is_part_of_work(const Thread& thread, Pc look, Pc if_ok) {
-  const std::vector<EndId>& ends = thread.code[look].pick.ids;
-  const std::set<Pc> work = work_that_needs(thread, ends);
-  const auto chooses = [](const Instruction& at) { return at.code == Code::kChoose; };
-  if (leads_to(thread, if_ok, [&](Pc pc) { return work.contains(pc); }, chooses)) return true;
-  if (work.empty() || thread.code[look].code != Code::kPoll) return false;
-  const auto takes_note = [&](Pc pc) {
-    const Instruction& at = thread.code[pc];
-    return at.code == Code::kStore ||
-           (at.code == Code::kAssign && !thread.variables[at.variable].name.empty());
-  };
-  const auto posts = [&](const Instruction& at) { return at.code == Code::kPost && is_on_all(at, ends); };
-  return leads_to(thread, if_ok, takes_note, chooses) || std::ranges::any_of(work, [&](Pc done) {
-           return leads_to(thread, done, [&](Pc pc) { return pc == look; }, posts);
-         });
-}
-
 struct Fork {
   Pc if_ok = kNone;
   Pc otherwise = kNone;
@@ -248,8 +229,109 @@ std::optional<Fork> test_of_status(const Program& program, const Thread& thread,
   return *holds != 0 ? Fork{at->next, at->other} : Fork{at->other, at->next};
 }
 
-// By instruction: the thread can come to it, other than by winding down after a failed request of its work.
+// A `poll` or `failed` whose status is tested at once, and the work that needs its ends.
+struct Attempt {
+  Pc look = kNone;
+  Fork fork;
+  std::set<Pc> work;
+
+  bool succeeds(const SoloGraph::Edge& edge) const { return edge.pc == look && !edge.fails; }
+  std::vector<bool> can_work(const SoloGraph& graph, const SoloGraph::EdgeTest& is_barred) const {
+    return graph.can_reach([&](const auto& edge) { return work.contains(edge.pc); }, is_barred);
+  }
+};
+
+// Whether an `OK` leaves each goal of the work within reach, whatever the thread's variables hold there.
+bool success_would_serve(const Thread& thread, const SoloGraph& graph, const Attempt& attempt) {
+  return std::ranges::all_of(attempt.work, [&](Pc done) {
+    const auto serves = [&](const SoloGraph::Edge& edge) {
+      return attempt.work.contains(edge.pc) && thread.code[edge.pc].number == thread.code[done].number;
+    };
+    const std::vector<bool> can_serve = graph.can_reach(serves, [](const auto&) { return false; });
+    return std::ranges::all_of(
+        graph.edges(), [&](const auto& edge) { return !attempt.succeeds(edge) || can_serve[edge.to]; });
+  });
+}
+
+// If it can, an `abort` behind its failure is still a choice.
+bool can_fail_for_ever(const SoloGraph& graph, const Attempt& attempt) {
+  std::set<uint32_t> after_failure;
+  for (const SoloGraph::Edge& edge : graph.edges()) {
+    if (edge.pc == attempt.look && edge.fails) after_failure.insert(edge.to);
+  }
+  while (!after_failure.empty()) {
+    const std::vector<bool> fails_again = graph.can_reach(
+        [&](const auto& edge) { return edge.pc == attempt.look && after_failure.contains(edge.to); },
+        [&](const auto& edge) { return attempt.succeeds(edge); });
+    if (std::erase_if(after_failure, [&](uint32_t state) { return !fails_again[state]; }) == 0) return true;
+  }
+  return false;
+}
+
+// Whether the work follows in the same turn, or the request that is polled can be the work's own.
+bool is_part_of_work(const Thread& thread, const Attempt& attempt) {
+  const Instruction& look = thread.code[attempt.look];
+  const auto chooses = [](const Instruction& at) { return at.code == Code::kChoose; };
+  const auto posts = [&](const Instruction& at) {
+    return at.code == Code::kPost && is_on_all(at, look.pick.ids);
+  };
+  return leads_to(
+             thread, attempt.fork.if_ok, [&](Pc pc) { return attempt.work.contains(pc); }, chooses) ||
+         (look.code == Code::kPoll && std::ranges::any_of(attempt.work, [&](Pc done) {
+            return leads_to(thread, done, [&](Pc pc) { return pc == attempt.look; }, posts);
+          }));
+}
+
+// Whether, at some turn, the thread could go on with other work, but needs one of `probes` to succeed for
+// this.
+bool revives_work(const Thread& thread, const SoloGraph& graph, const Attempt& attempt,
+                  const std::vector<Attempt>& probes) {
+  const auto probe_succeeds = [&](const SoloGraph::Edge& edge) {
+    return std::ranges::any_of(
+        probes, [&](const Attempt& probe) { return probe.succeeds(edge) && probe.work == attempt.work; });
+  };
+  const std::vector<bool> with = attempt.can_work(graph, [](const auto&) { return false; });
+  const std::vector<bool> without = attempt.can_work(graph, probe_succeeds);
+  const std::vector<bool> goes_on = graph.can_reach(
+      [&](const auto& edge) { return thread.code[edge.pc].code == Code::kProgress; }, probe_succeeds);
+  return std::ranges::any_of(graph.edges(), [&](const auto& edge) {
+    return thread.code[edge.pc].code == Code::kChoose && goes_on[edge.from] && with[edge.from] &&
+           !without[edge.from];
+  });
+}
+
+// The looks that decide between some work and giving it up.
+std::map<Pc, Fork> decisive_attempts(const Program& program, const Thread& thread) {
+  std::vector<Attempt> attempts;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (at.code != Code::kPoll && at.code != Code::kFailed) continue;
+    if (const auto fork = test_of_status(program, thread, at))
+      attempts.push_back({.look = pc, .fork = *fork, .work = work_that_needs(thread, at.pick.ids)});
+  }
+  std::erase_if(attempts, [](const Attempt& attempt) { return attempt.work.empty(); });
+  if (attempts.empty()) return {};
+  const SoloGraph graph(program, thread);
+  std::map<Pc, Fork> decisive;
+  std::vector<Attempt> probes;
+  for (const Attempt& attempt : attempts) {
+    if (!success_would_serve(thread, graph, attempt)) continue;
+    if (!winds_down(program, thread, attempt.fork.otherwise) && can_fail_for_ever(graph, attempt)) continue;
+    if (is_part_of_work(thread, attempt)) {
+      decisive[attempt.look] = attempt.fork;
+    } else if (thread.code[attempt.look].code == Code::kPoll) {
+      probes.push_back(attempt);
+    }
+  }
+  for (const Attempt& probe : probes) {
+    if (revives_work(thread, graph, probe, probes)) decisive[probe.look] = probe.fork;
+  }
+  return decisive;
+}
+
+// By instruction: the thread can come to it, other than by giving up straight after such an attempt.
 std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
+  const std::map<Pc, Fork> attempts = decisive_attempts(program, thread);
   std::vector<bool> reached(thread.code.size());
   for (std::vector<Pc> starts = {0}; !starts.empty();) {
     const Pc start = starts.back();
@@ -257,13 +339,16 @@ std::vector<bool> reached_unless_work_fails(const Program& program, const Thread
     walk(thread, start, [&](Pc pc) {
       if (reached[pc]) return false;
       reached[pc] = true;
-      const Instruction& at = thread.code[pc];
-      const auto fork = at.code == Code::kPoll || at.code == Code::kFailed
-                            ? test_of_status(program, thread, at)
-                            : std::nullopt;
-      if (!fork || !winds_down(program, thread, fork->otherwise) || !is_part_of_work(thread, pc, fork->if_ok))
-        return true;
-      starts.push_back(fork->if_ok);
+      const auto attempt = attempts.find(pc);
+      if (attempt == attempts.end()) return true;
+      starts.push_back(attempt->second.if_ok);
+      walk(thread, attempt->second.otherwise, [&](Pc later) {
+        if (thread.code[later].code != Code::kProgress && thread.code[later].code != Code::kChoose &&
+            !may_be_kept(program, thread.code[later]))
+          return true;
+        if (!winds_down(program, thread, later)) starts.push_back(later);
+        return false;
+      });
       return false;
     });
   }
