@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "base/error.h"
 #include "language/length/length.h"
 #include "merge/hang_graph.h"
 #include "reference/fabric/sample_steps.h"
@@ -122,6 +123,16 @@ bool some_run_fills(const Fabric& fabric, const State& start, const DefaultBound
   return false;
 }
 
+// The receives of one adapter's ends have a limit together.
+bool is_within_limits(const Program& written, const Bounds& room) {
+  try {
+    with_bounds(written, room);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 bool is_endless(const Program& written, const std::string& name) {
@@ -146,7 +157,7 @@ bool is_endless(const Program& written, const std::string& name) {
     most[bound.name] = most_of(bound.name, bound.value);
     if (!bound.is_visible || bound.name == name) unseen[bound.name] = most[bound.name];
   }
-  return fills_with(most) || (unseen != most && fills_with(unseen));
+  return (unseen != most && is_within_limits(written, most) && fills_with(most)) || fills_with(unseen);
 }
 
 }  // namespace ringcheck

@@ -77,6 +77,18 @@ def test_each_number_of_receives_is_tried_where_a_notice_is_refused(tmp_path):
     assert check(tmp_path, text, status=1)["raised"]["notices.link"] == 6
 
 
+def test_the_other_ends_of_an_adapter_make_no_receives_endless(tmp_path):
+    text = """fabric { } host tx { } host rx { }
+        qp link[5]: tx <-> rx { transport = srd; } qp other: tx <-> rx { path = 1; }
+        process p on tx {
+          for (i in 1..4) { send(link[i], 0); poll(link[i]); }
+          for (n in 1..8) { send(link[0], 0); poll(link[0]); }
+          send(other, 0);
+        }
+        process c on rx { recv(other); for (i in 0..4) { recv(link[i]); } }"""
+    assert check(tmp_path, text, status=0)["raised"]["notices.link[0]"] == 8
+
+
 TWO_BATCHES = """fabric { } host tx { mem short: bool; } host rx { mem x: bool; } qp link[2]: tx <-> rx;
     cover "a short batch": tx.short;
     process p on tx {
