@@ -203,6 +203,12 @@ std::vector<DefaultBound> waiting_in_hang(const Program& written, const Program&
   return bounds;
 }
 
+// A `stores` that rose only a little gives calls a choice that they lack with more room.
+bool has_same_steps(const Program& one, const Program& other) {
+  const auto length = [](const Thread& thread) { return thread.code.size(); };
+  return std::ranges::equal(one.threads, other.threads, {}, length, length);
+}
+
 // Gives the hang more room for as long as a step waits in it. That is far cheaper than to search again.
 Needs needs_of_hang(const Program& written, const Program& searched, const Trace& trace) {
   std::optional<Outlook> known;
@@ -215,7 +221,9 @@ Needs needs_of_hang(const Program& written, const Program& searched, const Trace
   Bounds raised;
   Needs needs;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
-    const HangSight sight(with_bounds(searched, raised), trace);
+    const Program roomier = with_bounds(searched, raised);
+    if (!has_same_steps(searched, roomier)) break;
+    const HangSight sight(roomier, trace);
     const ProgressSearch::Answer way = raised.empty() ? ProgressSearch::kImpossible : sight.way_out();
     if (way == ProgressSearch::kPossible) return needs;
     if (way == ProgressSearch::kUndecided) break;
