@@ -13,7 +13,7 @@ An end in error acknowledged nothing, which was a [false `safe`](bugs/verdicts-o
 Under `landing = ordered` an acknowledgement lands the result, so that setting no longer keeps a result from landing on a closed end.
 
 `srd` has no order, and we have no source on how EFA closes an end. So its rule is the widest: a request can be acknowledged for as long as it can fetch and return.
-That ends when the end is `drained`, which is [narrower than on RC](bugs/verdicts-drained-srd-end-makes-no-ok.md).
+As on RC, what was served can still succeed [once the end is `drained`](bugs/verdicts-drained-srd-end-makes-no-ok.md).
 
 A dead adapter still makes no `OK`, and `Assumes` says so where a test could tell.
 

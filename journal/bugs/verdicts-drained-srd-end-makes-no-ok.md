@@ -1,16 +1,21 @@
 # A closed `srd` end that is `drained` makes no `OK`
 
-State: open
+State: fixed
 
-Left by the rule for [late successes](../late-successes.md). Found missing from `Assumes` by a tester (a model).
+Left by the rule for [late successes](../late-successes.md). Found by a tester (a model).
 
-**How it shows.** A thread closes an `srd` end, waits for `drained`, finds no completion, and takes it that each request will fail, or that no read will land. That is `safe`, though on RC it is a violation.
-We have no source on what EFA does.
+**How it showed.** A thread closes an `srd` end, waits for `drained`, finds no completion, and takes it that each request will fail, or that no read will land. That was `safe`, though on RC it is a violation.
+`drained` is defined by what the end has sent, and says nothing of answers, so it allows the run. We have no source on what EFA does.
 
-**Cause.** `drained` waits until no piece is left, and a request needs its pieces to land or succeed.
+**Cause.** `drained` waited until no piece was left, and a request needs its pieces to land or succeed.
 
-**Why it is open.** It is not enough that `drained` overlooks finished pieces: an accepted word can still repeat, and all pieces vanish together. Vanishing must keep what was served, in both engines.
+**Fix.** A closed end's pieces vanish in two steps. After the first, none is fetched or reaches the responder, and none holds up `drained`. The second removes them, as before.
+Only `drained` can tell the two apart, so a variant without it takes both at once, and has the states that it had.
 
-**What to do.** Look at each completion's status, and leave a read's words alone until then. `Assumes` names the rule where it applies.
+| option | outcome |
+|---|---|
+| Let `drained` overlook finished pieces. | Rejected. An accepted word can still repeat, and a served request would vanish with an unserved one. |
+| Remove only the pieces that were not served. | Not built. Requests own their pieces by position, so it needs a stage for lost ones. |
+| One bit for the end. | Kept. |
 
-**Expected to fail.** `test_a_closed_srd_end_can_still_succeed_once_it_is_drained` in tests/known_issues.
+**Tests.** `drained-end-still-succeeds.ring`, and a theme of `scripts/compare --failures` from seed 527 on.

@@ -196,13 +196,6 @@ class ModelLimits {
            "with `transport = srd`, no copy of a refused notice arrives");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) { return pair.is_srd() && looks(end); }),
            "with `transport = srd`, `failed` shows a time-out no sooner than its completion");
-    add_if(fails([](const EndUsage& end, const QueuePair& pair) {
-             return pair.is_srd() && !end.posts.empty() &&
-                    !end.threads(&EndUse::enables, of(Condition::kInError)).empty() &&
-                    !end.threads(&EndUse::tests, of(Condition::kIsDrained)).empty();
-           }),
-           "with `transport = srd`, a closed end that is `drained` lands no result and makes no `OK` "
-           "completion");
   }
 
   const Program& program_;

@@ -66,13 +66,3 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
-
-
-@known_bug("verdicts-drained-srd-end-makes-no-ok")
-def test_a_closed_srd_end_can_still_succeed_once_it_is_drained(tmp_path):
-    text = """fabric { } host a { } host b { mem x: bool; } qp q: a <-> b { transport = %s; }
-        process p on a {
-          write(q, b.x, true); close(q); await (drained(q));
-          if (!has_completion(q)) { assert(poll(q) != OK); } }"""
-    assert check(tmp_path, text % "rc")["verdict"] == "violation"
-    expect(check(tmp_path, text % "srd")["verdict"], right="violation", known="safe")

@@ -106,6 +106,13 @@ FailureTheme theme_of_closed_srd(const Texts& targets) {
           targets};
 }
 
+FailureTheme theme_of_drained_srd(const Texts& targets) {
+  FailureTheme theme = theme_of_closed_srd(targets);
+  theme.posts.insert(theme.posts.end(), {"write(q, b.x, 2);", "write_from(q, b.y, buf[1]);"});
+  theme.errors = {"close(q); await (drained(q));", "close(q); note(drained(q));"};
+  return theme;
+}
+
 FailureTheme theme_of_revoked_keys(const Texts& reuses) {
   return {{"", "placement = any;", "reuse = fresh;"},
           {"write_from(q, b.m[0], buf[0], key = 0);", "write(q, b.m[1], 3, key = 0);", "flush(q);",
@@ -197,7 +204,7 @@ FailureTheme failure_theme_of(uint64_t seed) {
     case 14:
       return theme_of_successes(results, reuses, seed % 16 == 14);
     case 15:
-      return theme_of_closed_srd(targets);
+      return seed / 512 % 2 == 0 ? theme_of_closed_srd(targets) : theme_of_drained_srd(targets);
     default:
       return theme_of_revoked_keys(reuses);
   }

@@ -122,14 +122,6 @@ TEST(Grounds, EfasDoorbellIsNamedWhereAnotherPathCanOutrunIt) {
   }
 }
 
-TEST(Grounds, WhatADrainedSrdEndLeavesOutIsNamed) {
-  const auto is_named = HasSubstr("a closed end that is `drained`");
-  const std::string closes = "send(q, 0); close(q);";
-  EXPECT_THAT(assumed_of(two_hosts_with("transport = srd;", closes + "await (drained(q));")), is_named);
-  EXPECT_THAT(assumed_of(two_hosts_with("transport = srd;", closes)), Not(is_named));
-  EXPECT_THAT(assumed_of(two_hosts_with("", closes + "await (drained(q));")), Not(is_named));
-}
-
 TEST(Grounds, TheSettingsNameAnUnorderedTransport) {
   const Program program = two_hosts_with("transport = srd;", "send(q, 0);");
   EXPECT_EQ(bounds_json(program, std::vector<bool>(program.points.count))["queue_pairs"][0]["transport"],

@@ -142,7 +142,7 @@ class DirectionCode {
   void fade() const { state_.fading.set(code_, !state_.silent.get(code_)); }
   Value fading() const { return state_.fading.get(code_); }
   void fall_silent() const;
-  Value reaches_no_responder() const;  // It is in error, or the path is cut.
+  Value reaches_no_responder() const;  // It is in error, the path is cut, or all has vanished.
 
   // Failed requests (direction_failed.cc).
   Value has_failed_requests() const { return plan_.late_errors ? error() && state_.requests.size(code_) : 0; }
@@ -170,7 +170,7 @@ class DirectionCode {
   Value buffered_places(uint32_t except_thread = kNone) const;  // Kept for posts in store buffers.
   Value has_notice() const { return state_.notices.size(code_) != delayed(); }
   Value notices_full() const { return state_.notices.size(code_) >= state_.notices.capacity(); }
-  Value drained() const { return has_failed() && !has_any(state_.under_way()); }
+  Value drained() const;
   Value is_active() const { return has_any(state_.activity()); }
   Value answered() const { return state_.answered.get(code_); }
   Value unexecuted() const { return state_.unexecuted.size(code_); }

@@ -16,12 +16,20 @@ void DirectionCode::drop_packets() const {
   truncate_items(placing());
   state_.pieces.truncate(code_, 0);
   state_.sending.set(code_, 0);
+  state_.vanished.set(code_, 0);
+}
+
+Value DirectionCode::drained() const {
+  std::vector<const Column*> others = state_.under_way();
+  std::erase(others, &state_.pieces.size_column());
+  return has_failed() && !has_any(others) && (!pieces() || state_.vanished.get(code_));
 }
 
 Value DirectionCode::reaches_no_responder() const {
   const Layout& layout = codegen_.layout;
-  return responder_error() || (!queue_pair_.reliable && layout.paths_are_cut.get(code_) &&
-                               layout.failed_paths.get(code_, queue_pair_.path));
+  return responder_error() || state_.vanished.get(code_) ||
+         (!queue_pair_.reliable && layout.paths_are_cut.get(code_) &&
+          layout.failed_paths.get(code_, queue_pair_.path));
 }
 
 Value DirectionCode::can_time_out(ActionKind kind) const {
@@ -159,8 +167,13 @@ Value may_vanish(const Writing& at) {
 
 void fire_vanish(const Writing& at, Value /*choice*/) {
   const DirectionCode& direction = at.direction();
-  at.code.when(
-      direction.late_pieces(), [&] { direction.lose_late_pieces(); }, [&] { direction.drop_packets(); });
+  const Column& vanished = at.state().vanished;
+  const auto vanish_in_error = [&] {
+    at.code.when(
+        vanished.total_bits() == 0 ? 0 : direction.sending() != 0 && !vanished.get(at.code),
+        [&] { vanished.set(at.code, 1); }, [&] { direction.drop_packets(); });
+  };
+  at.code.when(direction.late_pieces(), [&] { direction.lose_late_pieces(); }, vanish_in_error);
 }
 
 Offered offers_kill(const Site& at) {

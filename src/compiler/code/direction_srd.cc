@@ -55,7 +55,8 @@ Value DirectionCode::is_owned(Value index) const {
 Value DirectionCode::can_move(ActionKind kind, Value index, Value others_arrived, Value others_done) const {
   using enum PieceStage;
   if (kind == ActionKind::kPieceAtRequester) {
-    return is_owned(index) && (piece_is(index, kUnfetched) || piece_is(index, kResult));
+    return is_owned(index) &&
+           ((piece_is(index, kUnfetched) && !state_.vanished.get(code_)) || piece_is(index, kResult));
   }
   if (kind == ActionKind::kCompleteAny) {
     return is_owned(index) && piece(index, Part::kLast) && others_done &&
@@ -222,6 +223,7 @@ void DirectionCode::complete_any(Value first, Value index, Value request) const 
   complete_alone(owner, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
   state_.sending.add(code_, 0 - (sending() != 0));
   code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });
+  state_.vanished.set(code_, state_.vanished.get(code_) && pieces() != 0);
 }
 
 void DirectionCode::move_piece(ActionKind kind, Value choice) const {

@@ -21,6 +21,7 @@ class PacketForgetter {
       const Cell first = code_.cell(0);
       code_.repeat_while([&] { return first.get() < direction_.pieces(); },
                          [&] { first.set(forget_pieces(first.get())); });
+      state_.vanished.set(code_, state_.vanished.get(code_) && direction_.pieces() != 0);
     }
     code_.when(rules_.fresh_reset && (direction_.responder_error() || peer_.rejoining.get(code_)), [&] {
       code_.when(direction_.responder_error(), [&] { state_.stale.truncate(code_, 0); });

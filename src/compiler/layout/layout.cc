@@ -174,6 +174,10 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
                                                                       : 0);
   const bool sends_late = usage.posts_any(has_source) || queue_pair.is_srd();
   counter(layout.sending, plan.directions[end].late_errors && sends_late ? depth : 0);
+  counter(layout.vanished,
+          plan.directions[end].late_errors && queue_pair.is_srd() && has_step(plan.program, Code::kDrained)
+              ? 1
+              : 0);
   counter(layout.denied, usage.posts_keys() ? 1 : 0);
   counter(layout.unsignaled, holds_places ? depth : 0);
   counter(layout.places, depth);

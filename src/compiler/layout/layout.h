@@ -133,6 +133,7 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column retired;
   Column late_pieces;
   Column timed_out;
+  Column vanished;
 
   Column placing;
   Column placing_requests;  // Those of them that are whole; left out where each item is a request.

@@ -26,6 +26,7 @@ void go_into_error(Move& move, EndId id, Status first) {
 // What has yet to be sent would be out of sequence.
 void vanish(EndState& end) {
   end.in_flight.clear();
+  end.vanished = false;
   lose_late_pieces(end);
   if (end.error) {
     drop_unsent_packets(end);
@@ -34,7 +35,7 @@ void vanish(EndState& end) {
 
 bool reaches_no_responder(const Program& program, const State& state, EndId requester) {
   const QueuePair& queue_pair = program.queue_pair_of(requester);
-  return state.ends[peer_of(requester)].error ||
+  return state.ends[peer_of(requester)].error || state.ends[requester].vanished ||
          (!queue_pair.reliable && state.failed_paths[queue_pair.path] == kPathCut);
 }
 
@@ -253,6 +254,16 @@ bool can_vanish(const Attempt& at) {
          (end.error && (!end.in_flight.empty() || !end.pieces.empty() || has_unsent_packets(end)));
 }
 
+// A closed `srd` end loses its answers by a second step. Only `drained` can tell the two apart.
+void fire_vanish(Move& move, Step step) {
+  EndState& end = move.end(step);
+  if (end.with_pieces != 0 && !end.vanished && has_step(move.program, Code::kDrained)) {
+    end.vanished = true;
+  } else {
+    vanish(end);
+  }
+}
+
 uint32_t first_to_vanish(const Attempt& at, const Tracked& tracked) {
   return at.end().in_flight.empty() && at.end().pieces.empty()
              ? tracked.ends[at.step.actor].requests[next_to_transmit(at.end())]
@@ -292,7 +303,7 @@ constexpr auto kFaultTable = std::to_array<Rule>({
     repaired_loss_rule(StepKind::kLoseAcknowledgement, track_lost_acknowledgement),
     {.kind = StepKind::kVanish,
      .enabled = can_vanish,
-     .fire = [](Move& move, Step step) { vanish(move.end(step)); },
+     .fire = fire_vanish,
      .request = first_to_vanish,
      .track = [](Tracking& taken) { taken.lose_packets(); }},
     {.kind = StepKind::kKillAdapter,

@@ -96,6 +96,7 @@ void complete_request(Move& move, EndId id, uint32_t index) {
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
   end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);
+  end.vanished = end.vanished && !end.pieces.empty();
 }
 
 }  // namespace
@@ -129,7 +130,8 @@ Wait piece_wait(const Fabric& fabric, const State& state, Step step) {
   }
   const SrdPiece& piece = end.pieces[step.which];
   if (step.kind == StepKind::kPieceAtRequester) {
-    return only_if(is_owned(end, step.which) && (piece.stage == kUnfetched || piece.stage == kResult));
+    return only_if(is_owned(end, step.which) &&
+                   ((piece.stage == kUnfetched && !end.vanished) || piece.stage == kResult));
   }
   if (step.kind == StepKind::kCompleteAny) {
     return only_if(is_owned(end, step.which) && piece.last &&

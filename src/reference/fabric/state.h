@@ -195,6 +195,7 @@ struct EndAtRest {
   bool retired = false;      // It was closed with nothing known to be wrong, and has had no new work since.
   Status next_error = Status::kFlushed;  // What the oldest failed request will get.
   uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
+  bool vanished = false;     // Of its pieces, only what was served still counts. False if it has none.
   uint32_t served = 0;       // In error, so many of the oldest requests can still be acknowledged.
   bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
   uint32_t unanswered = 0;   // The places of those that get none.
@@ -315,6 +316,12 @@ struct State {
 // Of what the end has sent.
 inline bool has_anything_under_way(const State& state, EndId end) {
   return has_any<EndOutbound>(state.ends[end]) || has_any<EndInbound>(state.ends[peer_of(end)]);
+}
+
+// Likewise, but without answers that only wait to be landed or completed.
+inline bool has_anything_to_show(const State& state, EndId end) {
+  return state.ends[end].vanished ? has_any<EndInbound>(state.ends[peer_of(end)])
+                                  : has_anything_under_way(state, end);
 }
 
 // How many packets carry the request.

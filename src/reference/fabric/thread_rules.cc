@@ -474,7 +474,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
     case Condition::kCompletion: return !ends[end].completions.empty();
     case Condition::kNotice: return ends[end].notices.size() > ends[end].delayed;
     case Condition::kInError: return ends[end].has_failed();
-    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_under_way(state, end) && !has_unsent_packets(ends[end]);
+    case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_to_show(state, end) && !has_unsent_packets(ends[end]);
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
       return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);

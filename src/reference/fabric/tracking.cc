@@ -29,6 +29,9 @@ void Tracking::lose_packets() {
     }
   }
   numbers.in_flight.clear();
+  if (after.ends[step.actor].vanished) {
+    return;
+  }
   const auto kept = state.error ? numbers.pieces.end() : numbers.pieces.begin() + state.late_pieces;
   std::unique_copy(numbers.pieces.begin(), kept, std::back_inserter(lost));
   numbers.pieces.erase(numbers.pieces.begin(), kept);
