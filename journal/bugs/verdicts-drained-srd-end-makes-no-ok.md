@@ -19,3 +19,7 @@ Only `drained` can tell the two apart, so a variant without it takes both at onc
 | One bit for the end. | Kept. |
 
 **Tests.** `drained-end-still-succeeds.ring`, and a theme of `scripts/compare --failures` from seed 527 on.
+The safe lines of that litmus test went from 183 to 380 states, and from 625 to 1,277.
+
+The theme also found that the engines counted states differently, with no effect on verdicts. The dead id of a refused request was blanked before a `close`, but not after it.
+Now it is in both cases (`srd-notice-is-refused-around-a-close.ring`).

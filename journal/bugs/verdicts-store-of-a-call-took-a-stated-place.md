@@ -14,6 +14,6 @@ Found by a tester (a model), in the [fix for calls behind stores](verdicts-poll-
 | Count the stores of calls apart. | Exact, but not built. A store could then need several commits to get room, in both engines and in pulled steps. |
 
 **What is left.** A stated `stores` of 8 or more can still be filled by calls, and the result then names it. A default that a wide state lets rise only to 3..7 gets the choice too.
-A hang found there was replayed with `stores = 8` or more, on code without the choice, where its trace could fail or lead to another state. It is now judged only by loose runs, and is undecided if they cannot confirm it.
+A hang found there was replayed with `stores = 8` or more, on code without the choice, where its trace could fail or lead to another state. It is now judged only by loose runs, and is undecided if they cannot confirm it. Reading found that, and no variant has shown it.
 
 **Test.** `store-of-a-call-takes-no-stated-place.ring`.

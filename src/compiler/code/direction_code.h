@@ -120,6 +120,7 @@ class DirectionCode {
   void move_piece(ActionKind kind, Value choice) const;
   void place_any(Value index);
   Value late_pieces() const { return state_.late_pieces.get(code_); }
+  Value is_owned(Value index) const;
   void lose_late_pieces() const;
   void fail_request(Value request) const;  // Leaves unless it can.
 
@@ -214,7 +215,6 @@ class DirectionCode {
   Value has_unsent_packets() const { return first_untransmitted() != state_.items.size(code_); }
   void drop_unsent_packets() const;
   Value oldest_is_sending() const;
-  Value is_owned(Value index) const;
   Value count_placing(Item kind) const;
   void accept();
   void accept_probe(Value at) const;

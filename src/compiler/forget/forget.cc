@@ -62,18 +62,18 @@ void forget_ids(const Forgetting& forgetting, EndId end) {
                    [&](Value index) { blank_id_if(code, state.requests, index, 1); });
   });
   if (of_errors && is_srd) {
+    const DirectionCode& direction = forgetting.directions[end];
     const Cell request = code.cell(0);
-    code.for_range(forgetting.directions[end].late_pieces(),
-                   select(forgetting.directions[end].error(), 0, state.pieces.size(code)), [&](Value index) {
-                     const auto is = [&](PieceStage stage) {
-                       return state.pieces.get(code, index, Part::kKind) == static_cast<int64_t>(stage);
-                     };
-                     const Value last = state.pieces.get(code, index, Part::kLast);
-                     blank_id_if(code, state.requests, request.get(),
-                                 last && select(is(PieceStage::kNotice), of_ok && of_refused,
-                                                select(is(PieceStage::kRefused), of_refused, of_ok)));
-                     request.set(request.get() + last);
-                   });
+    code.for_range(0, direction.pieces(), [&](Value index) {
+      const auto is = [&](PieceStage stage) {
+        return state.pieces.get(code, index, Part::kKind) == static_cast<int64_t>(stage);
+      };
+      const Value last = state.pieces.get(code, index, Part::kLast) && direction.is_owned(index);
+      blank_id_if(code, state.requests, request.get(),
+                  last && select(is(PieceStage::kNotice), of_ok && of_refused,
+                                 select(is(PieceStage::kRefused), of_refused, of_ok)));
+      request.set(request.get() + last);
+    });
   }
 }
 

@@ -36,14 +36,17 @@ void forget_ids(const Plan& plan, EndState& end, EndId id) {
     }
   }
   auto piece = end.pieces.begin() + end.late_pieces;
+  while (end.error &&
+         std::count_if(piece, end.pieces.end(), std::mem_fn(&SrdPiece::last)) > end.with_pieces) {
+    ++piece;
+  }
   for (uint32_t index = 0; Request & request : end.requests) {
-    const bool has_pieces = index < end.with_pieces;
-    const bool must_fail = end.error && index++ >= end.served;
+    const bool must_fail = end.error && index++ >= std::max(end.served, end.with_pieces);
     piece = std::find_if(piece, end.pieces.end(), std::mem_fn(&SrdPiece::last));
     const SrdPiece* last = piece == end.pieces.end() ? nullptr : &*piece++;
     if (std::ranges::all_of(std::array{Ending::kOk, Ending::kRefused, Ending::kError}, [&](Ending ending) {
           return dead.contains(ending) ||
-                 !(must_fail ? has_pieces || ending == Ending::kError : can_end(ending, request, last));
+                 !(must_fail ? ending == Ending::kError : can_end(ending, request, last));
         })) {
       request.id = 0;
     }
