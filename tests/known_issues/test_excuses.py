@@ -30,3 +30,13 @@ def test_a_service_may_leave_its_marker_to_a_poller(tmp_path):
     sender = "if (poll(data) != OK) { close(other); send(other, 0); await (done); abort; }"
     text = FAULT % ("", sender) + "service poller on tx { while (poll(other) == OK) { } done = true; }"
     expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
+
+
+@known_bug("verdicts-new-news-by-a-completion-makes-no-fallback")
+def test_a_failover_that_a_receive_sets_off_excuses_no_timer(tmp_path):
+    gate = "receives gate on tx: 1 = 0; qp knock: tx <-> rx { reliable = true; path = 1; receives = gate; rnr = wait; }"
+    peer = "service peer on rx { send(knock, 0); poll(knock); write(knock, tx.done, true); }"
+    mover = "service mover on tx { await (done); send(other, 0); }"
+    sender = "if (poll(data) != OK) { post_recv(gate); choose { when (quiet()) { abort; } } }"
+    text = (FAULT % ("", sender)).replace("service sender", gate + " service sender") + peer + mover
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")

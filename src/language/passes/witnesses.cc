@@ -174,7 +174,7 @@ class Witnesses {
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction&) {
       if (is_timed_[id][pc]) answers[id][pc] = true;
     });
-    while (spread_news(answers)) {
+    while (spread_news(answers) || spread_completions(answers)) {
     }
     std::set<EndId> retrying;  // Each of their refusals is routine.
     std::set<EndId> quitting;
@@ -203,7 +203,6 @@ class Witnesses {
 
   Aftermath aftermath_of(uint32_t pair) const {
     std::vector<std::vector<bool>> follows;
-    Channels results;
     follows.reserve(program_.threads.size());
     for (const Thread& thread : program_.threads) follows.emplace_back(thread.code.size());
     std::set<uint32_t> used = {pair};  // Their completions and errors can carry news too.
@@ -215,9 +214,8 @@ class Witnesses {
           has_grown |= mark_from(id, pc, follows);
         if (!follows[id][pc]) return;
         for (const EndId end : at.pick.ids) has_grown |= used.insert(end / 2).second;
-        if (at.code == Code::kPost && has_result(at.post.verb)) results.insert(at.post.local.array);
       });
-      has_grown |= spread_news(follows, results);
+      has_grown |= spread_news(follows);
     }
     Aftermath found;
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
@@ -241,15 +239,34 @@ class Witnesses {
   }
 
   // Marks all that a thread does once it can have heard a marked instruction. Gives whether any is new.
-  bool spread_news(std::vector<std::vector<bool>>& marked, Channels told = {}) const {
+  bool spread_news(std::vector<std::vector<bool>>& marked) const {
+    Channels told;
     for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
-      if (marked[id][pc]) told.merge(told_by(program_, at));
+      if (!marked[id][pc]) return;
+      told.merge(told_by(program_, at));
+      if (at.code == Code::kPost && has_result(at.post.verb)) told.insert(at.post.local.array);
     });
     bool has_grown = false;
     for_each_instruction([&](uint32_t id, Pc, const Instruction& at) {
       Channels heard;
       add_heard(program_, at, heard);
       if (overlap(heard, told)) has_grown |= mark_from(id, at.next, marked);
+    });
+    return has_grown;
+  }
+
+  // The same for a thread that finds another's marked request in the queues of its end.
+  bool spread_completions(std::vector<std::vector<bool>>& marked) const {
+    std::map<EndId, std::set<uint32_t>> posters;
+    for_each_instruction([&](uint32_t id, Pc pc, const Instruction& at) {
+      if (at.code != Code::kPost || !marked[id][pc]) return;
+      for (const EndId end : at.pick.ids) posters[end].insert(id);
+    });
+    bool has_grown = false;
+    for_each_instruction([&](uint32_t id, Pc, const Instruction& at) {
+      if (at.code != Code::kPoll && at.code != Code::kHasCompletion && at.code != Code::kHasRoom) return;
+      const auto has_other = [&](EndId end) { return posters[end].size() > posters[end].count(id); };
+      if (std::ranges::any_of(at.pick.ids, has_other)) has_grown |= mark_from(id, at.next, marked);
     });
     return has_grown;
   }
