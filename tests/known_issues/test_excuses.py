@@ -8,12 +8,14 @@ FAULT = """fabric { link_failures = 1; } host tx { mem done: bool; } host rx { m
     service sender on tx { send(data, 0); %s }
     process idle on tx { }
 """
-TIMER = "service timer on tx { choose { when (done) { } when (quiet() && failed(data) && !done) { abort; } } }"
+TIMER = """service timer on tx {
+    choose { when (done) { } when (quiet() && failed(data) && !done) { abort; } } }"""
 
 
 @known_bug("verdicts-new-refused-retries-excuse-a-timer")
 def test_endless_retries_for_a_receive_that_never_comes_excuse_no_timer(tmp_path):
-    sender = "if (poll(data) != OK) { loop { send(other, 0); if (poll(other) == OK) { break; } } } done = true;"
+    sender = """if (poll(data) != OK) { loop { send(other, 0); if (poll(other) == OK) { break; } } }
+        done = true;"""
     poster = "service poster on rx { await (ready); post_recv(pool); }"
     text = FAULT % ("transport = srd;", sender) + TIMER + poster
     expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
@@ -34,7 +36,8 @@ def test_a_service_may_leave_its_marker_to_a_poller(tmp_path):
 
 @known_bug("verdicts-new-news-by-a-completion-makes-no-fallback")
 def test_a_failover_that_a_receive_sets_off_excuses_no_timer(tmp_path):
-    gate = "receives gate on tx: 1 = 0; qp knock: tx <-> rx { reliable = true; path = 1; receives = gate; rnr = wait; }"
+    gate = """receives gate on tx: 1 = 0;
+        qp knock: tx <-> rx { reliable = true; path = 1; receives = gate; rnr = wait; }"""
     peer = "service peer on rx { send(knock, 0); poll(knock); write(knock, tx.done, true); }"
     mover = "service mover on tx { await (done); send(other, 0); }"
     sender = "if (poll(data) != OK) { post_recv(gate); choose { when (quiet()) { abort; } } }"
