@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 353 entries: 315 fixed, 25 partly fixed, 13 open.
+Of 357 entries: 319 fixed, 26 partly fixed, 12 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -397,7 +397,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [store](store-new-long-revocation-empties-bookmarks.md) | A revoked name with many ids left the bookmarks without any revocation | fixed |
 | [store](store-new-lost-disk-is-given-up-untold.md) | Jobs on a damaged disk, or on one from before a restore, were given up untold | fixed |
 | [store](store-new-restore-forgets-a-revoked-worker.md) | A restore or a lost entry forgot that a worker was revoked | fixed |
-| [verdicts](verdicts-drained-srd-end-makes-no-ok.md) | A closed `srd` end that is `drained` makes no `OK` | open |
+| [verdicts](verdicts-drained-srd-end-makes-no-ok.md) | A closed `srd` end that is `drained` makes no `OK` | fixed | yes |
 | [verdicts](verdicts-late-receive-stays-unseen.md) | A job did not search a late receive that only EFA's doorbell could miss | fixed |
 | [verdicts](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md) | Beside a live lane, the code decides whether an `abort` ends a dead lane's work | open |
 | [verdicts](verdicts-new-drain-is-taken-for-work.md) | The marker of a drain is taken for new work | partly fixed |
@@ -409,3 +409,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | open |
 | [verdicts](verdicts-nothing-passed-a-recv.md) | Nothing passed a `recv` that followed no store | fixed |
 | [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | fixed |
+| [jobs](jobs-new-last-mix-crashes.md) | The last mix of sizes crashed its job | fixed |
+| [strays](strays-two-runs-neither-followed-nor-withheld.md) | Two runs with strays were neither followed nor withheld | fixed |
+| [verdicts](verdicts-new-neighbours-make-receives-endless.md) | An end's receives were taken for endless beside four others | fixed |
+| [verdicts](verdicts-new-news-by-a-completion-makes-no-fallback.md) | News that comes by a completion makes no fallback | partly fixed |
