@@ -43,6 +43,8 @@ def test_a_stray_keeps_a_variant_from_safe_until_it_is_mended(tmp_path, case, en
     result, = run_json("check", tmp_path / "a.ring", *engine, status=3 if case in UNFOLLOWED else 1)
     if case in UNFOLLOWED:
         assert result["verdict"] == "incomplete" and "after a reset of q" in result["reason"]
+    elif not engine:
+        assert result["raised"] == {"copies.q": 8}, "the violation needs no stray"
     run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
     run_json("check", tmp_path / "a.ring", *engine, "-Dfabric.reuse=fresh", status=0)
 
@@ -147,3 +149,16 @@ def test_a_responder_that_resets_twice_can_still_lose_a_write(tmp_path, engine, 
     result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
     assert "after a reset of q" in result["reason"]
     run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
+
+
+@pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
+@pytest.mark.parametrize("cpu", ["sc", "tso"])
+@pytest.mark.parametrize("words, status", [("1", 0), ("{1, 1}", 3)])
+def test_a_long_write_can_fail_a_responder_that_is_ahead(tmp_path, engine, cpu, words, status):
+    """No stray is left. The first packet passes for a duplicate, and the second then begins no write."""
+    sender = ("write(q, rx.x, 1); poll(q); close(q); await (drained(q)); reset(q); "
+              f"write(q, rx.pair[0], {words}); poll(q); ask();")
+    text = RING.replace("mem y:", "mem pair[2]: 0..1; mem y:")
+    receiver = "await (asked); assert(!failed(q)); return;"
+    (tmp_path / "a.ring").write_text(text % (sender, receiver, "rx.x == 1"))
+    run_json("check", tmp_path / "a.ring", *engine, f"-Dfabric.cpu={cpu}", status=status)

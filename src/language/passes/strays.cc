@@ -21,6 +21,7 @@ bool any_step_on(const Program& program, EndId end, const auto& matches) {
 }
 
 bool is_reset(const Instruction& at) { return at.code == Code::kReset; }
+bool is_long_post(const Instruction& at) { return at.code == Code::kPost && at.post.words > 1; }
 
 // Until it does, its discards stand in for the old acknowledgements that a peer can take after a reset.
 bool can_fail(const Program& program, EndId end) {
@@ -68,7 +69,6 @@ void follow(const Program& program, EndId end, Strays& strays) {
   strays.are_followed = true;
   strays.copies = !revokes && strays.peer_resets ? pair.copies : 0;
   strays.notify = any_post([](const Post& post) { return post.notice != kNone; });
-  strays.are_long = any_post([](const Post& post) { return post.words > 1; });
   const bool is_refused = strays.notify && pair.rnr_fails;
   strays.are_exact = !revokes && !is_refused && !any_post([&](const Post& post) {
     return has_source(post.verb) && can_change(program, post.local.array);
@@ -88,6 +88,7 @@ void find_strays(Program& program) {
     strays.can_meet_reset =
         strays.peer_resets || (any_step_on(program, end, is_reset) && can_fail(program, peer_of(end)));
     strays.are_heeded = heeds_answers(program, end);
+    strays.are_long = any_step_on(program, end, is_long_post);
     if (strays.can_meet_reset && pair.copies != 0 && !has_any_length(program)) follow(program, end, strays);
   }
 }
