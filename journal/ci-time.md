@@ -84,4 +84,6 @@ Three things held it up, and were changed together, so their own gains are not k
 **What failed.** With the C++ tests at a lower priority too, two tests of the job store found "no majority" on a machine at a load of 120. And a campaign lost a paused coordinator to SIGHUP when the shell
 that had started CI exited, as [twice before](last-check.md). Start CI with `setsid` if it will outlive its shell.
 
-**What is left.** `test_workers.py` runs in a row for nearly all of the cluster stage, and the promises of time take about three minutes alone at the end. The CPU times add up to more than two cores do in 90 minutes, and two were not tried.
+`test_workers.py` ran in a row for nearly all of the cluster stage. As five files side by side, its tests take 175 s. The stage is still bound by the processor.
+
+**What is left.** The promises of time take about three minutes alone at the end. The CPU times add up to more than two cores do in 90 minutes, and two were not tried.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 357 entries: 319 fixed, 26 partly fixed, 12 open.
+Of 358 entries: 320 fixed, 26 partly fixed, 12 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -413,3 +413,4 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [strays](strays-two-runs-neither-followed-nor-withheld.md) | Two runs with strays were neither followed nor withheld | fixed |
 | [verdicts](verdicts-new-neighbours-make-receives-endless.md) | An end's receives were taken for endless beside four others | fixed |
 | [verdicts](verdicts-new-news-by-a-completion-makes-no-fallback.md) | News that comes by a completion makes no fallback | partly fixed |
+| [long](long-write-never-fails-a-responder-that-is-ahead.md) | A long write never failed a responder that was ahead | fixed |
