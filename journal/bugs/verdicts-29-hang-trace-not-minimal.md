@@ -89,3 +89,7 @@ Such states are skipped in random runs, after an undecided level, and once the n
 Where a load can be old, a way out that only a long search would find still costs a search with every step.
 
 **Tests.** `test_a_long_way_out_needs_no_search_for_a_hang` and `test_a_violation_may_lie_past_the_limit_of_depth`.
+
+**Two more costs of the fix** showed as tests that passed their time limits. A long walk that ran out of steps was made again from each state, which took a loop of 40,000 rounds from seconds to minutes.
+After one such walk, the chain now comes at once. And a chain from each busy state of `tests/cli/wide-state.ring` took a test from 23 s to 421 s, both on a busy machine. A state of over 1 KiB now casts doubt without one.
+To cast doubt whenever a walk runs out mended both with one condition, but then the doubt depended on what a worker had remembered. It still can, but only where a long walk finds a way that the chain leaves undecided.

@@ -11,6 +11,8 @@ namespace {
 constexpr int kWalkSteps = 128;
 constexpr int kLongWalkSteps = 16384;
 constexpr int kLongWalkBytes = 1 << 20;
+// A chain from each busy state that is wider costs more than the search with every step that it could save.
+constexpr size_t kMostBusyChainWords = 128;
 constexpr int kNever = kLongWalkSteps + 1;  // Or any greater number of steps.
 constexpr int kShortWalkSteps = 4;
 constexpr size_t kWaymarkBytes = 2 << 20;
@@ -251,11 +253,12 @@ Way RestJudge::search_teams(uint64_t stop_work) {
 
 // A way out that is only long is no sign of a hang.
 void RestJudge::go_on_with_busy_state(Phase failed) {
+  long_walks_run_out_ |= failed == Phase::kLongWalk && steps_walked_ == long_walk_steps_;
   if (failed == Phase::kWalk) {
     if (!has_long_way_) begin_search(Phase::kWithoutOldValues);
-  } else if (failed == Phase::kWithoutOldValues) {
+  } else if (failed == Phase::kWithoutOldValues && !long_walks_run_out_) {
     begin_walk(goal_, Phase::kLongWalk);
-  } else if (failed == Phase::kLongWalk && !heeds_old_values_) {
+  } else if (failed != Phase::kBusyChain && !heeds_old_values_ && rest_.size() <= kMostBusyChainWords) {
     begin_search(Phase::kBusyChain);
   } else {
     may_show_late_ = true;

@@ -100,6 +100,7 @@ class RestJudge {
   // reached.
   bool heeds_old_values_;
   bool heeds_busy_states_;
+  bool long_walks_run_out_ = false;  // Such a walk leaves nothing to remember, so the chain takes its place.
   bool may_show_late_ = false;
   WaySearch short_search_;
   int long_walk_steps_;
