@@ -85,5 +85,9 @@ Three things held it up, and were changed together, so their own gains are not k
 that had started CI exited, as [twice before](last-check.md). Start CI with `setsid` if it will outlive its shell.
 
 `test_workers.py` ran in a row for nearly all of the cluster stage. As five files side by side, its tests take 175 s. The stage is still bound by the processor.
+`test_walks.py` took 96 s there, and 339 s when it started first, beside the builds. So it does not start first.
+
+`test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer` twice passed the 120 s that any command of the tests gets, at a load of 135. Its first search takes 28 s on idle cores, and took 18 s
+before busy states were judged. `--small-steps` makes no use of that judgement, so that cost could go. That search now has no limit on time, as its second never had. The variant and the assertions are the same.
 
 **What is left.** The promises of time take about three minutes alone at the end. The CPU times add up to more than two cores do in 90 minutes, and two were not tried.

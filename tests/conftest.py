@@ -3,9 +3,9 @@ import pytest
 from harness.browser import chromium
 
 # One of these that started late would end alone.
-LONGEST_FILES = ["test_campaign.py", "test_walks.py", "test_workers.py", "test_sick_workers.py",
-                 "test_early_traces.py", "test_trace_page.py", "test_dashboard.py", "test_gate.py",
-                 "test_operator.py", "test_searches.py", "test_damage.py", "test_limits.py", "test_night.py"]
+LONGEST_FILES = ["test_campaign.py", "test_workers.py", "test_sick_workers.py", "test_early_traces.py",
+                 "test_trace_page.py", "test_dashboard.py", "test_gate.py", "test_operator.py",
+                 "test_searches.py", "test_damage.py", "test_limits.py", "test_night.py"]
 
 
 def pytest_itemcollected(item):

@@ -41,7 +41,9 @@ def measured_check(*arguments, scratch, workers=2):
 def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path):
     variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DSLOTS=8", "-DWINDOW=4", "-DMESSAGES=11",
                "--exhaustive", "--small-steps"]
-    [roomy] = run_json("check", *variant, "--workers", 2, status=0)
+    unlimited = start("check", *variant, "--workers", 2, scratch=tmp_path)
+    roomy = json.loads(unlimited.communicate()[0])
+    assert unlimited.returncode == 0
     result, memory_bytes, disk_bytes = measured_check(*variant, scratch=tmp_path)
     assert [result[key] for key in ANSWER] == [roomy[key] for key in ANSWER]
     assert memory_bytes <= LEAST_BYTES and disk_bytes > 50 << 20
