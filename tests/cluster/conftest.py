@@ -2,7 +2,8 @@
 import shutil
 
 import pytest
-from local_cluster import LocalCluster
+from local_cluster import LocalCluster, eventually
+from worker_support import workers
 
 
 def started_clusters(request, folders):
@@ -31,3 +32,16 @@ def start_cluster(request, tmp_path_factory):
 def start_shared_cluster(request, tmp_path_factory):
     """The same, for a fixture that all the tests of a file share."""
     yield from started_clusters(request, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def three_workers(start_shared_cluster):
+    return start_shared_cluster(3, "--worker-memory", "1G")
+
+
+@pytest.fixture
+def cluster(three_workers):
+    """Unless a file has its own: three idle workers, started again if the last test killed them."""
+    three_workers.up("--workers", 3, "--worker-memory", "1G")
+    eventually(lambda: [worker["state"] for worker in workers(three_workers).values()].count("idle") == 3)
+    return three_workers

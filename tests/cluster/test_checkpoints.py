@@ -3,21 +3,10 @@ import re
 import shutil
 from pathlib import Path
 
-import pytest
 from local_cluster import COORDINATORS, eventually
-from worker_support import LANES, with_three_idle_workers, workers
+from worker_support import LANES, workers
 
 PORT = 25350
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster):
-    return start_shared_cluster(3, "--worker-memory", "1G")
-
-
-@pytest.fixture
-def cluster(shared_cluster):
-    return with_three_idle_workers(shared_cluster)
 
 
 def said_of(cluster, job, pattern):

@@ -5,23 +5,12 @@ import os
 import signal
 from pathlib import Path
 
-import pytest
 from local_cluster import RINGCHECK, eventually, is_alive
-from worker_support import await_line, finish, start_job, start_worker, with_three_idle_workers
+from worker_support import await_line, finish, start_job, start_worker
 
 PORT = 25450
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster):
-    return start_shared_cluster(3, "--worker-memory", "1G")
-
-
-@pytest.fixture
-def cluster(shared_cluster):
-    return with_three_idle_workers(shared_cluster)
 
 
 def freeze_thread(thread):

@@ -1,21 +1,10 @@
 """A worker that dies while its group walks back from a violation."""
 import subprocess
 
-import pytest
 from local_cluster import RINGCHECK, eventually
-from worker_support import LANES, with_three_idle_workers, workers
+from worker_support import LANES, workers
 
 PORT = 25300
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster):
-    return start_shared_cluster(3, "--worker-memory", "1G")
-
-
-@pytest.fixture
-def cluster(shared_cluster):
-    return with_three_idle_workers(shared_cluster)
 
 
 def test_a_worker_killed_during_a_walk_does_not_change_the_trace(cluster, tmp_path):

@@ -8,20 +8,9 @@ from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
-from worker_support import (LANES, await_line, finish, start_job, start_worker, with_three_idle_workers,
-                            workers)
+from worker_support import LANES, await_line, finish, start_job, start_worker, workers
 
 PORT = 25200
-
-
-@pytest.fixture(scope="module")
-def shared_cluster(start_shared_cluster):
-    return start_shared_cluster(3, "--worker-memory", "1G")
-
-
-@pytest.fixture
-def cluster(shared_cluster):
-    return with_three_idle_workers(shared_cluster)
 
 
 @pytest.mark.parametrize("size, victim", [(2, 0), (2, 1), (1, 0)])

@@ -13,12 +13,6 @@ def workers(cluster):
     return {worker["name"]: worker for worker in answer["workers"]} if status == 200 else {}
 
 
-def with_three_idle_workers(cluster):
-    cluster.up("--workers", 3, "--worker-memory", "1G")
-    eventually(lambda: [worker["state"] for worker in workers(cluster).values()].count("idle") == 3)
-    return cluster
-
-
 def start_job(cluster, size):
     """A job that is well under way, and its workers."""
     [job] = cluster.jobs("submit", *lanes(5, 34), "--workers", size, "--no-reuse")
