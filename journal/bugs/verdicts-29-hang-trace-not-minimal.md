@@ -92,4 +92,8 @@ Where a load can be old, a way out that only a long search would find still cost
 
 **Two more costs of the fix** showed as tests that passed their time limits. A long walk that ran out of steps was made again from each state, which took a loop of 40,000 rounds from seconds to minutes.
 After one such walk, the chain now comes at once. And a chain from each busy state of `tests/cli/wide-state.ring` took a test from 23 s to 421 s, both on a busy machine. A state of over 1 KiB now casts doubt without one.
-To cast doubt whenever a walk runs out mended both with one condition, but then the doubt depended on what a worker had remembered. It still can, but only where a long walk finds a way that the chain leaves undecided.
+To cast doubt whenever a walk runs out mended both with one condition, but then the doubt depended on what a worker had remembered.
+
+It still did where a long walk finds a way that the chain leaves undecided, since one walk that ran out barred all later ones. Now a state casts doubt only if both fail, and what is remembered picks only which goes first: the one that last found a way.
+A loop of 40,000 rounds thus still pays for one long walk. To always begin with the chain would need no memory, but would give a chain to each state that a remembered walk now settles.
+`test_minimal_does_not_depend_on_which_state_was_judged_first` failed before, in one order of its arms.

@@ -1,4 +1,6 @@
 """`minimal` holds of hangs that merged steps show late, or leave undecided."""
+from itertools import permutations
+
 import pytest
 from cli_support import ROOT, run_json
 
@@ -96,3 +98,33 @@ def test_a_long_way_out_needs_no_search_for_a_hang(tmp_path, body):
     # A search with every step would not fit in this limit.
     found = violation(tmp_path / "a.ring", "--exhaustive", "--max-states", whole["states"])
     assert (found["kind"], found["minimal"]) == ("invariant", True)
+
+
+# The wide state shortens both the long walk and the chain.
+TWO_WAYS = """fabric { cpu = sc; } host tx { mem pad[200]: 0..1000000000; } host rx { mem x: 0..2; }
+qp q: tx <-> rx;
+invariant rx.x < 2 && tx.pad[rx.x] != 1;
+process sender on tx {
+  var n: 0..1000; var trap: 0..1000000000;
+  choose {
+    when (true) { write(q, rx.x, 1); poll(q); write(q, rx.x, 2); }
+    when (true) { %s }
+    when (true) { %s }
+  }
+}"""
+ROUND = "n += 1; write(q, rx.x, n % 2); poll(q);"
+NOT_QUIET = "write(q, rx.x, 1); write(q, rx.x, 0);" * 2 + "poll(q);" * 4
+ONLY_THE_CHAIN_ENDS = f"{NOT_QUIET} while (n < 1000) {{ {ROUND} }}"
+ONLY_THE_WALK_ENDS = f"""{NOT_QUIET} while (n < 200) {{ {ROUND} choose {{
+  when (true) {{ }}
+  when (n > 20) {{ while (trap < 1000000000) {{ trap += 2; pad[trap % 200] = trap; }} }}
+}} }}"""
+
+
+@pytest.mark.parametrize("arms", permutations([ONLY_THE_CHAIN_ENDS, ONLY_THE_WALK_ENDS]))
+def test_minimal_does_not_depend_on_which_state_was_judged_first(tmp_path, arms):
+    (tmp_path / "a.ring").write_text(TWO_WAYS % arms)
+    check = ["check", tmp_path / "a.ring", "--exhaustive", "--workers", 1]
+    [whole] = run_json(*check, status=1)
+    [limited] = run_json(*check, "--max-states", whole["states"], status=1)
+    assert limited["violation"]["minimal"]

@@ -251,18 +251,23 @@ Way RestJudge::search_teams(uint64_t stop_work) {
   }
 }
 
-// A way out that is only long is no sign of a hang.
+// A way out that is only long is no sign of a hang. A state casts doubt only if both the long walk and the
+// chain fail, so their order changes no answer. The one that last found a way goes first.
 void RestJudge::go_on_with_busy_state(Phase failed) {
-  long_walks_run_out_ |= failed == Phase::kLongWalk && steps_walked_ == long_walk_steps_;
+  const bool has_chain = !heeds_old_values_ && rest_.size() <= kMostBusyChainWords;
   if (failed == Phase::kWalk) {
     if (!has_long_way_) begin_search(Phase::kWithoutOldValues);
-  } else if (failed == Phase::kWithoutOldValues && !long_walks_run_out_) {
-    begin_walk(goal_, Phase::kLongWalk);
-  } else if (failed != Phase::kBusyChain && !heeds_old_values_ && rest_.size() <= kMostBusyChainWords) {
-    begin_search(Phase::kBusyChain);
+    return;
+  }
+  if (failed == Phase::kWithoutOldValues) {
+    has_second_try_ = has_chain;
+  } else if (std::exchange(has_second_try_, false)) {
+    prefers_chain_ = !prefers_chain_;
   } else {
     may_show_late_ = true;
+    return;
   }
+  prefers_chain_ ? begin_search(Phase::kBusyChain) : begin_walk(goal_, Phase::kLongWalk);
 }
 
 // Gives false if it stopped short.

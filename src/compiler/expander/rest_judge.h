@@ -100,7 +100,7 @@ class RestJudge {
   // reached.
   bool heeds_old_values_;
   bool heeds_busy_states_;
-  bool long_walks_run_out_ = false;  // Such a walk leaves nothing to remember, so the chain takes its place.
+  bool prefers_chain_ = false;  // To a long walk, which leaves nothing to remember if it runs out.
   bool may_show_late_ = false;
   WaySearch short_search_;
   int long_walk_steps_;
@@ -121,7 +121,8 @@ class RestJudge {
   uint32_t goal_ = kAnyGoal;
   WayEnd end_;
   int steps_walked_ = 0;
-  bool has_long_way_ = false;  // The walk met an earlier one, which shows that a long walk would succeed.
+  bool has_long_way_ = false;    // The walk met an earlier one, which shows that a long walk would succeed.
+  bool has_second_try_ = false;  // Of the long walk and the chain.
   uint32_t next_thread_ = 0;
   std::vector<Waymark> passed_;
   std::vector<uint64_t> passed_states_;
