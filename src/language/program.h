@@ -163,6 +163,10 @@ struct QueuePair {
   bool rnr_fails = false;
 
   Transport transport = Transport::kRc;
+  // Whether an `abort` can depend on what faults, and what the protocol's mistakes, have done to it. A state
+  // tells of them only then. See reference/fabric/blame.h.
+  bool notes_strikes = false;
+  bool notes_mistakes = false;
   // The protocol can break it, and a thread can turn to it because of an error or a timer. Only set where
   // Program::orders_errors.
   bool is_fallback = false;
@@ -291,6 +295,7 @@ struct Instruction {
   // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
   std::vector<uint32_t> own_streams;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
+  std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
   // Of a kAbort, kClose or kReset: no fault accounts for it if the last error that one of these threads saw
   // was the protocol's doing. See passes/witnesses.cc.
   std::vector<uint32_t> witnesses;

@@ -70,8 +70,7 @@ void Lowering::statement(const Statement& statement) {
     case Statement::kContinue:
       return leave_round(statement);
     case Statement::kAbort:
-      out_.finish({.code = Code::kAbort, .where = statement.where});
-      return;
+      return give_up(statement);
     case Statement::kFence:
       out_.emit({.code = Code::kFence, .where = statement.where});
       return;
@@ -84,6 +83,17 @@ void Lowering::statement(const Statement& statement) {
     case Statement::kProgress:
       return mark_progress("", statement.where);
   }
+}
+
+void Lowering::give_up(const Statement& statement) {
+  const bool may_change =
+      std::ranges::any_of(statement.operands, [&](const Node& name) { return sets_variable(name); });
+  Instruction at{.code = Code::kAbort, .where = statement.where};
+  for (const Node& name : statement.operands) {
+    at.named.push_back(end(name, may_change));
+    builder_.spend_term(name.where, std::ssize(at.named.back().ids));
+  }
+  out_.finish(std::move(at));
 }
 
 void Lowering::mark_progress(std::string goal, Location where) {

@@ -77,6 +77,7 @@ class Lowering {
   void block(const Block& body);
   void statements(const Block& body);
   void statement(const Statement& statement);
+  void give_up(const Statement& statement);
   void mark_progress(std::string goal, Location where);
   std::string goal_named_by(const Node& call);
   void declare_variable(const Binding& binding, Location where);

@@ -126,6 +126,15 @@ void Parser::simple_statement(Statement& statement) {
     statement.kind = Statement::kContinue;
   } else if (accept("abort")) {
     statement.kind = Statement::kAbort;
+    if (accept("(")) {
+      if (at(")")) {
+        refuse(peek().where, "write `abort;`, or name the queue pairs that it gives up for: `abort(link);`");
+      }
+      do {
+        statement.operands.push_back(expression());
+      } while (accept(","));
+      expect(")");
+    }
   } else if (accept("mfence")) {
     statement.kind = Statement::kFence;
   } else if (at(";", 1) && accept("load_fence")) {

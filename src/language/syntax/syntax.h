@@ -91,7 +91,7 @@ struct Statement {
     kReturn,   // operands, if any
     kBreak,
     kContinue,
-    kAbort,
+    kAbort,  // The queue pairs in operands, if it names any
     kFence,
     kLoadFence,
     kStoreFence,
