@@ -13,7 +13,6 @@ Known from the design. The revocation was only an entry of the job log. Without 
 
 An undo is never saved again, since a late witness could then lift a newer revocation. So a name that was let in may be barred once more, which costs only searches.
 
-**Cost.** The first night after a restore reuses no `safe`. Once a worker has been revoked, a bookmark grows from about 90 bytes to at most 3,500. That holds over 50 workers.
-If more were revoked since the backup and no coordinator's file is left, every copy of the earlier ones is gone.
+**Cost.** The first night after a restore reuses no `safe`. The copies are now [whole lists](store-bookmarks-held-fifty-revocations.md).
 
-**Tests.** tests/cluster/test_lost_revocations.py, `Voiding.NoSafeFromBeforeARestoreIsReused` and `Store.ABookmarkCarriesTheLastRevocationsThatFitAndUndoesNoUndo`.
+**Tests.** tests/cluster/test_lost_revocations.py, `Voiding.NoSafeFromBeforeARestoreIsReused` and `Store.ABarListBringsBackAnyNumberOfRevocationsAndUndoesNoUndo`.

@@ -31,7 +31,7 @@ static_assert(2 * kMaxTransactionBytes < kMaxPeerMessageBytes, "bytes travel the
 
 // What a connection to the API may make a coordinator hold.
 inline constexpr uint32_t kMaxHeaderBytes = 16 << 10;
-inline constexpr uint32_t kMaxBookmarkBytes = 3500;   // Proxies often allow an answer 4 KiB of headers.
+inline constexpr uint32_t kMaxBookmarkBytes = 200;
 inline constexpr size_t kReadBufferBytes = 64 << 10;  // A chunk's header and the trailer must fit too.
 inline constexpr uint64_t kMaxBodyBytes = 32 << 20;
 inline constexpr size_t kMaxBodyValues = 500'000;

@@ -125,6 +125,19 @@ void Client::find_a_live_coordinator() {
   current_ = (current_ + (first - replies.begin())) % count;
 }
 
+// Gives whether the cluster had lost a revocation. After a failure, the next answer leads to another try.
+bool Client::swap_bar_list() {
+  HttpRequest request = request_to(current_, "/api/v1/revoked", kFirstTimeoutS);
+  request.token = token_;
+  request.outwait_work = true;
+  request.body = request_body({{"list", bookmark_.bar_list().empty() ? json() : json(bookmark_.bar_list())}});
+  const HttpReply reply = http_exchange(request);
+  if (reply.status != 200) return false;
+  const json answer = json::parse(reply.body);
+  bookmark_.keep_bar_list(answer.at("list"));
+  return answer.at("revoked_again");
+}
+
 std::string Client::call(const Call& request) {
   const Stopwatch watch;
   if (!ever_answered_) find_a_live_coordinator();
@@ -143,6 +156,11 @@ std::string Client::call(const Call& request) {
       HttpReply reply = http_exchange(attempt);
       bookmark_.keep(reply.bookmark);
       ever_answered_ |= reply.status != 0;
+      // The answer may show a `safe` that is void now.
+      if (names_another_list(reply.bookmark, bookmark_.bar_list()) && swap_bar_list()) {
+        fate_unknown = true;
+        continue;
+      }
       if (reply.status / 100 == 2) return std::move(reply.body);
       if (!worth_retrying(reply.status)) {
         ApiError error = error_of(reply);

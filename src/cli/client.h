@@ -56,6 +56,7 @@ class Client {
   net::HttpRequest request_to(size_t coordinator, std::string target, double timeout_s) const;
   void find_a_live_coordinator();
   std::string call(const Call& request);
+  bool swap_bar_list();
   double patience_s(const Call& request, bool fate_unknown) const;
 
   ClusterFile cluster_;

@@ -102,7 +102,11 @@ void run_coordinator(const CoordinatorOptions& options) {
   const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
                            .tls = net::tls_of_coordinator(cluster),
                            .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
-                           .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks)};
+                           .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks),
+                           .exchange_bar_list = [&lists = bookmarks.bar_lists()](const std::string& shown,
+                                                                                 const std::string& holder) {
+                             return lists.show(shown, holder) ? std::optional(lists.present()) : std::nullopt;
+                           }};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
   Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers,
           port, leadership);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bookmark_file.h"
 #include "base/build_id.h"
 #include "base/printable.h"
 #include "base/service_limits.h"
@@ -19,6 +20,7 @@ constexpr size_t kLongestNameBytes = 200;
 Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
     : options_{.silence_ms = options.silence_ms},
       exchange_bookmark_(options.exchange_bookmark),
+      exchange_bar_list_(options.exchange_bar_list),
       endpoint_(io, fleet::for_fragments({.tls = options.tls, .self = {std::string(build_id()), 0}}), *this),
       ticker_(io, kTickMs, [this] { tick(); }),
       beater_(io, fleet::kBeatMs, [this] { beat(); }) {
@@ -87,10 +89,22 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
     stage = Stage::kNamed;
     bookmark = first_line(kMaxBookmarkBytes);
     beat_on(link, links_.at(link));
-  } else if (const auto message = reader.take(frame); scheduler) {
-    scheduler->receive(link, message ? fleet::decode_from_worker(*message) : fleet::Pulse{});
+  } else if (const auto message = reader.take(frame)) {
+    receive(link, fleet::decode_from_worker(*message));
+  } else if (scheduler) {
+    scheduler->receive(link, fleet::Pulse{});
+  }
+}
+
+void Fleet::receive(net::LinkId link, fleet::FromWorker message) {
+  WorkerLink& state = links_.at(link);
+  if (const auto* shown = std::get_if<fleet::BarList>(&message)) {
+    send(link, fleet::Beat{token_, "", exchange_bar_list_(shown->text, state.holder),
+                           std::string(seal_of(shown->text))});
+  } else if (scheduler) {
+    scheduler->receive(link, std::move(message));
   } else {
-    orphan_until_ms = now_ms() + 2 * fleet::kBeatMs;
+    state.orphan_until_ms = now_ms() + 2 * fleet::kBeatMs;
   }
 }
 

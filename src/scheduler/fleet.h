@@ -19,6 +19,9 @@ struct FleetOptions {
   int64_t silence_ms = 8000;  // A worker that is silent for this long is lost.
   // Gives the bookmark that may replace the one that a worker has shown, or an empty one. It must not wait.
   std::function<std::string(const std::string& shown, const std::string& holder)> exchange_bookmark;
+  // The same for its list of revoked workers.
+  std::function<std::optional<std::string>(const std::string& shown, const std::string& holder)>
+      exchange_bar_list;
 };
 
 class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
@@ -52,6 +55,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   void tick();
   void beat();
   void beat_on(net::LinkId link, const WorkerLink& state);
+  void receive(net::LinkId link, fleet::FromWorker message);
   void on_open(net::LinkId link, const net::Identity& peer) override;
   void on_frame(net::LinkId link, net::ByteView frame) override;
   void on_close(net::LinkId link, const std::string& why) override;
@@ -63,6 +67,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
 
   fleet::SchedulerOptions options_;
   const decltype(FleetOptions::exchange_bookmark) exchange_bookmark_;
+  const decltype(FleetOptions::exchange_bar_list) exchange_bar_list_;
   uint32_t token_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
   net::Endpoint endpoint_;

@@ -133,11 +133,19 @@ inline bool is_worth_raising(uint64_t limit_bytes, uint64_t new_bytes) {
   return new_bytes / 9 * 8 > limit_bytes;
 }
 
-using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown>;
+// Its list of revoked workers, if the bookmark names another (base/bookmark_file.h).
+struct BarList {
+  std::string text;
+};
+
+using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown, BarList>;
 
 struct Beat {
   uint32_t token = 0;      // 0 from a coordinator that does not schedule.
   std::string bookmark{};  // If not empty, it replaces the worker's (base/bookmark_file.h).
+  // In answer to a BarList. It replaces the worker's if that still has this seal.
+  std::optional<std::string> bar_list{};
+  std::string replaced_seal{};
 };
 
 // Makes the worker a new member of the job, in place of any that it was. An Assign follows.

@@ -94,12 +94,15 @@ void Uplink::relist() {
   });
 }
 
-// The next beat brings it again, should the disk be busy now.
-void Uplink::keep(const std::string& bookmark) {
-  if (bookmark.empty()) return;
-  bookmark_ = bookmark;
-  if (std::exchange(keeping_, true)) return;
-  keeper_.add([this, bookmark] {
+// The next beat leads to another try, should the disk be busy now.
+void Uplink::keep(LinkId link, const Beat& beat) {
+  if (beat.bar_list && beat.replaced_seal == seal_of(bar_list_)) bar_list_ = *beat.bar_list;
+  if (names_another_list(beat.bookmark, bar_list_))
+    send_in_fragments(endpoint_, link, encode(BarList{bar_list_}));
+  if (!beat.bookmark.empty()) bookmark_ = beat.bookmark;
+  if (std::exchange(keeping_, true) && !beat.bar_list) return;
+  keeper_.add([this, bookmark = bookmark_, bar_list = bar_list_] {
+    bookmark_file_.keep_bar_list(bar_list);
     bookmark_file_.keep(bookmark);
     loop_.post([this] { keeping_ = false; });
   });
@@ -131,7 +134,7 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   // An answer to one that does not schedule says that it might do better: see Fleet::orphans().
   if (const auto* beat = std::get_if<Beat>(&message); beat == nullptr || beat->token != 0) {
     led_ms_ = coordinator.heard_ms;
-    if (beat != nullptr) keep(beat->bookmark);
+    if (beat != nullptr) keep(link, *beat);
   } else if (coordinator.heard_ms - led_ms_ > kOrphanMs) {
     send_in_fragments(endpoint_, link, encode(Pulse{}));
   }

@@ -49,7 +49,7 @@ class Uplink final : private net::LinkHandler {
 
   void tick();
   void relist();
-  void keep(const std::string& bookmark);
+  void keep(LinkId link, const Beat& beat);
   void say_goodbye();
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
@@ -61,6 +61,7 @@ class Uplink final : private net::LinkHandler {
   const std::string name_;
   BookmarkFile bookmark_file_;  // Only keeper_ uses it.
   std::string bookmark_ = bookmark_file_.text();
+  std::string bar_list_ = bookmark_file_.bar_list();
   bool keeping_ = false;
   const Events events_;
   std::vector<Coordinator> coordinators_;

@@ -3,9 +3,10 @@ import shutil
 
 import pytest
 from local_cluster import COORDINATORS, eventually
-from test_bookmarks import await_refusal
+from test_bookmarks import await_refusal, back_up_all
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
-from test_gate import assert_everyone_has, flip_a_bit_in_the_log, obey, refusal, save_job, wreck_the_database
+from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
+                       refusal, save_job, wreck_the_database)
 from test_operator import await_restore, folder, put_in, start
 
 PORT = 24400
@@ -92,3 +93,39 @@ def test_old_disks_that_gave_way_to_a_wrecked_one_can_be_put_back(start_cluster,
     await_restore(cluster)
     assert_everyone_has(cluster, first)
     assert len(given_up(cluster, 1)) == 1
+
+
+@pytest.mark.parametrize("is_damaged", [True, False])
+def test_a_job_that_a_disk_got_in_its_last_moment_is_named_and_kept(start_cluster, tmp_path, is_damaged):
+    """Two coordinators confirm it. A power cut leaves it only in the Raft log of the third."""
+    cluster = start_cluster(0)
+    save_job(cluster, *COORDINATORS)
+    back_up_all(cluster, tmp_path / "old")
+    cluster.await_ready()
+    cluster.call(1, "/jobs")
+    copy_while_running(cluster, 1, tmp_path / "synced")
+    job = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+    cluster.kill(*COORDINATORS)
+    data = folder(cluster, 1) / "etcd"
+    for name in "high-water", "member/snap/db":
+        (data / name).write_bytes((tmp_path / "synced" / name).read_bytes())
+    shutil.rmtree(data / "tally")
+    (log,) = data.glob("member/wal/*.wal")
+    if is_damaged:
+        overwrite(log, log.read_bytes().index(b"log/"), b"x")
+    entries = log.read_bytes()
+    put_in(cluster, 0, tmp_path / "old" / "0")
+    put_in(cluster, 2)
+    if not is_damaged:  # It turns up after the restore.
+        folder(cluster, 1).rename(tmp_path / "1")
+    start(cluster, *COORDINATORS)
+    message = refusal(cluster, 0, "ringcheck restore")
+    assert ("Coordinator 1 has saved what a restore would give up" in message) == is_damaged
+    obey(cluster, message)
+    await_restore(cluster)
+    if not is_damaged:
+        cluster.kill(1)
+        put_back(cluster, tmp_path, 1)
+        cluster.up()
+    assert [(kept / "member/wal" / log.name).read_bytes() == entries for kept in given_up(cluster, 1)] == [True]

@@ -1,8 +1,10 @@
 """A worker stays revoked, and its `safe`s void, though the job log loses the entry that says so."""
+import random
 import shutil
+import subprocess
 
 import pytest
-from local_cluster import COORDINATORS, eventually
+from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_bookmarks import await_workers_bookmark, back_up_all, bookmark_of, start_worker
 from test_lost_entries import await_databases, lose
 from test_operator import folder, put_in, start
@@ -34,6 +36,7 @@ def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(star
     before = copy.read_bytes() if copy.exists() else b""
     revoke(cluster, "worker-0")
     await_workers_bookmark(cluster)
+    eventually((cluster.dir / "worker-0" / "ringcheck-bookmark.revoked").exists)
     eventually(lambda: copy.exists() and copy.read_bytes() != before)
     cluster.down()
     put_in(cluster, 1, tmp_path / "1")
@@ -51,6 +54,36 @@ def test_a_restore_from_an_old_disk_forgets_no_revocation_that_anyone_knows(star
         cluster.children.append(start_worker(cluster))
         eventually(lambda: job(cluster, first["job"])["verdict"] is None)
     assert_still_void(cluster, first)
+
+
+@pytest.mark.parametrize("witness", ["the command", "a worker"])
+def test_a_witness_knows_every_revocation_however_many(start_cluster, tmp_path, witness):
+    """These names are more than a header can hold."""
+    cluster = start_cluster(1)
+    back_up_all(cluster, tmp_path)
+    names = [random.Random(seed).randbytes(50).hex() for seed in range(32)]
+    for number, name in enumerate(names):
+        cluster.children.append(subprocess.Popen([
+            RINGCHECK, "worker", "--cluster", cluster.file, "--dir", tmp_path / f"w{number}", "--port", "0",
+            "--memory", "256M", "--name", name]))
+        eventually(lambda name=name: state_of(cluster, name))
+        cluster.children[-1].kill()
+    revoke(cluster, *names)
+    revoked = cluster.call(0, "/workers")["revoked"]
+    eventually((cluster.dir / "worker-0" / "ringcheck-bookmark.revoked").exists)
+    cluster.kill("worker-0", *COORDINATORS)
+    for index in COORDINATORS:
+        put_in(cluster, index, tmp_path / "1" if index == 1 else None)
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_new_token(cluster)
+    assert cluster.call(0, "/workers")["revoked"]["names"] == []
+    if witness == "the command":
+        assert cluster.run("status").returncode == 0
+    else:
+        cluster.children.append(start_worker(cluster))
+        eventually(lambda: cluster.call(0, "/workers")["revoked"]["names"])
+    assert cluster.call(0, "/workers")["revoked"] == revoked
 
 
 def test_nor_does_the_loss_of_its_entry(start_cluster):

@@ -537,7 +537,7 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
   const Bookmark now = replicas_[0]->log.bookmark();
   const auto sign = [](const std::string& key, const Bookmark& bookmark) {
     const std::string place =
-        fmt::format("{}.{}.{}.{}", bookmark.first_id, bookmark.restored_ms, bookmark.number, bookmark.id);
+        fmt::format("{}.{}.{}.{}.", bookmark.first_id, bookmark.restored_ms, bookmark.number, bookmark.id);
     return place + "." + to_hex(net::keyed_hash(key, "bookmark " + place).substr(0, 16));
   };
   ASSERT_EQ(sign("key", now), second);
@@ -559,38 +559,29 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
   EXPECT_EQ(alarms, 3);
 }
 
-TEST_F(Store, ABookmarkCarriesTheLastRevocationsThatFitAndUndoesNoUndo) {
+TEST_F(Store, ABarListBringsBackAnyNumberOfRevocationsAndUndoesNoUndo) {
   submit("first");
-  Bookmarks bookmarks("key", replicas_[0]->log, {});
-  std::vector<WorkerRevocation> orders;
-  orders.reserve(300);
-  for (int i = 0; i < 300; ++i)
-    orders.push_back(
-        {fmt::format("rack{}-w{}.example.org:7420", i % 7, i), {content_hash(std::to_string(i))}});
-  store(0).revoke(orders);
-  const std::string shown = bookmarks.exchange("", "ada");
-  EXPECT_LT(shown.size(), kMaxBookmarkBytes);
-  const auto carried = decode_entry(replicas_[0]->log.bookmark().bars).change.revoked_workers;
-  EXPECT_GE(carried.size(), 50);
-  EXPECT_EQ(carried.back().name, orders.back().name);
+  std::vector<WorkerRevocation> lost(3000);
+  for (size_t i = 0; i < lost.size(); ++i)
+    lost[i] = {fmt::format("rack{}-w{}.example.org:7420", i % 7, i), {content_hash(std::to_string(i))}};
+  JobLog& log = replicas_[0]->log;
+  const auto barred = [&] {
+    return log.read([](const JobIndex& index) { return index.revoked_workers().names.size(); });
+  };
+  BarLists lists("key", log);
+  const std::string list = lists.list_of(lost);
+  for (const std::string& harmless :
+       {BarLists("other key", log).list_of(lost), list.substr(2), std::string(".")})
+    EXPECT_TRUE(lists.show(harmless, "ada"));
+  EXPECT_FALSE(lists.has_doubts());
+  EXPECT_FALSE(lists.show(list, "ada"));
+  lists.save_missing();
+  EXPECT_EQ(barred(), 3000);
 
-  store(0).revoke(std::vector<WorkerRevocation>{{.name = orders.back().name, .undo = true}});
-  EXPECT_NE(bookmarks.exchange(shown, "ada"), "");
-  bookmarks.sync();
-  EXPECT_EQ(
-      replicas_[0]->log.read([](const JobIndex& index) { return index.revoked_workers().names.size(); }),
-      299);
-}
-
-TEST_F(Store, ABookmarkCarriesANameThatHasHadMoreIdsThanFit) {
-  submit("first");
-  WorkerRevocation order{.name = "w7:7420"};
-  for (int i = 0; i < 300; ++i) order.ids.push_back(content_hash(std::to_string(i)));
-  store(0).revoke(std::vector{order});
-  const std::string bars = replicas_[0]->log.bookmark().bars;
-  ASSERT_NE(bars, "");
-  EXPECT_EQ(decode_entry(bars).change.revoked_workers.back().name, order.name);
-  EXPECT_TRUE(Bookmarks("key", replicas_[0]->log, {}).holds(bars));
+  store(0).revoke(std::vector<WorkerRevocation>{{.name = lost.back().name, .undo = true}});
+  EXPECT_TRUE(lists.show(list, "ada"));
+  lists.save_missing();
+  EXPECT_EQ(barred(), 2999);
 }
 
 TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {

@@ -101,7 +101,7 @@ Api::Api(std::string coordinator_key, int index, const Folder& folder, JobLog& l
       store_(store),
       peers_(peers),
       leadership_(leadership),
-      revocations_(folder.path() / "revocations", log, bookmarks, peers, port),
+      revocations_(folder.path() / "revocations", log, bookmarks.bar_lists(), peers, port),
       views_(log, store, leadership),
       reports_(log, store, views_, texts),
       allowance_(allowance) {}
@@ -115,7 +115,8 @@ void Api::admit(Request& request, std::string_view authorization) {
   const std::optional<Caller> caller = read_token(key_, authorization.substr(kScheme.size()));
   if (!caller) throw Refusal(kUnauthorized, "this token was not made for this cluster");
   check_caller(*caller);
-  if (caller->role == Role::kReader && request.method != "GET" && request.path != "/api/v1/wait") {
+  if (caller->role == Role::kReader && request.method != "GET" && request.path != "/api/v1/wait" &&
+      request.path != "/api/v1/revoked") {
     throw Refusal(kForbidden, "this token is read-only");
   }
   check_rate(caller->user);
@@ -177,6 +178,7 @@ Response Api::serve(const Request& request) {
       {"GET /api/v1/workers", {&Api::workers, kReading}},
       {"POST /api/v1/drain", {&Api::drain, kStore}},
       {"POST /api/v1/revoke", {&Api::revoke, kStore}},
+      {"POST /api/v1/revoked", {&Api::swap_bar_list, kChecking}},
       {"GET /api/v1/cluster", {&Api::cluster, kStore}},
       {"GET /metrics", {&Api::metrics, kReading}},
       {"GET /api/v1/report", {&Api::report, kReport}},

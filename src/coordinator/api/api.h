@@ -47,6 +47,7 @@ class Api final : public HttpService {
   Response revoke(const Request& request);
   Response revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
                           nlohmann::json answer);
+  Response swap_bar_list(const Request& request);
   bool names_only_a_worker(const std::string& name);
   Response cluster(const Request& request);
   Response metrics(const Request& request);

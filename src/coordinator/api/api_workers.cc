@@ -72,4 +72,14 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
   return response;
 }
 
+Response Api::swap_bar_list(const Request& request) {
+  const json body = parse_body(request.body);
+  const std::string shown = Fields(body, {"list"}).text("list", kMaxBodyBytes).value_or("");
+  const std::string holder = "the user " + request.caller.user;
+  BarLists& lists = bookmarks_.bar_lists();
+  bool was_lost = false;
+  for (; !lists.show(shown, holder); was_lost = true) lists.save_missing();
+  return json_response({{"list", lists.present()}, {"revoked_again", was_lost}});
+}
+
 }  // namespace ringcheck::coordinator

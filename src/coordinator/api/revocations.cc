@@ -16,9 +16,9 @@ std::optional<std::string> revocations_text(const JobIndex& index) {
 
 }  // namespace
 
-Revocations::Revocations(std::filesystem::path file, JobLog& log, Bookmarks& bookmarks, const Peers& peers,
+Revocations::Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_lists, const Peers& peers,
                          PeerPort& port)
-    : file_(std::move(file)), log_(log), bookmarks_(bookmarks), peers_(peers), port_(port) {
+    : file_(std::move(file)), log_(log), bar_lists_(bar_lists), peers_(peers), port_(port) {
   port.handle("revoked", 2, [this, &log](const nlohmann::json& user) {
     log.sync();
     return nlohmann::json(before_ms(user));
@@ -27,9 +27,13 @@ Revocations::Revocations(std::filesystem::path file, JobLog& log, Bookmarks& boo
   const std::string copy(std::istreambuf_iterator<char>(input), {});
   if (head_of_entry(copy)) {
     remembered_.apply(decode_entry(copy).change);
-    bookmarks.recall(copy);
+    log_has_remembered_bars();  // So the first sync saves those that it lacks.
   }
   keeper_ = std::jthread([this](const std::stop_token& stop) { keep_copy(stop); });
+}
+
+bool Revocations::log_has_remembered_bars() const {
+  return bar_lists_.show(bar_lists_.list_of(remembered_.bars()), "this coordinator");
 }
 
 int64_t Revocations::before_ms(const std::string& user) const {
@@ -54,7 +58,7 @@ void Revocations::keep_copy(const std::stop_token& stop) const {
   for (uint64_t length = 0; !stop.stop_requested(); log_.await_change(length, 1s)) {
     length = log_.length();
     const uint64_t count = log_.read([](const JobIndex& index) { return index.revocation_count(); });
-    if (!log_.caught_up() || count == copied_count || (!copied_count && !bookmarks_.holds(copy))) continue;
+    if (!log_.caught_up() || count == copied_count || (!copied_count && !log_has_remembered_bars())) continue;
     const std::string bytes = log_.read(revocations_text).value_or(copy);
     try {
       if (bytes != copy) write_durably(file_, bytes, 0600);

@@ -7,13 +7,13 @@
 #include <thread>
 
 #include "coordinator/gate/peers.h"
-#include "coordinator/store/bookmarks.h"
+#include "coordinator/store/bar_lists.h"
 
 namespace ringcheck::coordinator {
 
 class Revocations {
  public:
-  Revocations(std::filesystem::path file, JobLog& log, Bookmarks& bookmarks, const Peers& peers,
+  Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_lists, const Peers& peers,
               PeerPort& port);
 
   // The user's tokens that were issued before this time are void.
@@ -22,11 +22,12 @@ class Revocations {
   int64_t ask_others(const std::string& user, int self) const;
 
  private:
+  bool log_has_remembered_bars() const;
   void keep_copy(const std::stop_token& stop) const;
 
   const std::filesystem::path file_;
   const JobLog& log_;
-  Bookmarks& bookmarks_;
+  BarLists& bar_lists_;
   const Peers& peers_;
   PeerPort& port_;
   JobIndex remembered_;

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <set>
+#include <vector>
 
 namespace ringcheck::coordinator {
 
@@ -20,6 +21,9 @@ struct History {
   LogPosition end;    // The last entry that the disk knows to be committed.
   LogPosition saved;  // The last up to there that may have saved anything for a user.
   std::set<LogPosition> entries;
+  // Past the end, Raft's log may hold entries that two other members have confirmed to a user. These are the
+  // rivals for the last such place. Whoever holds one holds the winners of the earlier places too.
+  std::vector<LogPosition> unsettled{};
 
   // A place before the end that has no entry at all is only damaged.
   bool lacks(LogPosition entry) const {

@@ -8,6 +8,11 @@
 #include "coordinator/gate/forks.h"
 
 namespace ringcheck::coordinator {
+namespace {
+
+LogPosition last_that_matters(const GateReport& one) { return one.saved.length != 0 ? one.saved : one.end; }
+
+}  // namespace
 
 using enum GateOrder::Kind;
 
@@ -66,31 +71,41 @@ bool GateRound::may_have_forked(int returning) const {
 
 std::vector<LogPosition> GateRound::wanted_by(int returning) const {
   const GateReport& one = members_.at(returning);
-  if (one.saved.length != 0) return {one.saved};
-  if (may_have_forked(returning)) return {one.end};
-  return {};
+  // Within one history, the two that run hold every job that was confirmed.
+  std::vector<LogPosition> wanted;
+  if (may_have_forked(returning) || precedes_restore(returning)) wanted = one.unsettled;
+  if (one.saved.length != 0 || may_have_forked(returning)) wanted.push_back(last_that_matters(one));
+  return wanted;
 }
 
 void GateRound::plan_after_stamps() {
-  const auto lacks_it = [](const GateReport& one) { return one.running && !one.lacked.empty(); };
-  if (may_have_forked(plan_.front().member) && std::ranges::count_if(members_, lacks_it) == 2)
+  const int returning = plan_.front().member;
+  const auto lacks_it = [&](const GateReport& one) {
+    return one.running && one.lacks(last_that_matters(members_.at(returning)));
+  };
+  if (may_have_forked(returning) && std::ranges::count_if(members_, lacks_it) == 2)
     return plan_stops(Phase::kStopAll);
   find_sole_holders();
 }
 
-void GateRound::find_sole_holders() {
-  std::vector<GateReport> sound;
+bool GateRound::only_lost_disks_hold(const std::function<bool(int member)>& lacks_it) const {
+  bool is_lacked = false;
   for (int member = 0; member < kCoordinatorCount; ++member) {
-    if (may_go_on(member)) sound.push_back(members_.at(member));
-  }
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    const auto lacks_it = [&](const GateReport& one) { return one.lacks(members_.at(member).saved); };
+    if (!may_go_on(member)) continue;
     // One whose files may not be read has said nothing.
-    const auto holds_it = [&](const GateReport& one) {
-      return (one.running || one.end.length != 0) && !lacks_it(one);
+    if (!lacks_it(member) && (members_.at(member).running || members_.at(member).end.length != 0))
+      return false;
+    is_lacked |= lacks_it(member);
+  }
+  return is_lacked;
+}
+
+void GateRound::find_sole_holders() {
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    const auto lacks_it = [&](int other) {
+      return members_.at(other).may_lack_a_job_of(members_.at(member));
     };
-    if (!may_go_on(member) && std::ranges::any_of(sound, lacks_it) && std::ranges::none_of(sound, holds_it))
-      sole_holders_.push_back(member);
+    if (!may_go_on(member) && only_lost_disks_hold(lacks_it)) sole_holders_.push_back(member);
   }
 }
 
@@ -236,7 +251,10 @@ void GateRound::plan_after_comparing() {
   } else if (fork->heir_is_outlived) {
     plan_cold_start(fork->heir);
   } else {
-    plan_ = {{.kind = kStop, .member = fork->stray, .sets_aside = true}};
+    plan_ = {{.kind = kStop,
+              .member = fork->stray,
+              .sets_aside = true,
+              .gives_up = members_.at(fork->heir).may_lack_a_job_of(members_.at(fork->stray))}};
   }
 }
 
@@ -264,9 +282,12 @@ void GateRound::plan_cold_start(int heir) {
   });
   const auto [best, second, worst] = ranking;
   const auto doubts = std::ranges::count_if(ranking, doubtful);
-  const bool is_exposed = is_outlived() || std::ranges::any_of(sole_holders_, [&](int member) {
-                            return !precedes_restore(member);
-                          });
+  // An unsettled entry exposes nobody, since any power cut can leave one that was never confirmed.
+  const auto exposes_the_others = [&](int member) {
+    const auto lacks_it = [&](int other) { return members_.at(other).lacks(members_.at(member).saved); };
+    return !precedes_restore(member) && only_lost_disks_hold(lacks_it);
+  };
+  const bool is_exposed = is_outlived() || std::ranges::any_of(sole_holders_, exposes_the_others);
   const bool nothing_is_missed = !is_exposed && std::ranges::any_of(ranking, [&](int member) {
     return is_usable(member) && reaches(member, furthest_seen());
   });
@@ -318,6 +339,10 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
 
 void GateRound::plan_restore(int source) {
   source_ = source;
+  for (int member = 0; source != kNoMember && member < kCoordinatorCount; ++member) {
+    if (may_go_on(member) && members_.at(source).may_lack_a_job_of(members_.at(member)))
+      sole_holders_.push_back(member);
+  }
   if (source == kNoMember || members_.at(source).restore_ms == 0) {
     obstacle_ = GateObstacle::kTwoDisksLost;
     return;

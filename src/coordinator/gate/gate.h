@@ -30,6 +30,7 @@
 #include <array>
 #include <compare>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -83,7 +84,7 @@ struct GateOrder {
   bool compares = false;              // For kStop: it reads its job log.
   std::vector<LogPosition> wanted{};  // With that or `stamp`: it says which of these it lacks.
   bool sets_aside = false;            // For kStop: it moves its data away, and so is empty.
-  bool gives_up = false;              // For a start: the data that it sets aside has what the others lack.
+  bool gives_up = false;              // The data that it sets aside may have what the others lack.
 
   bool applies_to(uint64_t present_ticket) const { return kind == Kind::kSurvey || ticket == present_ticket; }
   auto operator<=>(const GateOrder&) const = default;
@@ -105,12 +106,17 @@ struct GateReport {
   uint64_t log_length = 0;  // After kStop. It is more than `disk` says, if it is failing.
   Sightings seen{};
   // As in History, after a stop that compares. A warm stop gives an `end`, unless a cold round has seen the
-  // disk, and `saved` if the disk is lost.
+  // disk, and the next two if the disk is lost.
   LogPosition end{};
   LogPosition saved{};
+  std::vector<LogPosition> unsettled{};
   std::vector<LogPosition> lacked{};
 
   bool lacks(LogPosition entry) const { return std::ranges::count(lacked, entry) > 0; }
+  bool may_lack_a_job_of(const GateReport& other) const {
+    return lacks(other.saved) ||
+           std::ranges::any_of(other.unsettled, [&](LogPosition entry) { return lacks(entry); });
+  }
   auto operator<=>(const GateReport&) const = default;
 };
 
@@ -128,7 +134,7 @@ class GateRound {
   GateObstacle obstacle() const { return obstacle_; }
   // The disk for the operator's word, if any, or the odd one of a fork.
   int source() const { return source_; }
-  // The lost disks that have saved what the sound ones lack.
+  // The disks that cannot go on, and may have saved what the others lack.
   const std::vector<int>& sole_holders() const { return sole_holders_; }
 
   auto operator<=>(const GateRound&) const = default;
@@ -141,6 +147,7 @@ class GateRound {
   void plan_after_stops();
   void plan_after_comparing();
   void plan_after_stamps();
+  bool only_lost_disks_hold(const std::function<bool(int member)>& lacks_it) const;
   void find_sole_holders();
   std::vector<LogPosition> wanted_by(int returning) const;
   bool may_have_forked(int returning) const;

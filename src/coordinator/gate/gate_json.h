@@ -15,6 +15,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket,
                                                 moved_ms, went_back, compares, wanted, sets_aside, gives_up)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
                                                 restore_ms, found_ms, asked_ms, new_keys, standing,
-                                                log_length, seen, end, saved, lacked)
+                                                log_length, seen, end, saved, unsettled, lacked)
 
 }  // namespace ringcheck::coordinator

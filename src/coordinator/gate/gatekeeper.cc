@@ -305,7 +305,7 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
     const bool is_lost = self_.disk.damaged || self_.disk.restored_ms < order.restored_ms;
     if (order.warm && !self_.disk.empty()) name_last_entries(is_lost);
     if (order.compares) compare(order.wanted, is_lost);
-    if (order.sets_aside) give_way();
+    if (order.sets_aside) give_way(order);
   } else if (order.kind == GateOrder::Kind::kBarrier) {
     change_leader_and_write(etcd_, order.partner);
   } else if (order.kind != GateOrder::Kind::kSurvey) {
@@ -385,7 +385,11 @@ const History& Gatekeeper::read_job_log(bool is_lost) {
 
 // The mark spares most returning disks a reading of all their files.
 void Gatekeeper::name_last_entries(bool is_lost) {
-  if (is_lost) self_.saved = read_job_log(is_lost).saved;
+  if (is_lost) {
+    const History& history = read_job_log(is_lost);
+    self_.saved = history.saved;
+    self_.unsettled = history.unsettled;
+  }
   if (benched_) return;
   const HighWaterMark mark = high_water_.on_disk();
   self_.end = mark.entries > 0 ? LogPosition{mark.entries, mark.last_id} : read_job_log(is_lost).end;
@@ -396,16 +400,18 @@ void Gatekeeper::compare(const std::vector<LogPosition>& wanted, bool is_lost) {
   const History& history = read_job_log(is_lost);
   self_.end = history.end;
   self_.saved = history.saved;
+  self_.unsettled = history.unsettled;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
                        [&](LogPosition entry) { return history.lacks(entry); });
 }
 
 // What this disk has seen of the others, and all that this process has read, are of the history that ends
 // here.
-void Gatekeeper::give_way() {
+void Gatekeeper::give_way(const GateOrder& order) {
   spdlog::warn("this disk has served apart from another, which holds all that it has saved");
   witness_.retire();
-  move_data_to(folder_.damaged_data());
+  move_data_to(order.gives_up ? folder_.given_up_data() / std::to_string(order.round_ms)
+                              : folder_.damaged_data());
   has_given_way_ = true;
   ask_for_restart("its job store was set aside");
 }

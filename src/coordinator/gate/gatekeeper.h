@@ -74,7 +74,7 @@ class Gatekeeper {
   const History& read_job_log(bool is_lost);
   void name_last_entries(bool is_lost);
   void compare(const std::vector<LogPosition>& wanted, bool is_lost);
-  void give_way();
+  void give_way(const GateOrder& order);
   void move_data_to(const std::filesystem::path& aside);
   void read_words();
   bool has_new_keys() const;

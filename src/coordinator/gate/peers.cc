@@ -110,11 +110,15 @@ std::string Peers::problem() const {
   return fmt::format("no majority of coordinators: {}{}", fmt::join(missing, ", and "), advice());
 }
 
+int64_t Peers::last_restore_ms() const {
+  return std::ranges::max(disks(), {}, &DiskView::restored_ms).restored_ms;
+}
+
 bool Peers::is_outlived() const {
-  const std::array<DiskView, kCoordinatorCount> all = disks();
-  const int64_t restored_ms = std::ranges::max(all, {}, &DiskView::restored_ms).restored_ms;
-  return std::ranges::any_of(
-      all, [&](const DiskView& disk) { return disk.standing.outlived && disk.restored_ms == restored_ms; });
+  const int64_t restored_ms = last_restore_ms();
+  return std::ranges::any_of(disks(), [&](const DiskView& disk) {
+    return disk.standing.outlived && disk.restored_ms == restored_ms;
+  });
 }
 
 std::string Peers::command(const char* name, int member) const {
@@ -155,8 +159,10 @@ std::string Peers::advice() const {
           "etcd.given-up. Its disk is {}",
           member,
           status(member).disk_lost ? "damaged, so look for a sound copy first"
-                                   : "from before the last restore; to go on with it, move the folders that "
-                                     "were restored to a safe place");
+          : status(member).restored_ms == last_restore_ms()
+              ? "of another history; to go on with it, move the other two folders to a safe place"
+              : "from before the last restore; to go on with it, move the folders that "
+                "were restored to a safe place");
     }
     return text;
   }

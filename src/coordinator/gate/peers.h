@@ -69,6 +69,7 @@ class Peers {
  private:
   void watch(const std::stop_token& stop, int member);
   std::string command(const char* name, int member) const;
+  int64_t last_restore_ms() const;
   bool is_outlived() const;
   std::string advice_to_restore(int source) const;
 

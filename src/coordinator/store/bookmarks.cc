@@ -15,19 +15,11 @@ namespace {
 
 constexpr size_t kMostInDoubt = 4096;  // Holders show theirs again.
 
-std::vector<WorkerRevocation> bars_missing_from(const JobIndex& index, const std::string& bars) {
-  std::vector<WorkerRevocation> missing = decode_entry(bars).change.revoked_workers;
-  std::erase_if(missing,
-                [&](const WorkerRevocation& bar) { return std::ranges::count(index.bars(), bar) > 0; });
-  return missing;
-}
-
 }  // namespace
 
-std::string Bookmarks::text_of(const Bookmark& bookmark) const {
-  std::string place =
-      fmt::format("{}.{}.{}.{}", bookmark.first_id, bookmark.restored_ms, bookmark.number, bookmark.id);
-  if (!bookmark.bars.empty()) place += "." + to_hex(bookmark.bars);
+std::string Bookmarks::text_of(const Bookmark& bookmark, std::string_view seal) const {
+  const std::string place = fmt::format("{}.{}.{}.{}.{}", bookmark.first_id, bookmark.restored_ms,
+                                        bookmark.number, bookmark.id, seal);
   return place + "." + to_hex(net::keyed_hash(key_, "bookmark " + place).substr(0, 16));
 }
 
@@ -37,9 +29,7 @@ std::optional<Bookmark> Bookmarks::read(const std::string& text) const {
   std::string tail;
   std::istringstream(text) >> bookmark.first_id >> dot >> bookmark.restored_ms >> dot >> bookmark.number >>
       dot >> bookmark.id >> dot >> tail;
-  if (const size_t end = tail.find('.'); end != std::string::npos)
-    bookmark.bars = from_hex(tail.substr(0, end)).value_or("");
-  const std::string signed_text = text_of(bookmark);
+  const std::string signed_text = text_of(bookmark, tail.substr(0, tail.find('.')));
   if (text.size() != signed_text.size() || CRYPTO_memcmp(text.data(), signed_text.data(), text.size()) != 0)
     return std::nullopt;
   return bookmark;
@@ -48,25 +38,12 @@ std::optional<Bookmark> Bookmarks::read(const std::string& text) const {
 std::string Bookmarks::exchange(const std::string& shown, const std::string& holder) {
   const std::optional<Bookmark> bookmark = read(shown);
   const bool ready = log_.ready();
-  if (bookmark && (!ready || log_.lacks(*bookmark) || !holds(bookmark->bars))) {
+  if (bookmark && (!ready || log_.lacks(*bookmark))) {
     const std::lock_guard lock(mutex_);
     if (in_doubt_.size() < kMostInDoubt) in_doubt_.emplace(*bookmark, holder);
     return "";
   }
-  return ready ? text_of(log_.bookmark()) : "";
-}
-
-void Bookmarks::recall(const std::string& bars) {
-  const std::lock_guard lock(mutex_);
-  in_doubt_.emplace(Bookmark{.bars = bars}, "this coordinator");
-}
-
-bool Bookmarks::holds(const std::string& bars) {
-  if (const std::lock_guard lock(mutex_); held_.contains(bars)) return true;
-  if (!log_.read([&](const JobIndex& index) { return bars_missing_from(index, bars).empty(); })) return false;
-  const std::lock_guard lock(mutex_);
-  if (held_.size() < kMostInDoubt) held_.insert(bars);
-  return true;
+  return ready ? text_of(log_.bookmark(), bar_lists_.seal()) : "";
 }
 
 std::map<Bookmark, std::string> Bookmarks::in_doubt() const {
@@ -85,23 +62,17 @@ void Bookmarks::sync() {
       went_back_({bookmark.number, bookmark.id});
       throw Refusal(kUnavailable, "the coordinators' disks have gone back in time");
     }
-    if (!holds(bookmark.bars)) {
-      spdlog::warn("{} knows of revoked workers that the job log has lost; they are revoked again",
-                   printable(holder));
-      log_.append([&bars = bookmark.bars](const JobIndex& index) {
-        return Change{.revoked_workers = bars_missing_from(index, bars)};
-      });
-    }
     const std::lock_guard lock(mutex_);
     in_doubt_.erase(bookmark);
   }
+  bar_lists_.save_missing();
 }
 
 void Bookmarks::start() {
   judge_ = std::jthread([this](const std::stop_token& stop) {
     while (rest(stop, 50ms)) {
       try {
-        if (log_.ready() && !in_doubt().empty()) sync();
+        if (log_.ready() && (!in_doubt().empty() || bar_lists_.has_doubts())) sync();
       } catch (const Refusal& refusal) {
         spdlog::debug("{}", refusal.what());
       }

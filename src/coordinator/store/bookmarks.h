@@ -7,19 +7,17 @@
 // Bookmarks are signed with coordinator.key, so nonsense and those of other keys count as none. So do those
 // from before the last restore or founding. One restore therefore ends the hold of all bookmarks.
 //
-// A bookmark also carries the last revocations of workers, and those outlast any restore: what the log lacks
-// of them is saved again. An undo is not, since it might come after a newer revocation. Thread-safe.
+// A bookmark also names the list of revoked workers that its holder should keep (bar_lists.h). Thread-safe.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <thread>
 
-#include "coordinator/store/job_log.h"
+#include "coordinator/store/bar_lists.h"
 
 namespace ringcheck::coordinator {
 
@@ -27,7 +25,10 @@ class Bookmarks {
  public:
   // `went_back` is called, on any thread, whenever the log is found to lack a bookmark.
   Bookmarks(std::string coordinator_key, JobLog& log, std::function<void(LogPosition)> went_back)
-      : key_(std::move(coordinator_key)), log_(log), went_back_(std::move(went_back)) {}
+      : key_(std::move(coordinator_key)),
+        log_(log),
+        went_back_(std::move(went_back)),
+        bar_lists_(key_, log) {}
 
   // From now on, bookmarks that are in doubt are judged without a call of sync().
   void start();
@@ -36,26 +37,23 @@ class Bookmarks {
   // yet; the next sync() then judges it. It does not wait.
   std::string exchange(const std::string& shown, const std::string& holder);
 
-  // The next sync() saves what the log lacks of the revocations of workers in this encoded entry.
-  void recall(const std::string& bars);
-
-  // Whether the log has them all.
-  bool holds(const std::string& bars);
+  BarLists& bar_lists() { return bar_lists_; }
 
   // As JobLog::sync(), but it also throws Refusal if the log lacks a bookmark that was shown before the call.
+  // It saves what the log lacks of the bar lists that were shown.
   void sync();
 
  private:
-  std::string text_of(const Bookmark& bookmark) const;
+  std::string text_of(const Bookmark& bookmark, std::string_view seal) const;
   std::optional<Bookmark> read(const std::string& text) const;
   std::map<Bookmark, std::string> in_doubt() const;
 
   const std::string key_;
   JobLog& log_;
   const std::function<void(LogPosition)> went_back_;
+  BarLists bar_lists_;
   mutable std::mutex mutex_;
   std::map<Bookmark, std::string> in_doubt_;  // With who showed each.
-  std::set<std::string> held_ = {""};         // Each worker shows the same ones every second.
   std::jthread judge_;
 };
 

@@ -90,7 +90,7 @@ class JobIndex {
 
   const RevokedWorkers& revoked_workers() const { return revoked_workers_; }
   // All that have barred a worker, oldest first, whether undone or not. One with many ids is cut up, so that
-  // each piece fits in a bookmark.
+  // a page of them fits in an entry.
   const std::vector<WorkerRevocation>& bars() const { return bars_; }
   // All that any ending has named.
   const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }

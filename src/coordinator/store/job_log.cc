@@ -43,17 +43,6 @@ Transaction appending_after(uint64_t length, const LogEntry& entry) {
   return transaction;
 }
 
-// In hex, they leave room for the rest of a bookmark.
-std::string last_that_fit(std::span<const WorkerRevocation> bars) {
-  constexpr size_t kMostBarBytes = kMaxBookmarkBytes / 2 - 100;
-  for (size_t count = std::min(bars.size(), kMostBarBytes); count > 0; count = count * 9 / 10) {
-    const std::span last = bars.last(count);
-    const auto bytes = encode_entry({.change = {.revoked_workers = {last.begin(), last.end()}}});
-    if (bytes && bytes->size() <= kMostBarBytes) return *bytes;
-  }
-  return "";
-}
-
 }  // namespace
 
 std::string serial_text(uint64_t serial) { return fmt::format("{:020}", serial); }
@@ -202,15 +191,13 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
     if (from.length++ != length_) continue;  // Another thread was first.
     note_losses(entry);
     const bool is_routine = entry.change.is_routine();
-    const bool revokes = !entry.change.revoked_workers.empty();
     index_.apply(std::move(entry.change));
     ids_.push_back(entry.id);
     release_ = std::max(release_, entry.release);
     ++length_;
     const int64_t restored_ms = index_.last_restore().at_ms;
     if (!is_routine || restored_ms != bookmark_.restored_ms)
-      bookmark_ = {ids_[1], restored_ms, length_, entry.id,
-                   revokes ? last_that_fit(index_.bars()) : bookmark_.bars};
+      bookmark_ = {ids_[1], restored_ms, length_, entry.id};
   }
   const std::lock_guard lock(sync_mutex_);
   changed_.notify_all();

@@ -61,7 +61,6 @@ struct Bookmark {
   int64_t restored_ms = 0;  // Of the last restore before this one.
   uint64_t number = 0;
   uint64_t id = 0;
-  std::string bars{};  // The last of JobIndex::bars() that fit, encoded as an entry. Empty if there are none.
 
   auto operator<=>(const Bookmark&) const = default;
 };

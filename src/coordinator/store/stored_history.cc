@@ -43,6 +43,9 @@ History read_history(const KeptDatabases& files, LogPosition vouched) {
   // that lost.
   for (const auto& [other, entry] : found) {
     if (other.length < place.length || other.length > history.end.length) history.entries.insert(other);
+    if (other.length <= history.end.length || entry.is_routine) continue;
+    if (!history.unsettled.empty() && history.unsettled[0].length < other.length) history.unsettled.clear();
+    history.unsettled.push_back(other);
   }
   return history;
 }
