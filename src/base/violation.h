@@ -21,11 +21,12 @@ enum class ViolationKind : uint8_t {
   kStuck,
   kOverrun,
   kOwnership,
+  kStarved,
 };
 
-inline constexpr std::array<std::string_view, 13> kViolationNames = {
-    "duplicate", "skipped",   "corrupt", "assertion", "abort",   "range",    "overflow",
-    "endless",   "invariant", "final",   "stuck",     "overrun", "ownership"};
+inline constexpr std::array<std::string_view, 14> kViolationNames = {
+    "duplicate", "skipped",   "corrupt", "assertion", "abort",   "range",     "overflow",
+    "endless",   "invariant", "final",   "stuck",     "overrun", "ownership", "starved"};
 
 constexpr std::string_view name_of(ViolationKind kind) { return kViolationNames[static_cast<size_t>(kind)]; }
 

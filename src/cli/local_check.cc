@@ -139,7 +139,9 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   disk.explain(outcome);
   hunt.finish(outcome, cancel);
   try {
-    return plan.next(outcome, Errands(children));
+    const bool has_cycles_due = outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program);
+    return plan.next(outcome,
+                     Errands(has_cycles_due ? ChildControl{alarm.token(), children.alone} : children));
   } catch (const ChildFailed& error) {
     if (!outcome.violation) throw;
     return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
@@ -181,7 +183,7 @@ JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& option
                              ? literal_semantics(program, {.repaired_losses = options.retransmit})
                              : merged_semantics(program, plan.due().compile.reductions);
   const ReferenceResult found = search_reference(*semantics, options, progress, alarm);
-  JobPlan::Step step = plan.next(found);
+  JobPlan::Step step = plan.next(found, Errands(ChildControl{alarm.token(), true}));
   if (std::holds_alternative<JobVerdict>(step)) traces = found.traces;
   return step;
 }

@@ -75,7 +75,7 @@ struct PassRequest {
 };
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
-                                  ProfileRequest, PassRequest>;
+                                  ProfileRequest, PassRequest, CycleRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -137,6 +137,8 @@ std::optional<uint64_t> reply_to(const PassRequest& request) {
   }
 }
 
+CyclesJudged reply_to(const CycleRequest& request) { return judge_cycles(request); }
+
 std::string reply_to_bytes(std::string_view request) {
   return std::visit([](const auto& chosen) { return wire::encode(reply_to(chosen)); },
                     wire::decode<ChildRequest>(request).value());
@@ -190,6 +192,10 @@ bool Errands::is_endless(const Variant& written, const std::string& bound) const
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
   return wire::decode<std::vector<uint8_t>>(ask("sampling runs", bytes_of(SampleRequest{variant, depth})))
       .value();
+}
+
+CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {
+  return wire::decode<CyclesJudged>(ask("the search for fair cycles", bytes_of(request))).value();
 }
 
 SmallOutcome Errands::search(const Search& search) const {

@@ -184,6 +184,23 @@ std::string JobPlan::purpose() const {
 }
 
 JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const {
+  return concluded(after_search(std::move(outcome), errands), errands);
+}
+
+JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands) const {
+  return concluded(after_search(found), errands);
+}
+
+JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
+  auto* verdict = std::get_if<JobVerdict>(&step);
+  if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
+    add_cycles(*verdict, errands.judge_cycles({job_->variant, progress_.room.raised, due_.compile.reductions,
+                                               options_.limits.max_states}));
+  }
+  return step;
+}
+
+JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errands) const {
   if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
   Progress next = progress_;
   if (next.room.endless_raises == 0)
@@ -200,7 +217,7 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
   return in_round(outcome, std::move(next), errands);
 }
 
-JobPlan::Step JobPlan::next(const ReferenceResult& found) const {
+JobPlan::Step JobPlan::after_search(const ReferenceResult& found) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
   if (Progress next = progress_; next.room.follow_strays(due_, verdict)) return go_on(next);
   bool may_be_false = std::ranges::any_of(

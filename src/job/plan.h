@@ -60,7 +60,7 @@ class JobPlan {
   // Each takes the outcome of the search that is due, and throws as the errands do.
   using Step = std::variant<NextSearch, JobVerdict>;
   Step next(SearchOutcome outcome, const Errands& errands) const;
-  Step next(const ReferenceResult& found) const;
+  Step next(const ReferenceResult& found, const Errands& errands) const;
 
   // For a violation that random runs have met while that search goes on. Nothing, unless it stands.
   std::optional<JobVerdict> early(const FoundViolation& found, const Errands& errands) const;
@@ -107,6 +107,12 @@ class JobPlan {
   JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress);
   static Progress progress_in(const PlanNote& note, const PlanOptions& options);
   std::shared_ptr<const Round> make_round() const;
+
+  // The one way out of the plan for a `safe`, by whatever method it was proved. All that next() gives has
+  // passed here.
+  Step concluded(Step step, const Errands& errands) const;
+  Step after_search(SearchOutcome outcome, const Errands& errands) const;
+  Step after_search(const ReferenceResult& found) const;
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;

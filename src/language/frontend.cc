@@ -30,6 +30,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     }
     number_points(program, builder.marks);
     find_progress_goals(program);
+    find_fair_goals(program, builder.length.name);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};
     }

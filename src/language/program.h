@@ -306,6 +306,7 @@ struct Instruction {
   bool reuses = false;           // A post of new work, on an end that its thread may have closed.
   bool is_joint_look =
       false;             // And its condition may have just seen another error, which it does not replace.
+  bool is_fair = false;  // A kProgress whose goal must recur in every fair run.
   bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
@@ -376,7 +377,9 @@ enum Sighting : uint8_t {
 struct ProgressGoal {
   std::string name;  // Empty for a thread's own.
   std::vector<uint32_t> threads;
-  uint32_t point = 0;  // Reached by each of the statements, and by the end of each of the threads.
+  uint32_t point = 0;    // Reached by each of the statements, and by the end of each of the threads.
+  bool is_fair = false;  // It must also recur in every fair run.
+  Location where;        // Of its first statement, if it is fair.
 };
 
 // An `invariant`, a `final`, or a `cover "name": E;`.
@@ -632,6 +635,10 @@ inline std::vector<uint32_t> goals_served(const Program& program, uint32_t threa
     }
   }
   return served;
+}
+
+inline bool has_fair_goal(const Program& program) {
+  return std::ranges::any_of(program.goals, &ProgressGoal::is_fair);
 }
 
 // Where a goal is asked for, this one stands for any progress at all.

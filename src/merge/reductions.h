@@ -34,6 +34,9 @@ struct Preserved {
     // It adds no run, and drops no state for the order of the search. So a violation is real, and the first
     // level that has one gives a shortest trace. A search that can only prove `safe` does without.
     kLeastDepth = 8,
+    // It keeps each state in which a thread can try a guard, and each step of the fabric. `starved` needs
+    // that.
+    kFairCycles = 16,
   };
 };
 
@@ -93,7 +96,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
   constexpr uint8_t kVerdicts = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth;
   switch (reduction) {
     case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts};
-    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns, .why_not = gaps::of_strays, .shortfalls = gaps::of_dead_values};
+    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles, .why_not = gaps::of_strays, .shortfalls = gaps::of_dead_values};
     case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};

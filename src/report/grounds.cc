@@ -169,7 +169,10 @@ json assumptions_json(const Program& program, const std::vector<bool>& reached) 
     list.push_back(fmt::format("`{}` at {}", statement_at(program.variant, seen.where),
                                file_and_line(program.variant, seen.where)));
   }
-  list.push_back("progress stays possible, though not every schedule need make it");
+  list.push_back(
+      has_fair_goal(program)
+          ? "threads and adapters keep moving, and only a `fair` goal need be served on every such schedule"
+          : "progress stays possible, though not every schedule need make it");
   if (reached[Points::kDrainedTrue]) list.push_back("`drained` outwaits the lifetime of every packet");
   return list;
 }

@@ -26,7 +26,7 @@ using nlohmann::json;
 
 constexpr std::array kEngineNames = {"fast", "reference", "reference-literal", "simulate", "replay"};
 constexpr std::array kVerdictNames = {"safe", "violation", "incomplete"};
-constexpr std::array kDoubtNames = {"", "not_searched_for", "undecided_hang", "default_bound"};
+constexpr std::array kDoubtNames = {"", "not_searched_for", "undecided_hang", "default_bound", "first_cycle"};
 const char* name_in(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
 
 // Every key, for a search that found nothing and says nothing.
@@ -208,6 +208,12 @@ json params_json(const Program& program) {
 
 json result_json(const JobVerdict& verdict, double seconds) {
   const Program& program = *verdict.program;
+  if (verdict.is(Verdict::kSafe) && has_fair_goal(verdict.job ? *verdict.job : program) &&
+      !verdict.cycle_states) {
+    JobVerdict unproved = verdict;
+    unproved.withhold(Cause::kNoProof, "its fair cycles were not searched");
+    return result_json(unproved, seconds);
+  }
   const std::vector<bool> reached = verdict.reached();
   json result = blank_result(program.variant, verdict.engine, seconds);
   result["verdict"] = name_in(kVerdictNames, verdict.outcome.verdict);
@@ -226,6 +232,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (!verdict.raised.empty()) result["raised"] = verdict.raised;
   if (verdict.length) add_length(result, verdict, *verdict.length);
   for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
+  if (verdict.cycle_states) result["cycle_states"] = *verdict.cycle_states;
   if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
   add_reductions_off(result, verdict.reductions_off);
   result["caveats"] = caveats(result);

@@ -191,7 +191,10 @@ std::string trace_text(const Program& program, const Narration& narration, const
     }
     if (narration.events[i].continuation && (i == 0 || !narration.events[i - 1].continuation)) {
       events += style.paragraph(
-          "  --- ", "No run makes progress from here. This continuation runs on to the hang itself.",
+          "  --- ",
+          narration.violation.kind == ViolationKind::kStarved
+              ? "The cycle begins here. Its last event leads back to this state, for ever."
+              : "No run makes progress from here. This continuation runs on to the hang itself.",
           TextStyle::kYellow);
     }
     events += printer.lines(i);

@@ -39,7 +39,7 @@ std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>&
 // A violation whose trace has replayed.
 struct Violated {
   // Why a shorter one could not be ruled out.
-  enum Doubt : uint8_t { kNoDoubt, kNotSearchedFor, kUndecidedHang, kDefaultBound };
+  enum Doubt : uint8_t { kNoDoubt, kNotSearchedFor, kUndecidedHang, kDefaultBound, kFirstCycle };
 
   ViolationKind kind = ViolationKind::kAssertion;
   uint64_t depth = 0;
@@ -87,6 +87,8 @@ struct JobVerdict {
   std::vector<LargerSearch> larger;
   std::optional<LengthFacts> length;
   std::optional<Profile> profile;
+  // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
+  std::optional<uint64_t> cycle_states;
   Reductions reductions;                     // That its search asked for,
   std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 

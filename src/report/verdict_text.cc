@@ -82,6 +82,7 @@ std::string covered_sentence(const json& job) {
   std::vector<std::string> items;
   if (job.at("done_reached")) items.emplace_back("runs that finish");
   if (field(job, "progress_reached") == true) items.emplace_back("runs that make progress");
+  if (job.contains("cycle_states")) items.emplace_back("every fair cycle");
   if (coverage.at("unreached_statements").empty()) items.emplace_back("every statement");
   if (coverage.at("fault_fired") && coverage.at("unfired_faults").empty())
     items.emplace_back("every kind of fault allowed");
@@ -131,6 +132,7 @@ std::vector<std::string> queue_pair_settings(const json& pairs) {
 
 const char* why_not_minimal(const json& job) {
   const json& doubt = field(job.at("violation"), "doubt");
+  if (doubt == "first_cycle") return "it is the first fair cycle that the search met";
   if (doubt == "default_bound")
     return "a default bound made a step wait, and more room may allow a shorter one";
   if (field(job, "engine") == "simulate") return "it comes from a random run";

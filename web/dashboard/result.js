@@ -15,7 +15,8 @@ export const otherText = ({ reused_from: id }) => [
 
 const list = (kind, items) => html("ul", { class: kind }, items.map((item) => html("li", {}, prose(item))));
 
-function covered({ coverage, done_reached: done, progress_reached: progress, bounds, length }) {
+function covered({ coverage, done_reached: done, progress_reached: progress, bounds, length,
+                   cycle_states: cycles }) {
   const unreached = coverage.unreached_statements.length;
   // A proof for any length takes these two for granted where it turns the slots.
   const reused = coverage.remote_targets.filter((target) => !length && target.is_array && target.rewritten);
@@ -24,6 +25,7 @@ function covered({ coverage, done_reached: done, progress_reached: progress, bou
   return [
     done && "Runs that finish.",
     progress && "Runs that make progress.",
+    cycles > 0 && "Every fair cycle.",
     unreached === 0 ? "Every statement."
       : `${commas(coverage.statements - unreached)} of ${counted(coverage.statements, "statement")}.`,
     coverage.fault_fired && coverage.unfired_faults.length === 0 && "Every kind of fault allowed.",
@@ -51,6 +53,9 @@ function safeFindings(job) {
 // Null if the job's trace is a shortest one.
 export function whyNotShortest({ violation, state, reason }) {
   if (violation?.minimal !== false) return null;
+  if (violation.doubt === "first_cycle") {
+    return "This may not be the shortest violation: it is the first fair cycle that the search met.";
+  }
   if (violation.doubt === "default_bound") {
     return "This may not be the shortest violation: a default bound made a step wait, " +
       "and more room may allow a shorter one.";

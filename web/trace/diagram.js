@@ -53,12 +53,18 @@ export class Diagram {
     this.rows = [];
     this.rowOf = events.map((event, index) => {
       if (event.continuation && !events[index - 1]?.continuation) {
-        this.rows.push({style: "divider", remark: "No progress is possible from here. On to the hang:"});
+        const remark = kind === "starved" ? "The cycle begins here:"
+          : "No progress is possible from here. On to the hang:";
+        this.rows.push({style: "divider", remark});
       }
       if (unheard.has(index)) this.rows.push({});  // Room for a reply that is no event.
       if (isShown(event)) this.rows.push({event: index});
       return this.rows.length - 1;
     });
+    if (kind === "starved") {
+      const first = events.findIndex((event) => event.continuation) + 1;
+      this.rows.push({style: "divider", remark: `↺ Back to event ${first}, and so on for ever.`});
+    }
     this.rows.push({style: "verdict", remark: `${kind}: ${message.replaceAll("`", "")}`}, {});
     this.lanePx = Math.max(kLeastLanePx, Math.floor((this.scroller.clientWidth - kGutterPx) / lanes.length));
     this.widthPx = kGutterPx + this.lanePx * lanes.length;

@@ -82,7 +82,7 @@ TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Pr
     } else if (found.saw_all) {
       found.reached.resize(other.points.count);
       needs = needs_of(changed, other, found.reached, Claimed::kSafe);
-      attempt.decided = needs.empty() && !has_left_out_runs(other, found.reached);
+      attempt.decided = needs.empty() && !has_left_out_runs(other, found.reached) && !has_fair_goal(other);
       needs.late_receives.clear();
     }
     if (needs.empty()) return attempt;

@@ -48,8 +48,8 @@ void Lowering::statement(const Statement& statement) {
       return assignment(statement);
     case Statement::kCall:
       if (const Node& call = statement.operands[0];
-          call.name.text == "progress" && routine_of(call) == nullptr) {
-        return mark_progress(goal_named_by(call), statement.where);
+          call.name.text == "progress" && (statement.is_fair || routine_of(call) == nullptr)) {
+        return mark_progress(goal_named_by(call), statement);
       }
       return call_statement(statement.operands[0]);
     case Statement::kIf:
@@ -81,7 +81,7 @@ void Lowering::statement(const Statement& statement) {
       out_.emit({.code = Code::kStoreFence, .where = statement.where});
       return;
     case Statement::kProgress:
-      return mark_progress("", statement.where);
+      return mark_progress("", statement);
   }
 }
 
@@ -96,9 +96,12 @@ void Lowering::give_up(const Statement& statement) {
   out_.finish(std::move(at));
 }
 
-void Lowering::mark_progress(std::string goal, Location where) {
+void Lowering::mark_progress(std::string goal, const Statement& statement) {
   builder_.program.has_progress = true;
-  out_.emit({.code = Code::kProgress, .where = where, .text = std::move(goal)});
+  out_.emit({.code = Code::kProgress,
+             .where = statement.where,
+             .is_fair = statement.is_fair,
+             .text = std::move(goal)});
 }
 
 std::string Lowering::goal_named_by(const Node& call) {

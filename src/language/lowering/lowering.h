@@ -78,7 +78,7 @@ class Lowering {
   void statements(const Block& body);
   void statement(const Statement& statement);
   void give_up(const Statement& statement);
-  void mark_progress(std::string goal, Location where);
+  void mark_progress(std::string goal, const Statement& statement);
   std::string goal_named_by(const Node& call);
   void declare_variable(const Binding& binding, Location where);
   void assignment(const Statement& statement);

@@ -394,7 +394,9 @@ void find_progress_goals(Program& program) {
     const std::vector<bool> is_on = switched_on(program, thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
-      if (at.code != Code::kProgress || !is_on[pc]) continue;
+      if (at.code != Code::kProgress) continue;
+      at.number = kNone;
+      if (!is_on[pc]) continue;
       const auto [entry, is_new] =
           numbers.try_emplace({at.text, at.text.empty() ? id : kNone}, numbers.size());
       if (is_new) program.goals.push_back({.name = at.text, .point = program.points.count++});

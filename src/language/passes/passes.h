@@ -21,6 +21,9 @@ bool always_fails(const Program& program, const Instruction& at);
 // Fills Program::goals, and gives each a point. The flow must not be simplified yet.
 void find_progress_goals(Program& program);
 
+// Marks those that are fair. `length` names the parameter that is `any`, if one is. Throws SourceError.
+void find_fair_goals(Program& program, std::string_view length);
+
 // Takes the branches on constants, threads jumps, and removes what cannot be reached.
 void simplify_flow(const Program& program, Thread& thread);
 

@@ -100,6 +100,7 @@ struct Statement {
   Kind kind = kCall;
   Location where;
   Op op = Op::kConst;
+  bool is_fair = false;  // Of `progress`, with or without a goal.
   std::vector<Node> operands;
   std::vector<Arm> arms;
   std::unique_ptr<Binding> binding;

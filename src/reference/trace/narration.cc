@@ -46,7 +46,7 @@ class Narrator {
       tell_steps(trace.groups[group], group + 1, false);
     }
     tell_steps(trace.closing, told_.depth, false);
-    if (told_.violation.kind == ViolationKind::kStuck) {
+    if (told_.violation.kind == ViolationKind::kStuck || !trace.cycle.empty()) {
       tell_steps(continuation, told_.depth, true);
     } else if (told_.violation.where.line == 0 && events_ > 0) {
       told_.violation.where = last_where_;  // A step of the fabric: blame its post.

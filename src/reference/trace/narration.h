@@ -36,7 +36,7 @@ struct Event {
   Code code = Code::kJump;  // Only for StepKind::kThread.
 
   uint32_t depth = 0;         // Which step of the search it belongs to, from 1; 0 in the opening.
-  bool continuation = false;  // Past the end of a `stuck` trace, on the way to the hang itself.
+  bool continuation = false;  // Past the end of a `stuck` trace, on the way to the hang; or in a cycle.
   bool minor = false;         // Only polls or picks a guard, so a short account can leave it out.
   bool late = false;          // Part of a request whose end had already gone into error.
   uint32_t lane = 0;          // Where it happens or starts.

@@ -347,13 +347,20 @@ std::string Summary::two_sends() const {
 std::string closing_sentence(const Program& program, const Violation& violation) {
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
-  if (violation.kind == ViolationKind::kStuck) return "In the end " + stated;
+  if (violation.kind == ViolationKind::kStuck || violation.kind == ViolationKind::kStarved)
+    return "In the end " + stated;
   const bool in_users_words = violation.kind == ViolationKind::kAssertion && !message.starts_with('`');
   return fmt::format("At {}, {}{}", file_and_line(program.variant, violation.where),
                      in_users_words ? "an assertion fails: " : "", stated);
 }
 
 std::vector<std::string> Summary::sentences(const Violation& violation, const State& last, bool step_failed) {
+  if (violation.kind == ViolationKind::kStarved) {
+    found_.clear();  // A race that happens once is no cause of a cycle.
+    std::vector<std::string> texts = hazards();
+    texts.push_back(closing_sentence(fabric_.program(), violation));
+    return texts;
+  }
   keep_causes_of_hang();
   explain_failures();
   const FalseGuards guards =

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "language/frontend.h"
+#include "reference/starved/cycle.h"
 #include "reference/stuck/hang.h"
 #include "reference/trace/needless.h"
 #include "reference/trace/step_text.h"
@@ -69,6 +70,10 @@ Violation replay_to(const Fabric& fabric, const Trace& trace, ViolationKind kind
   }
   std::optional<Violation> violation;
   try {
+    if (kind == ViolationKind::kStarved && replayed.outcome.ok()) {
+      if (continuation != nullptr) *continuation = trace.cycle;
+      return judge_cycle(fabric, replayed.state, trace.cycle);
+    }
     violation =
         violation_at(fabric, replayed, kind, trace.confirmed ? trace.violation.message : "", continuation);
   } catch (const InputError& error) {
@@ -234,6 +239,15 @@ Trace make_trace(const Program& program, std::span<const Step> steps, ViolationK
     trace.groups.push_back({step});
   }
   return finish_trace(Fabric(program, {.repaired_losses = true}), std::move(trace), kind);
+}
+
+Trace make_trace(const Program& program, std::span<const Step> steps, std::vector<Step> cycle) {
+  Trace trace;
+  trace.variant = program.variant;
+  for (const Step step : steps) trace.groups.push_back({step});
+  trace.cycle = std::move(cycle);
+  trace.violation = replay_to(Fabric(program), trace, ViolationKind::kStarved, &trace.continuation.emplace());
+  return trace;
 }
 
 Violation replay(const Program& program, const Trace& trace, std::vector<Step>* continuation) {

@@ -18,7 +18,7 @@
 
 namespace ringcheck {
 
-// Version 1 has no `build` or `fabric`, and means the first fabric. Only version 3 has `packed`.
+// Version 1 has no `build` or `fabric`, and means the first fabric. Only version 3 has `packed` and `cycle`.
 inline constexpr int kTraceFormatVersion = 3;
 
 // Whenever a trace that is being made has so many literal steps in `groups`, it packs them.
@@ -29,6 +29,7 @@ struct Trace {
   std::vector<Step> opening;              // Before the search's first state.
   std::vector<std::vector<Step>> groups;  // The literal steps of each step of the search, after `packed`.
   std::vector<Step> closing;              // From the search's last state to the one that has the violation.
+  std::vector<Step> cycle;                // For `starved`: from that state back to it. It is none of steps().
   Violation violation;
   std::string build{build_id()};  // That found it. A file of version 1 does not say, and this is empty.
   // As replay() gives it. Set only by make_trace(), which has replayed the trace; a large hang takes seconds.
@@ -90,10 +91,14 @@ class TraceMaker {
 // The trace of a run that is given as literal steps, one to a group. Throws as make_trace() does.
 Trace make_trace(const Program& program, std::span<const Step> steps, ViolationKind kind);
 
+// Likewise for `starved`, with the cycle that follows them.
+Trace make_trace(const Program& program, std::span<const Step> steps, std::vector<Step> cycle);
+
 // Runs the steps on the literal fabric of `program`, which is build_program(trace.variant), and returns the
 // violation that they end in. Throws ReplayError if a step is not enabled, if the run ends early, or if it
 // does not end in a violation of the stated kind on the stated line. narrate() does this too. For `stuck`, it
-// also gives the steps on to the hang itself.
+// also gives the steps on to the hang itself, and for `starved` the cycle, which must close, be fair and lack
+// a fair goal.
 Violation replay(const Program& program, const Trace& trace, std::vector<Step>* continuation = nullptr);
 
 }  // namespace ringcheck

@@ -42,6 +42,8 @@ std::string body_text(const Trace& trace) {
   }
   const std::string packed =
       trace.packed.empty() ? "" : fmt::format(" \"packed\": {},\n", compact(trace.packed));
+  const std::string cycle =
+      trace.cycle.empty() ? "" : fmt::format(",\n \"cycle\": {}", steps_text(trace.cycle));
   const uint32_t fabric = trace.variant.fabric;
   return (fabric == kFirstFabric
               ? ""
@@ -49,9 +51,9 @@ std::string body_text(const Trace& trace) {
          fmt::format(
              " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n{} \"steps\": "
              "[{}],\n"
-             " \"closing\": {}",
+             " \"closing\": {}{}",
              compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), packed,
-             groups, steps_text(trace.closing));
+             groups, steps_text(trace.closing), cycle);
 }
 
 std::string checksum_of(std::string_view body) {
@@ -108,7 +110,8 @@ Trace parse_trace(std::string_view text) {
         fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",
                     trace.variant.fabric, kFirstFabric, kFabricVersion));
   }
-  if (version == 3) trace.packed = json.at("packed").get<std::vector<std::string>>();
+  trace.packed = json.value("packed", std::vector<std::string>());
+  if (trace.violation.kind == ViolationKind::kStarved) trace.cycle = parse_steps(json.at("cycle"));
   for (const std::string& block : trace.packed) trace.packed_depth += count_packed_groups(block);
   for (const Json& group : json.at("steps").get_ref<const Json::array_t&>()) {
     trace.groups.push_back(parse_steps(group));
@@ -125,9 +128,9 @@ Trace parse_trace(std::string_view text) {
 std::string write_trace(const Trace& trace) {
   const std::string body = body_text(trace);
   return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
-                     trace.variant.fabric == kFirstFabric ? 1
-                     : trace.packed.empty()               ? 2
-                                                          : 3,
+                     trace.variant.fabric == kFirstFabric          ? 1
+                     : trace.packed.empty() && trace.cycle.empty() ? 2
+                                                                   : 3,
                      checksum_of(body), body);
 }
 

@@ -1,0 +1,130 @@
+// A default bound must decide nothing here either. More room adds cycles, so the search is repeated until no
+// step waits. And it can make a cycle unfair, by letting a step go on that waited all the way round.
+#include "job/fair_cycles.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "job/round.h"
+#include "language/frontend.h"
+#include "reference/starved/cycle_search.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr int kMostRaisesForCycles = 3;
+
+CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
+  CyclesJudged open;
+  open.found.cause = cause;
+  open.found.obstacle =
+      fmt::format("only `starved` is left to rule out, but the search for fair cycles is undecided: {}", why);
+  return open;
+}
+
+// Each size of a visible bound is one that the variant may have, so none is raised.
+Bounds without_visible(const Program& written, Bounds bounds) {
+  std::erase_if(bounds, [&](const auto& bound) { return is_visible(written, bound.first); });
+  return bounds;
+}
+
+// The bounds that make a step wait in some state of the cycle.
+Bounds holding_up(const Program& written, const Program& searched, const Trace& trace) {
+  const Fabric fabric(searched);
+  State state;
+  fabric.start(state);
+  for (const Step step : trace.steps()) fabric.apply(state, step);
+  Coverage reached(searched);
+  for (const Step step : trace.cycle) {
+    fabric.observe(state, reached);
+    fabric.apply(state, step);
+  }
+  return without_visible(written, needs_of(written, searched, reached.flags, Claimed::kShortest).waiting);
+}
+
+Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
+                     const Trace& trace) {
+  if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty()) return needs;
+  Needs needs;
+  needs.waiting = holding_up(written, searched, trace);
+  const std::optional<Bounds> larger = needs.empty() ? std::nullopt : raise_bounds(written, raised, needs);
+  if (!larger) return needs;
+  try {
+    replay(with_bounds(written, *larger), trace);
+    return {};
+  } catch (const ReplayError&) {
+    return needs;
+  }
+}
+
+CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Trace& trace) {
+  CyclesJudged judged;
+  judged.found.trace = write_trace(trace);
+  if (judged.found.trace.size() > kMaxTraceBytes) {
+    return cycles_left_open(Cause::kNoTrace, fmt::format("it found one, whose trace is larger than {} MiB",
+                                                         kMaxTraceBytes >> 20));
+  }
+  judged.found.violation.emplace(violated_in(searched, trace, Violated::kFirstCycle)).raised =
+      raised_in(searched, raised);
+  return judged;
+}
+
+CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {
+  Bounds raised = without_visible(written, request.raised);
+  for (int raises = 0;; ++raises) {
+    const auto searched = std::make_shared<const Program>(with_bounds(written, raised));
+    const CycleOutcome found = search_cycles(*searched, request.reductions, request.max_states);
+    Needs needs;
+    if (found.trace) {
+      needs = needs_of_cycle(written, raised, *searched, *found.trace);
+      if (needs.empty()) return starved_in(*searched, raised, *found.trace);
+    } else if (!found.saw_all) {
+      return cycles_left_open(Cause::kStateLimit,
+                              fmt::format("it passed its limit at {} states", found.states));
+    } else {
+      const JobVerdict own = verdict_of(
+          searched, {.verdict = Verdict::kSafe, .coverage = {found.reached.begin(), found.reached.end()}});
+      if (!own.is(Verdict::kSafe)) return cycles_left_open(own.outcome.cause, own.outcome.reason);
+      needs = needs_of(written, *searched, found.reached, Claimed::kSafe);
+      if (needs.empty()) return {{}, found.states};
+    }
+    const Needs hidden{without_visible(written, needs.waiting), needs.late_receives};
+    const std::optional<Bounds> larger = raise_bounds(written, raised, hidden);
+    if (hidden.empty() || !larger || raises == kMostRaisesForCycles) {
+      return cycles_left_open(Cause::kDefaultBound, needs.waiting.empty()
+                                                        ? "a `post_recv` can be late"
+                                                        : fmt::format("a default bound makes a step wait; {}",
+                                                                      how_to_state(written, needs.waiting)));
+    }
+    raised = *larger;
+  }
+}
+
+}  // namespace
+
+CyclesJudged judge_cycles(const CycleRequest& request) {
+  try {
+    return judge_with_room(build_program(request.written), request);
+  } catch (const ReplayError& error) {
+    return cycles_left_open(
+        Cause::kRejected,
+        fmt::format("its cycle does not replay, which is a bug in ringcheck: {}", error.what()));
+  } catch (const InputError& error) {
+    return cycles_left_open(Cause::kBadVariant, error.what());
+  }
+}
+
+void add_cycles(JobVerdict& safe, CyclesJudged cycles) {
+  // The searches with larger bounds have seen no cycles.
+  std::erase_if(safe.larger, [&](const LargerSearch& larger) {
+    return !cycles.states || larger.verdict == Verdict::kSafe;
+  });
+  safe.cycle_states = cycles.states;
+  if (cycles.states) return;
+  safe.withhold(cycles.found.cause, std::move(cycles.found.obstacle));
+  if (cycles.found.violation)
+    safe.fall_back_on(*std::move(cycles.found.violation), std::move(cycles.found.trace));
+}
+
+}  // namespace ringcheck

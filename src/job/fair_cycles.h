@@ -1,0 +1,29 @@
+// The last question of a job that is otherwise safe: whether a fair cycle starves a fair goal. It has its own
+// search, of the whole variant, so it owes nothing to the method of that proof. See docs/design/starved.md.
+// Thread-safe.
+#pragma once
+
+#include "job/replay.h"
+
+namespace ringcheck {
+
+struct CycleRequest {
+  Variant written;
+  Bounds raised;  // What the job has needed so far.
+  Reductions reductions;
+  uint64_t max_states = 0;
+};
+
+// A violation, or why there is no answer, or else the states of a search that saw every cycle.
+struct CyclesJudged {
+  Replayed found;
+  std::optional<uint64_t> states;
+};
+
+// Nothing limits its memory, so it is an errand.
+CyclesJudged judge_cycles(const CycleRequest& request);
+
+// It stays safe only if every cycle was seen.
+void add_cycles(JobVerdict& safe, CyclesJudged cycles);
+
+}  // namespace ringcheck

@@ -1,0 +1,29 @@
+// `fair` is said at a `progress` statement, but is a property of its goal.
+#include "language/passes/passes.h"
+#include "language/syntax/diagnostics.h"
+
+namespace ringcheck::language {
+
+void find_fair_goals(Program& program, std::string_view length) {
+  std::vector<const Instruction*> firsts(program.goals.size());
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (at.code != Code::kProgress || at.number == kNone) continue;
+      ProgressGoal& goal = program.goals[at.number];
+      const Instruction*& first = firsts[at.number];
+      if (first == nullptr) first = &at;
+      if (first->is_fair != at.is_fair) {
+        refuse(at.where,
+               "this `progress` and the one on line {} serve one goal, so both or neither must be `fair`; "
+               "`progress(NAME);` serves another",
+               first->where.line);
+      }
+      if (!at.is_fair) continue;
+      if (!length.empty()) refuse(at.where, "a fair goal needs a fixed length, but {} is `any`", length);
+      goal.is_fair = true;
+      goal.where = first->where;
+    }
+  }
+}
+
+}  // namespace ringcheck::language

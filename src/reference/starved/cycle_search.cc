@@ -1,0 +1,124 @@
+// No step is merged, eager or pulled. Fairness asks when a thread tried a guard and found it false, and each
+// of those reductions takes away states in which it could have.
+//
+// Dead words are blanked. A state and its blanked form allow the same steps for ever after, with the same
+// outcomes, and so have the same duties. No dead word has old values, so they have the same debts too. A
+// cycle of blanked states thus stands for a fair run of real ones, which repeats once the dead values do.
+#include "reference/starved/cycle_search.h"
+
+#include <algorithm>
+
+#include "reference/merged/forget.h"
+#include "reference/starved/cycle_graph.h"
+#include "reference/stuck/state_set.h"
+
+namespace ringcheck {
+namespace {
+
+// It looks for a cycle each time that the states have doubled, so that a small one hides behind no large
+// variant.
+constexpr uint64_t kStatesAtFirstLook = 64;
+constexpr uint64_t kMostCycleStates = uint64_t{1} << 31;
+
+Reductions keeping_fair_cycles(Reductions asked) {
+  for (const Reduction reduction : kReductions) {
+    if ((kReductions[reduction].preserves & Preserved::kFairCycles) == 0) asked = asked.without(reduction);
+  }
+  return asked;
+}
+
+class CycleSearch {
+ public:
+  CycleSearch(const Program& program, Reductions reductions)
+      : program_(program), plan_(program, keeping_fair_cycles(reductions)) {}
+
+  CycleOutcome run(uint64_t max_states) {
+    if (State start; fabric_.start(start, &coverage_).ok()) number_of(start);
+    CycleOutcome outcome;
+    const auto may_go_on = [&] {
+      return graph_.closed_states() < states_.size() && states_.size() <= max_states;
+    };
+    for (uint64_t look_at = kStatesAtFirstLook; !outcome.trace && may_go_on(); look_at *= 2) {
+      while (graph_.closed_states() < look_at && may_go_on()) expand_next();
+      outcome.trace = look();
+    }
+    outcome.saw_all = graph_.closed_states() == states_.size();
+    outcome.states = states_.size();
+    outcome.reached = std::move(coverage_.flags);
+    return outcome;
+  }
+
+ private:
+  uint32_t number_of(State& state) {
+    if (plan_.reductions.applies(Reduction::kDeadValues)) merged::forget_words(plan_, fabric_, state);
+    encode(state, bytes_);
+    return states_.insert(bytes_).index;
+  }
+
+  void expand_next() {
+    decode(states_[graph_.closed_states()], state_);
+    fabric_.observe(state_, coverage_);
+    std::vector<Step> enabled;
+    fabric_.list_all(state_, enabled);
+    const Duties due = fairness_.duties(state_, enabled);
+    for (uint32_t position = 0; position < enabled.size(); ++position) {
+      next_ = state_;
+      const Outcome outcome = fabric_.apply(next_, enabled[position], &coverage_);
+      if (!outcome.ok()) continue;
+      Conduct conduct = fairness_.conduct({state_, enabled, enabled[position], outcome, next_}, due);
+      graph_.add_step(position, number_of(next_), std::move(conduct));
+    }
+    graph_.close_state();
+  }
+
+  std::optional<Trace> look() const {
+    for (uint32_t goal = 0; goal < program_.goals.size(); ++goal) {
+      if (!program_.goals[goal].is_fair) continue;
+      if (const auto lasso = graph_.find_cycle_without(goal)) return trace_of(*lasso);
+    }
+    return {};
+  }
+
+  // Goes round until the dead values repeat too.
+  Trace trace_of(const CycleGraph::Lasso& lasso) const {
+    State state;
+    fabric_.start(state);
+    std::vector<Step> steps;
+    const auto take = [&](uint32_t position) {
+      std::vector<Step> enabled;
+      fabric_.list_all(state, enabled);
+      fabric_.apply(state, steps.emplace_back(enabled.at(position)));
+    };
+    std::ranges::for_each(lasso.prefix, take);
+    StateSet seen;  // Each with its place in the cycle.
+    std::string bytes;
+    for (size_t place = 0;; place = (place + 1) % lasso.cycle.size()) {
+      encode(state, bytes);
+      put_number(static_cast<int64_t>(place), bytes);
+      if (const auto [index, is_new] = seen.insert(bytes); !is_new) {
+        const auto cycle = steps.begin() + lasso.prefix.size() + index;
+        return make_trace(program_, {steps.begin(), cycle}, std::vector(cycle, steps.end()));
+      }
+      take(lasso.cycle[place]);
+    }
+  }
+
+  const Program& program_;
+  const Plan plan_;
+  const Fabric fabric_{program_};
+  const Fairness fairness_{fabric_};
+  Coverage coverage_{program_};
+  StateSet states_;
+  CycleGraph graph_;
+  State state_;
+  State next_;
+  std::string bytes_;
+};
+
+}  // namespace
+
+CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states) {
+  return CycleSearch(program, reductions).run(std::min(max_states, kMostCycleStates));
+}
+
+}  // namespace ringcheck

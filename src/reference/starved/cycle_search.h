@@ -1,0 +1,20 @@
+// The search for `starved`: it lists a variant's literal states and steps, and looks among them for a fair
+// cycle that lacks a fair goal. See docs/design/starved.md. Thread-safe.
+#pragma once
+
+#include "merge/reductions.h"
+#include "reference/trace/trace.h"
+
+namespace ringcheck {
+
+struct CycleOutcome {
+  std::optional<Trace> trace;
+  bool saw_all = false;  // If so and there is no trace, no goal starves.
+  uint64_t states = 0;
+  std::vector<bool> reached;  // A flag for each of Program::points.
+};
+
+// Any other violation only ends its run. Throws InputError if a step passes a limit of the language.
+CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states);
+
+}  // namespace ringcheck

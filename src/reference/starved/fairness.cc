@@ -1,0 +1,198 @@
+#include "reference/starved/fairness.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "language/flow_graph.h"
+#include "reference/fabric/names.h"
+
+namespace ringcheck {
+namespace {
+
+bool has_duty(const Duties& duties, Duty duty) { return std::ranges::binary_search(duties, duty); }
+
+void add_duty(Duties& duties, Duty duty) {
+  const auto place = std::ranges::lower_bound(duties, duty);
+  if (place == duties.end() || *place != duty) duties.insert(place, duty);
+}
+
+// All steps of an end's requests are one queue's: each request has only so many, and they leave the send
+// queue in order, so while any goes on, all do. That leaves the fabric free to pick among the ways in which
+// one can.
+Duty queue_served_by(Step step) {
+  using enum StepKind;
+  const bool is_inbound = step.kind == kRaise || step.kind == kInvalidate;
+  const StepKind name = kSteps[step.kind].subject == StepRow::kItem ? kPlace
+                        : is_of_datagram(step.kind)                 ? kAcceptDatagram
+                        : is_of_end(step.kind) && !is_inbound       ? kTransmit
+                                                                    : step.kind;
+  return {Duty::kQueue, step.actor, static_cast<uint32_t>(name)};
+}
+
+// Whether Step::which is a place in a queue where later work can pass earlier work.
+bool can_pass_older_work(StepKind kind) {
+  const StepRow::Subject subject = kSteps[kind].subject;
+  return !is_fault(kind) &&
+         (kind == StepKind::kCommitStore || kind == StepKind::kDrain || subject == StepRow::kItem ||
+          subject == StepRow::kPiece || subject == StepRow::kDatagram);
+}
+
+bool passes_older_work(Step step, std::span<const Step> enabled) {
+  return can_pass_older_work(step.kind) && std::ranges::any_of(enabled, [&](Step other) {
+           return can_pass_older_work(other.kind) && other.which < step.which &&
+                  queue_served_by(other) == queue_served_by(step);
+         });
+}
+
+// An adapter runs one atomic at a time, so those of one queue pair wait now and then for those of another.
+bool can_run_atomic(const State& state, Step step) {
+  if (step.kind != StepKind::kAccept && step.kind != StepKind::kAcceptStale)
+    return step.kind == StepKind::kExecute;
+  const EndState& end = state.ends[step.actor];
+  return is_atomic((step.kind == StepKind::kAccept ? end.in_flight : end.stale).front().verb);
+}
+
+}  // namespace
+
+Fairness::Fairness(const Fabric& fabric) : fabric_(fabric) {
+  const auto fails = [](const Instruction& at) { return at.code == Code::kRetry; };
+  const auto stays = [&](const Instruction& at) {
+    return !fails(at) && at.code != Code::kAwait && at.code != Code::kChoose;
+  };
+  for (const Thread& thread : fabric.program().threads) {
+    std::vector<Choice>& choices = choices_.emplace_back(thread.code.size());
+    const std::vector<bool> can_fail = goal_follows(thread, fails, stays);
+    for (Pc choose = 0; choose < thread.code.size(); ++choose) {
+      if (thread.code[choose].code != Code::kChoose) continue;
+      const std::vector<Pc>& arms = thread.code[choose].arms;
+      choices[choose].arms = arms.size();
+      for (uint32_t arm = 0; arm < arms.size(); ++arm) {
+        walk(thread, arms[arm], [&](Pc pc) {
+          if (!stays(thread.code[pc]) || !can_fail[pc]) return false;
+          choices[pc].arms = arms.size();
+          choices[pc].tried.push_back(arm);
+          return true;
+        });
+      }
+    }
+  }
+}
+
+Duties Fairness::duties(const State& state, std::span<const Step> enabled) const {
+  Duties due;
+  for (const Step step : enabled) {
+    if (step.kind != StepKind::kThread) {
+      if (!is_fault(step.kind)) add_duty(due, queue_served_by(step));
+    } else if (!has_duty(due, {Duty::kThread, step.actor})) {
+      for (uint32_t arm = 0; arm < choices_[step.actor][state.threads[step.actor].pc].arms; ++arm)
+        add_duty(due, {Duty::kThread, step.actor, arm});
+    }
+  }
+  return due;
+}
+
+bool Fairness::does(const Taken& taken, Duty duty) const {
+  const Step step = taken.step;
+  if (step.kind != StepKind::kThread)
+    return duty == queue_served_by(step) && !passes_older_work(step, taken.enabled);
+  if (duty.kind != Duty::kThread || duty.actor != step.actor) return false;
+  const Code code = fabric_.instruction(taken.before, step.actor).code;
+  if (code == Code::kQuiet && !fabric_.quiet(taken.before)) return false;  // A timer runs out in the end.
+  const auto tried_in = [&](const State& state) -> auto& {
+    return choices_[step.actor][state.threads[step.actor].pc].tried;
+  };
+  if (!tried_in(taken.after).empty()) return false;
+  if (!taken.outcome.retried) return true;
+  if (code == Code::kChoose) return duty.which == step.which;
+  return tried_in(taken.before).empty() || std::ranges::count(tried_in(taken.before), duty.which) != 0;
+}
+
+void Fairness::add_debts(const Taken& taken, Conduct& conduct) const {
+  const Step step = taken.step;
+  const State& before = taken.before;
+  for (uint32_t word = 0; fabric_.program().cpu == Cpu::kArm && word < before.memory.size(); ++word) {
+    if (before.memory[word] != taken.after.memory[word]) add_duty(conduct.pays, {Duty::kOldValue, word});
+  }
+  if (step.kind == StepKind::kDiscard) add_duty(conduct.owes, {Duty::kUsedNumbers, step.actor / 2});
+  for (const Step other : taken.enabled) {
+    if (can_run_atomic(before, other)) add_duty(conduct.owes, {Duty::kAtomic, other.actor});
+  }
+  if (queue_served_by(step) == queue_served_by({StepKind::kExecute, step.actor}))
+    add_duty(conduct.pays, {Duty::kAtomic, step.actor});
+  if (step.kind != StepKind::kThread) return;
+  const Instruction& at = fabric_.instruction(before, step.actor);
+  if (taken.outcome.loads_old)
+    add_duty(conduct.owes, {Duty::kOldValue, fabric_.address(before, step.actor, at.word)});
+  if (taken.outcome.lingers) add_duty(conduct.owes, {Duty::kLateLoad, step.actor});
+  if (at.is_late) add_duty(conduct.pays, {Duty::kLateLoad, step.actor});
+  if (at.code != Code::kReset) return;
+  const EndId end = fabric_.picked(before, step);
+  add_duty(conduct.pays, {Duty::kUsedNumbers, end / 2});
+  for (const EndId either : {end, peer_of(end)})
+    add_duty(conduct.pays, {Duty::kAtomic, either});  // It may drop them.
+}
+
+Conduct Fairness::conduct(const Taken& taken, Duties due) const {
+  Conduct conduct;
+  conduct.neglects = std::move(due);
+  std::erase_if(conduct.neglects, [&](Duty duty) { return does(taken, duty); });
+  add_debts(taken, conduct);
+  const auto lives = [&](uint32_t thread) {
+    return fabric_.instruction(taken.after, thread).code != Code::kEnd;
+  };
+  const std::vector<ProgressGoal>& goals = fabric_.program().goals;
+  for (uint32_t goal = 0; goal < goals.size(); ++goal) {
+    if (goals[goal].is_fair && std::ranges::any_of(goals[goal].threads, lives) &&
+        !is_among(goal, taken.outcome.goals))
+      conduct.lacks.push_back(goal);
+  }
+  return conduct;
+}
+
+std::string Fairness::complaint(Duty duty) const {
+  const Program& program = fabric_.program();
+  switch (duty.kind) {
+    case Duty::kThread:
+      return fmt::format("{} has a step or an arm that it never tries", program.threads[duty.actor].name);
+    case Duty::kOldValue:
+      return fmt::format("{} never changes, but a load keeps giving an old value",
+                         word_name(fabric_, duty.actor));
+    case Duty::kLateLoad:
+      return fmt::format("a load of {} never runs", program.threads[duty.actor].name);
+    case Duty::kUsedNumbers:
+      return fmt::format("{} discards packets for ever", program.queue_pairs[duty.actor].name);
+    case Duty::kAtomic:
+      return fmt::format("an atomic of {} never gets its turn", end_name(program, duty.actor));
+    case Duty::kQueue:
+      break;
+  }
+  const auto kind = static_cast<StepKind>(duty.which);
+  return fmt::format("the oldest work in a queue of {} never goes on",
+                     is_of_thread(kind) ? program.threads[duty.actor].name
+                     : is_of_end(kind)  ? end_name(program, duty.actor)
+                                        : "the fabric");
+}
+
+void FairnessAccount::add(const Conduct& step) {
+  if (!neglected_) neglected_ = step.neglects;
+  std::erase_if(*neglected_, [&](Duty duty) { return !has_duty(step.neglects, duty); });
+  for (const Duty debt : step.owes) add_duty(owed_, debt);
+  for (const Duty debt : step.pays) add_duty(paid_, debt);
+}
+
+std::optional<Duty> FairnessAccount::unmet() const {
+  if (neglected_ && !neglected_->empty()) return neglected_->front();
+  const auto unpaid = std::ranges::find_if(owed_, [&](Duty debt) { return !has_duty(paid_, debt); });
+  return unpaid == owed_.end() ? std::nullopt : std::optional(*unpaid);
+}
+
+bool FairnessAccount::pays_for(const Conduct& step) const { return std::ranges::includes(paid_, step.owes); }
+
+bool FairnessAccount::gains_by(const Conduct& step) const {
+  return !neglected_ || !std::ranges::includes(step.neglects, *neglected_) ||
+         std::ranges::any_of(step.pays,
+                             [&](Duty debt) { return has_duty(owed_, debt) && !has_duty(paid_, debt); });
+}
+
+}  // namespace ringcheck

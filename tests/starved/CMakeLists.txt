@@ -1,0 +1,8 @@
+add_library(rc_cycle_comparison STATIC cycle_comparison.cc fair_variants.cc)
+target_include_directories(rc_cycle_comparison PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rc_cycle_comparison PUBLIC rc_reference rc_expectations)
+
+ringcheck_test(starved rc_cycle_comparison)
+
+add_executable(compare_cycles compare_cycles.cc)
+target_link_libraries(compare_cycles PRIVATE rc_cycle_comparison)

@@ -1,0 +1,97 @@
+#include <regex>
+
+#include "language/frontend.h"
+#include "language/length/length.h"
+#include "random/dice.h"
+#include "starved/cycle_comparison.h"
+#include "support/expectations.h"
+
+namespace ringcheck {
+namespace {
+
+using generator::Dice;
+using generator::fill;
+
+std::string random_guard(Dice& dice) {
+  return dice.one_of({"x == 0", "x == 1", "y == 1", "x == y", "x == 1 && y == 0", "x == 0 || y == 1",
+                      "v == 0", "x != v", "quiet()", "true"});
+}
+
+// $1 is the thread's queue pair, $2 the other host, and $3 its own word for results.
+std::string random_deed(Dice& dice, int nesting) {
+  const auto inner = [&] {
+    return random_deed(dice, nesting + 1) + dice.maybe(25, " fair progress(shared);");
+  };
+  switch (dice.between(nesting == 0 ? 0 : 4, 11)) {
+    case 0:
+    case 1:
+      return fill("choose { when ($1) { $2 } when ($3) { $4 } }",
+                  {random_guard(dice), inner(), random_guard(dice), inner()});
+    case 2:
+      return fill("if ($1) { $2 }",
+                  {dice.one_of({"x == 1", "v == 1", "any(0..1) == 1", "$3 == 1"}), inner()});
+    case 3:
+      return "atomic { x += 1; }";
+    case 4:
+      return fill("await ($1);", {random_guard(dice)});
+    case 5:
+    case 6:
+    case 7:
+      return dice.one_of({"x = 1;", "x = 0;", "y = x;", "v += 1; y = v;", "v = x;", "mfence;", "v = $3;",
+                          "while (x != v) { y = 1; }"});
+    default:
+      return fill("$1 poll($2);",
+                  {dice.one_of({"write($1, $2.x, v);", "write($1, $2.y, 1);", "read($1, $2.x, $3);",
+                                "flush($1);", "fetch_add($1, $2.x, 1, $3);",
+                                "compare_swap($1, $2.y, v, 1 - v, $3);", "write_from($1, $2.y, $3);"}),
+                   "$1"});
+  }
+}
+
+std::string random_competition(uint64_t seed) {
+  Dice dice(seed);
+  std::string text = fill("fabric { cpu = $1; stores = $2; depth = 2; unplaced = $3; $4$5$6}\n",
+                          {dice.one_of({"sc", "sc", "tso", "arm"}), dice.one_of({"1", "2"}),
+                           dice.one_of({"1", "2"}), dice.maybe(30, "placement = any; "),
+                           dice.maybe(50, "atomics = ordered; "), dice.maybe(10, "loss = 1; ")});
+  text += "host h[2] { mem x: mod 2; mem y: mod 2; mem r[2]: mod 2; }\nqp q[2]: h[0] <-> h[1];\n";
+  for (int thread = 0; thread < 2; ++thread) {
+    const int host = thread * dice.between(0, 1);
+    const std::string id = std::to_string(thread);
+    std::string body = dice.maybe(40, random_deed(dice, 1));
+    body += "\n  loop {\n";
+    for (int deeds = dice.between(1, 3); deeds > 0; --deeds) body += fill("    $1\n", {random_deed(dice, 0)});
+    body += dice.one_of(
+        {"    fair progress;", "    fair progress;", "    fair progress(shared);", "    progress;"});
+    text += fill("service t$1 on h[$2] {\n  var v: mod 2; $3\n  }\n}\n",
+                 {id, std::to_string(host),
+                  fill(body, {fill("q[$1]", {id}), host == 0 ? "h[1]" : "h[0]", fill("r[$1]", {id})})});
+  }
+  return text;
+}
+
+std::vector<Variant> endless_litmus_tests() {
+  const std::regex progress(R"(\bprogress[;(])");
+  std::vector<Variant> variants;
+  for (uint64_t index = all_expectations().size(); index > 0; --index) {
+    Variant variant = litmus_test(index);
+    std::string& text = variant.files[0].text;
+    if (text.find("progress") == std::string::npos || variant.files.size() > 1) continue;
+    if (const Program program = build_program(variant); program.goals.empty() || has_any_length(program))
+      continue;
+    text = std::regex_replace(text, progress, "fair $&");
+    variants.push_back(std::move(variant));
+  }
+  return variants;
+}
+
+}  // namespace
+
+Variant fair_variant(uint64_t seed) {
+  constexpr uint64_t kLitmusShare = 8;
+  if (seed % kLitmusShare != 0) return {{{"random.ring", random_competition(seed)}}};
+  static const std::vector<Variant> endless = endless_litmus_tests();
+  return endless[seed / kLitmusShare % endless.size()];
+}
+
+}  // namespace ringcheck

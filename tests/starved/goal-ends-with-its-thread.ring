@@ -1,0 +1,9 @@
+// A goal is owed only until all its threads have ended.
+//
+// expect: safe
+// expect with HEIR=true: violation starved
+param HEIR = false;
+fabric { cpu = sc; }
+host h { mem x: bool; }
+process first on h { x = true; fair progress(work); }
+service second on h { loop { if (any(0..1) == 1 && HEIR) { if (HEIR) { fair progress(work); } } progress; } }
