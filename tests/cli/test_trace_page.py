@@ -69,6 +69,12 @@ def test_a_lost_acknowledgement_under_srd(page, tmp_path):
     assert page.texts(".wire.lost.acknowledgement .label") == ["acknowledgement of #1 lost"]
 
 
+def test_a_cycle(page):
+    page.open(ROOT / "tests/starved/guard-that-flickers.ring")
+    begins, returns = page.texts(".divider .label")
+    assert begins == "The cycle begins here:" and re.match(r"↺ Back to event [1-9]", returns)
+
+
 def test_a_lost_packet(page):
     page.open(LITMUS / "stuck-lost-message.ring")
     assert page.texts(".wire.lost title") == ["#1 lost"]

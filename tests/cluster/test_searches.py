@@ -46,6 +46,10 @@ def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
     check_expected_results(cluster, files)
 
 
+def test_fair_goals_give_their_expected_results(cluster):
+    check_expected_results(cluster, sorted(ROOT.glob("tests/starved/*.ring")))
+
+
 def test_the_file_that_is_costly_to_compile_gives_its_expected_result_on_a_larger_worker(start_cluster):
     check_expected_results(start_cluster(1, "--worker-memory", "1G", port_offset=40), [COSTLY_TO_COMPILE])
 

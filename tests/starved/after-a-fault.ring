@@ -8,5 +8,5 @@ host rx { }
 qp q: tx <-> rx;
 service sender on tx {
   loop { flush(q); if (poll(q) != OK) { break; } fair progress; }
-  loop { if (any(0..1) == 1) { fair progress; } }
+  loop { var luck: 0..1 = any(0, 1); if (luck == 1) { fair progress; } }
 }

@@ -29,7 +29,7 @@ std::string random_deed(Dice& dice, int nesting) {
                   {random_guard(dice), inner(), random_guard(dice), inner()});
     case 2:
       return fill("if ($1) { $2 }",
-                  {dice.one_of({"x == 1", "v == 1", "any(0..1) == 1", "$3 == 1"}), inner()});
+                  {dice.one_of({"x == 1", "v == 1", "$3 == 1"}), inner()});
     case 3:
       return "atomic { x += 1; }";
     case 4:
@@ -37,7 +37,7 @@ std::string random_deed(Dice& dice, int nesting) {
     case 5:
     case 6:
     case 7:
-      return dice.one_of({"x = 1;", "x = 0;", "y = x;", "v += 1; y = v;", "v = x;", "mfence;", "v = $3;",
+      return dice.one_of({"x = 1;", "x = 0;", "y = x;", "v += 1; y = v;", "v = x;", "mfence;", "v = any(0, 1);", "v = $3;",
                           "while (x != v) { y = 1; }"});
     default:
       return fill("$1 poll($2);",
@@ -71,7 +71,7 @@ std::string random_competition(uint64_t seed) {
 }
 
 std::vector<Variant> endless_litmus_tests() {
-  const std::regex progress(R"(\bprogress[;(])");
+  const std::regex progress(R"(([;{}\n] *)(progress[;(]))");
   std::vector<Variant> variants;
   for (uint64_t index = all_expectations().size(); index > 0; --index) {
     Variant variant = litmus_test(index);
@@ -79,7 +79,7 @@ std::vector<Variant> endless_litmus_tests() {
     if (text.find("progress") == std::string::npos || variant.files.size() > 1) continue;
     if (const Program program = build_program(variant); program.goals.empty() || has_any_length(program))
       continue;
-    text = std::regex_replace(text, progress, "fair $&");
+    text = std::regex_replace(text, progress, "$1fair $2");
     variants.push_back(std::move(variant));
   }
   return variants;

@@ -6,4 +6,4 @@ param HEIR = false;
 fabric { cpu = sc; }
 host h { mem x: bool; }
 process first on h { x = true; fair progress(work); }
-service second on h { loop { if (any(0..1) == 1 && HEIR) { if (HEIR) { fair progress(work); } } progress; } }
+service second on h { loop { var luck: 0..1 = any(0, 1); if (luck == 1) { if (HEIR) { fair progress(work); } } progress; } }

@@ -9,5 +9,5 @@ service one on h {
   x[0] = true; x[1] = true; x[2] = true;
   var early: bool = !y;
   await (missed != 0);
-  loop { if (!early || missed == 1 || any(0..1) == 1) { fair progress; } }
+  loop { var luck: 0..1 = any(0, 1); if (!early || missed == 1 || luck == 1) { fair progress; } }
 }

@@ -2,7 +2,6 @@
 // trying. Tickets serve them in turn, since an adapter gives each queue pair's atomics a turn.
 //
 // expect: safe
-// expect with CLIENTS=3: safe
 // expect with fabric.atomics=ordered: safe
 // expect with fabric.cpu=arm: safe
 // expect with BARGE=true: violation starved

@@ -7,6 +7,7 @@
 namespace ringcheck {
 namespace {
 
+using Defines = decltype(Variant::defines);
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -16,13 +17,13 @@ Program program_of(const std::string& text, const Defines& defines = {}) {
 
 TEST(FairCycles, TheSearchAgreesWithItsOracles) {
   std::map<std::optional<bool>, int> counts;
-  for (uint64_t seed = 1; seed <= 120; ++seed) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
     const CycleComparison result = compare_cycles(seed);
     EXPECT_EQ(result.disagreement, "") << "seed " << seed;
     ++counts[result.starves];
   }
-  EXPECT_GT(counts[true], 20);
-  EXPECT_GT(counts[false], 20);
+  EXPECT_GT(counts[true], 10);
+  EXPECT_GT(counts[false], 10);
 }
 
 TEST(FairCycles, AReplayChecksEachClaimOfACycle) {

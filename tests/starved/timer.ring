@@ -8,4 +8,4 @@ host tx { }
 host rx { mem beat: bool; }
 qp q: tx <-> rx;
 service heart on tx { loop { flush(q); poll(q); } }
-service clock on rx { loop { await (quiet()); if (!DICE || any(0..1) == 1) { fair progress; } } }
+service clock on rx { loop { await (quiet()); var luck: 0..1 = any(0, 1); if (!DICE || luck == 1) { fair progress; } } }

@@ -1,0 +1,67 @@
+"""Fair goals through `check` and `replay`: no way of searching says `safe` without the search for cycles."""
+import json
+
+import pytest
+from cli_support import ROOT, one_line, run, run_json
+
+FOLDER = ROOT / "tests/starved"
+LOCK = FOLDER / "remote-lock.ring"
+# Its pulled steps have few states, and its literal ones have billions.
+MANY_WRITES = """fabric { } host tx { } host rx { mem x[4]: bool; } qp q[6]: tx <-> rx;
+service writer on tx { loop { %s for (i in 0..5) { poll(q[i]); poll(q[i]); } fair progress; } }
+""" % " ".join(f"write(q[{i}], rx.x[0], {{1, 1, 1, 1}}); flush(q[{i}]);" for i in range(6))
+
+
+def check(*arguments, status):
+    [result] = run_json("check", *arguments, status=status)
+    return result
+
+
+def test_each_file_gives_its_expected_results():
+    run("test", *FOLDER.glob("*.ring"), status=0)
+
+
+@pytest.mark.parametrize("steps", ["--reference", "--literal", "--small-steps", "--exhaustive",
+                                   "--without=dead-values"])
+def test_every_way_of_searching_asks(steps):
+    assert check(LOCK, steps, "-DBARGE=true", status=1)["violation"]["kind"] == "starved"
+    assert check(LOCK, steps, status=0)["cycle_states"] > 0
+
+
+def test_a_variant_with_no_fair_goal_has_no_search_for_cycles():
+    assert "cycle_states" not in check(LOCK, "-DGOAL=NOT_FAIR", status=0)
+
+
+def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
+    trace = tmp_path / "found.trace"
+    violation = check(LOCK, "-DBARGE=true", "--trace-out", trace, status=1)["violation"]
+    assert "worker[1] makes other progress in each round" in violation["message"]
+    assert "fair progress;" in LOCK.read_text().splitlines()[violation["line"] - 1]
+    saved = json.loads(trace.read_text())
+    assert saved["version"] == 3 and saved["cycle"] and len(saved["steps"]) == violation["depth"]
+    _, cycle = one_line(run("replay", trace, status=1).stdout).split("The cycle begins here")
+    assert "so the compare fails" in cycle
+    assert "violation (starved)" in one_line(run("replay", trace, "-Dfabric.cpu=sc", status=3).stdout)
+    run("replay", trace, "-DBARGE=false", status=0)
+
+
+@pytest.mark.parametrize("limit, words", [("--max-states=20000", "search for fair cycles"),
+                                          ("--max-time=2s", "time limit"),
+                                          ("--memory=256M", "search for fair cycles")])
+def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
+    (tmp_path / "a.ring").write_text(MANY_WRITES)
+    assert words in check(tmp_path / "a.ring", limit, status=3)["reason"]
+
+
+def test_larger_bounds_are_not_called_safe():
+    result = check(FOLDER / "needs-more-room.ring", "-Dfabric.stores=2", status=0)
+    assert "larger_bounds" not in result and any("stores" in caveat for caveat in result["caveats"])
+
+
+def test_a_default_bound_that_a_thread_can_see_decides_nothing(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } qp q: tx <-> rx;
+        service s on tx { for (i in 1..4) { flush(q); } var roomy: bool = has_room(q);
+                          loop { var luck: 0..1 = any(0, 1); if (luck == 1 || !roomy) { fair progress; } } }""")
+    assert check(tmp_path / "a.ring", status=3)["cause"] == "default_bound"
+    check(tmp_path / "a.ring", "-Dfabric.depth=4", status=0)
+    check(tmp_path / "a.ring", "-Dfabric.depth=5", status=1)
