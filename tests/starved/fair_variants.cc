@@ -28,8 +28,7 @@ std::string random_deed(Dice& dice, int nesting) {
       return fill("choose { when ($1) { $2 } when ($3) { $4 } }",
                   {random_guard(dice), inner(), random_guard(dice), inner()});
     case 2:
-      return fill("if ($1) { $2 }",
-                  {dice.one_of({"x == 1", "v == 1", "$3 == 1"}), inner()});
+      return fill("if ($1) { $2 }", {dice.one_of({"x == 1", "v == 1", "$3 == 1"}), inner()});
     case 3:
       return "atomic { x += 1; }";
     case 4:
@@ -37,8 +36,8 @@ std::string random_deed(Dice& dice, int nesting) {
     case 5:
     case 6:
     case 7:
-      return dice.one_of({"x = 1;", "x = 0;", "y = x;", "v += 1; y = v;", "v = x;", "mfence;", "v = any(0, 1);", "v = $3;",
-                          "while (x != v) { y = 1; }"});
+      return dice.one_of({"x = 1;", "x = 0;", "y = x;", "v += 1; y = v;", "v = x;", "mfence;",
+                          "v = any(0, 1);", "v = $3;", "while (x != v) { y = 1; }"});
     default:
       return fill("$1 poll($2);",
                   {dice.one_of({"write($1, $2.x, v);", "write($1, $2.y, 1);", "read($1, $2.x, $3);",
