@@ -8,7 +8,7 @@
 
 #include "job/round.h"
 #include "language/frontend.h"
-#include "reference/starved/cycle_search.h"
+#include "reference/checker/cycle_search.h"
 
 namespace ringcheck {
 namespace {

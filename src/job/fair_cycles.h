@@ -1,5 +1,5 @@
 // The last question of a job that is otherwise safe: whether a fair cycle starves a fair goal. It has its own
-// search, of the whole variant, so it owes nothing to the method of that proof. See docs/design/starved.md.
+// search, of the whole variant, so it owes nothing to the method of that proof. See docs/design/methods.md.
 // Thread-safe.
 #pragma once
 

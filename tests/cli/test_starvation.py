@@ -47,7 +47,7 @@ def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
 
 @pytest.mark.parametrize("limit, words", [("--max-states=20000", "search for fair cycles"),
                                           ("--max-time=2s", "time limit"),
-                                          ("--memory=160M", "search for fair cycles")])
+                                          ("--memory=256M", "search for fair cycles")])
 def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
     (tmp_path / "a.ring").write_text(MANY_WRITES)
     assert words in check(tmp_path / "a.ring", limit, status=3)["reason"]

@@ -25,8 +25,8 @@ Program program_of(const std::string& text) { return build_program(Variant{{{"t.
 
 json checked(const std::string& text) {
   const auto program = std::make_shared<const Program>(program_of(text));
-  const JobPlan::Step step =
-      JobPlan(program, {.chosen = {{Engine::kReference}}}).next(check_reference(*merged_semantics(*program)));
+  const JobPlan::Step step = JobPlan(program, {.chosen = {{Engine::kReference}}})
+                                 .next(check_reference(*merged_semantics(*program)), Errands());
   const auto* next = std::get_if<NextSearch>(&step);
   const Result result = result_of(next != nullptr ? next->chosen.value() : std::get<JobVerdict>(step), 0);
   json object = json::parse(result.json);

@@ -8,7 +8,7 @@
 
 #include "language/frontend.h"
 #include "random/dice.h"
-#include "reference/starved/cycle_search.h"
+#include "reference/checker/cycle_search.h"
 #include "reference/starved/fairness.h"
 #include "reference/stuck/state_set.h"
 #include "reference/trace/narration.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "language/frontend.h"
-#include "reference/starved/cycle_search.h"
+#include "reference/checker/cycle_search.h"
 #include "starved/cycle_comparison.h"
 
 namespace ringcheck {

@@ -1,5 +1,5 @@
 // The search for `starved`: it lists a variant's literal states and steps, and looks among them for a fair
-// cycle that lacks a fair goal. See docs/design/starved.md. Thread-safe.
+// cycle that lacks a fair goal. See docs/design/methods.md. Thread-safe.
 #pragma once
 
 #include "merge/reductions.h"

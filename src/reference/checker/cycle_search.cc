@@ -4,7 +4,7 @@
 // Dead words are blanked. A state and its blanked form allow the same steps for ever after, with the same
 // outcomes, and so have the same duties. No dead word has old values, so they have the same debts too. A
 // cycle of blanked states thus stands for a fair run of real ones, which repeats once the dead values do.
-#include "reference/starved/cycle_search.h"
+#include "reference/checker/cycle_search.h"
 
 #include <algorithm>
 
