@@ -24,6 +24,8 @@ An old acknowledgement completes a request and leaves its packets in flight, in 
 docs/fabric/resets.md lists the runs that still leave a job undecided. Old responses to reads and atomics would carry values between words, which the analyses of ranges and results assume cannot happen.
 The second round has no dead values, since a copy brings a value back, and no pulled steps, since a copy has no event. What that costs was not measured.
 
+Stale packets have since got [an order of their own](bugs/verdicts-stale-packets-in-any-order.md).
+
 ## Mistakes
 
 - My first design took an expiry for the start of a new series. A flag's copy could then have arrived though its data's had expired. A copy now records what came before it.

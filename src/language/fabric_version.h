@@ -46,6 +46,7 @@ struct OldRules {
   bool loads_have_no_dates = false;    // Only fences order loads, and a comparison is a dependency.
   bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
   bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
+  bool stale_packets_mix = false;        // Under `reuse = same`, they arrive in any order.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -59,7 +60,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
   old.any_error_excuses = old.clearing_up_is_idling = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
-  old.receives_are_depth = version <= 4;
+  old.receives_are_depth = old.stale_packets_mix = version <= 4;
   old.lock_is_fence = old.loads_have_no_dates = version <= 4;
   old.errors_complete_at_once = old.refusals_are_final = version <= 4;
   return old;

@@ -66,3 +66,11 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
+
+
+@known_bug("verdicts-stale-packets-in-any-order")
+def test_a_stale_packet_whose_number_was_used_is_a_duplicate(tmp_path):
+    text = """fabric { cpu = sc; } host tx { } host rx { mem x: 0..2; } qp q: tx <-> rx;
+        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
+        process receiver on rx { if (x == 2) { assert(x == 2); } }"""
+    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")

@@ -67,6 +67,7 @@ Value DirectionCode::try_overtake(Value word) {
         code_.leave_if(full, 0);
         count_sequence_number(index == placing());
         leave_copy(copy_of(index, false));
+        blur_fits(StaleFit::kEarly);
         overtake(index);
         code_.leave(1);
       });

@@ -37,7 +37,7 @@ class DirectionCode {
   Value is_settling(uint32_t thread) const;
 
   // Each gives 1 if it took its step (direction_steps.cc).
-  Value try_accept();
+  Value try_accept(bool is_alone = false);
   Value try_acknowledge();
 
   // Steps (direction_steps.cc).
@@ -262,10 +262,13 @@ class DirectionCode {
   void clear_grant(const Queue& queue, Value index) const;
   void make_stale() const;
   void close_last_request() const;
-  Value may_arrive_alone(Value stale_index) const;
-  void bring_in_stale(Value index) const;
+  Value needs_no_turn(Value stale_index) const;
+  Value first_stale_accepted(Value index) const;  // Or -1.
+  void blur_fits(StaleFit worst) const;
+  void refit(Value first, Value last) const;
+  void bring_in_stale(Value first, Value index) const;
   Value stale_atomics_before(Value index) const;
-  void accept_alone(Value others_in_flight);
+  void accept_alone(Value others_in_flight, Value follows_copy = 0);
   const Strays& strays() const { return codegen_.program.strays(end_); }
   void leave_out_if(Value condition, Points::Queue why) const;
   Value copy(Value index, Part part) const { return state_.copies.get(code_, index, part); }

@@ -42,7 +42,8 @@ void DirectionCode::deny(Value choice) const {
   const auto in_stale_packets = [&] {
     code_.leave_if(choice > 1 || reaches_no_responder(), kNoMoreChoices);
     code_.for_range(0, stale(), [&](Value index) {
-      found.set(found.get() || (may_arrive_alone(index) && item_has_wrong_key(state_.stale, index)));
+      found.set(found.get() ||
+                (first_stale_accepted(index) == index && item_has_wrong_key(state_.stale, index)));
     });
   };
   // The responder serves all that it has accepted before it denies what comes next.

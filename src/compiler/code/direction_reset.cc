@@ -5,6 +5,19 @@
 #include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
+namespace {
+
+constexpr Part kFit = Part::kStale;
+constexpr auto kFitPossible = static_cast<int64_t>(StaleFit::kPossible);
+constexpr auto kFitDue = static_cast<int64_t>(StaleFit::kDue);
+constexpr auto kFitEarly = static_cast<int64_t>(StaleFit::kEarly);
+constexpr auto kFitPassed = static_cast<int64_t>(StaleFit::kPassed);
+constexpr Part kBond = Part::kAhead;
+constexpr auto kNoBond = static_cast<int64_t>(StaleBond::kNothing);
+constexpr auto kConnectionBond = static_cast<int64_t>(StaleBond::kConnection);
+constexpr auto kImmediateBond = static_cast<int64_t>(StaleBond::kImmediate);
+
+}  // namespace
 
 Value DirectionCode::peer_is_rejoining() const {
   return codegen_.layout.directions[peer_of(end_)].rejoining.get(code_);
@@ -34,7 +47,10 @@ Value DirectionCode::stale_atomics_before(Value index) const {
 
 void DirectionCode::make_stale() const {
   const Queue& queue = state_.stale;
-  const Value all_fit = stale() == 0;
+  const Value older = stale();
+  const Value all_fit = older == 0;
+  const Value agree = !displaced() && !peer_is_rejoining();
+  const Value follows_copy = state_.precursor.get(code_) == static_cast<int64_t>(Precursor::kCopy);
   const Cell requests = code_.cell(0);
   code_.for_range(0, stale(),
                   [&](Value index) { requests.set(requests.get() + queue.get(code_, index, Part::kLast)); });
@@ -47,6 +63,10 @@ void DirectionCode::make_stale() const {
           item(index, Part::kLast) || item_is(index + !item(index, Part::kLast), Item::kImmediate);
       queue.push(code_, state_.items.entry(code_, index));
       queue.set(code_, at, Part::kLast, last);
+      const Value fit = select(at == older, select(follows_copy, kFitDue, kFitPossible), kFitEarly);
+      queue.set(code_, at, kFit, select(agree, fit, kFitPossible));
+      const Value bond = select(item_is(index, Item::kImmediate), kImmediateBond, kConnectionBond);
+      queue.set(code_, at, kBond, select(at == older, kNoBond, bond));
       code_.when(item_is(index, Item::kImmediate),
                  [&] { queue.set(code_, at, Part::kKind, state_.item_kinds.code(Item::kNotice)); });
       requests.set(requests.get() + last);
@@ -55,13 +75,13 @@ void DirectionCode::make_stale() const {
 }
 
 void DirectionCode::requester_resets(Value connection) {
-  strays_meet_requesters_reset();
   if (plan_.used) {
     truncate_items(first_untransmitted());
     forget_marks();
     code_.when(queue_pair_.reuses || !is_disconnected(), [&] { make_stale(); });
     drop_packets();
   }
+  strays_meet_requesters_reset();
   code_.for_range(0, unexecuted(),
                   [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
   state_.requests.truncate(code_, 0);
@@ -94,15 +114,63 @@ void DirectionCode::responder_resets() {
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
+  blur_fits(StaleFit::kPassed);
   code_.for_range(0, plan_.defers_atomics ? state_.accepted.get(code_) : 0, [&](Value index) {
     code_.when(due_is(index, Due::kExecute) || due_is(index, Due::kExecuteOnly),
                [&] { state_.severed.set(code_, 1); });
   });
 }
 
-Value DirectionCode::may_arrive_alone(Value stale_index) const {
-  const Value is_word = state_.item_kinds.is(state_.stale.get(code_, stale_index, Part::kKind), Item::kWord);
-  return queue_pair_.reuses || stale_index == 0 || (plan_.word_places != 0 && is_word);
+Value DirectionCode::needs_no_turn(Value stale_index) const {
+  return plan_.word_places != 0 &&
+         state_.item_kinds.is(state_.stale.get(code_, stale_index, Part::kKind), Item::kWord);
+}
+
+Value DirectionCode::first_stale_accepted(Value index) const {
+  const Queue& queue = state_.stale;
+  const Value overtakes = needs_no_turn(index);
+  const Cell begins = code_.cell(0);
+  code_.for_range(0, index, [&](Value each) {
+    begins.set(select(overtakes || queue.get(code_, each, Part::kLast), each + 1, begins.get()));
+  });
+  const Value first = begins.get();
+  if (!queue_pair_.reuses) {
+    return select(overtakes || first == 0, first, -1);
+  }
+  const Value fits = queue.get(code_, first, kFit) <= select(overtakes, kFitEarly, kFitDue);
+  return select(fits && queue.get(code_, first, kBond) != kImmediateBond, first, -1);
+}
+
+void DirectionCode::blur_fits(StaleFit worst) const {
+  if (!queue_pair_.reuses || state_.stale.capacity() == 0) return;
+  code_.for_range(0, stale(), [&](Value each) {
+    code_.when(state_.stale.get(code_, each, kFit) <= static_cast<int64_t>(worst),
+               [&] { state_.stale.set(code_, each, kFit, kFitPossible); });
+  });
+}
+
+void DirectionCode::refit(Value first, Value last) const {
+  const Queue& queue = state_.stale;
+  const Value in_turn = !needs_no_turn(last);
+  const Value had_turn = queue.get(code_, last, kFit) <= kFitDue;
+  const Cell begins = code_.cell(0);
+  const Cell ends = code_.cell(stale());
+  code_.for_range(0, stale(), [&](Value each) {
+    const Value is_first = queue.get(code_, each, kBond) == kNoBond;
+    begins.set(select(is_first && each <= first, each, begins.get()));
+    ends.set(select(is_first && each > last && each < ends.get(), each, ends.get()));
+  });
+  code_.for_range(0, stale(), [&](Value each) {
+    const Value fit = queue.get(code_, each, kFit);
+    const Value of_others = select(fit == kFitPassed, fit, kFitPossible);
+    const Value of_its_own = select(in_turn, select(each < first, kFitPassed, kFitEarly), fit);
+    queue.set(code_, each, kFit, select(each < begins.get() || each >= ends.get(), of_others, of_its_own));
+  });
+  code_.when(last + 1 < ends.get(), [&] {
+    queue.set(code_, last + 1, kBond, select(first == begins.get(), kNoBond, kConnectionBond));
+    const Value fit = select(in_turn && queue.get(code_, last, Part::kLast), kFitDue, kFitPossible);
+    code_.when(had_turn || in_turn, [&] { queue.set(code_, last + 1, kFit, fit); });
+  });
 }
 
 // What is in the placement queue of a request whose rest cannot follow counts as a whole one.
@@ -114,12 +182,9 @@ void DirectionCode::close_last_request() const {
 }
 
 // Moves the stale packet, and any of its write that must come before it, to the head of those in flight.
-void DirectionCode::bring_in_stale(Value index) const {
+void DirectionCode::bring_in_stale(Value first, Value index) const {
   const Queue& queue = state_.stale;
-  const Value first = select(may_arrive_alone(index), index, 0);
-  code_.for_range(first, index, [&](Value earlier) {
-    code_.leave_if(queue.get(code_, earlier, Part::kLast), kTryNextChoice);
-  });
+  if (queue_pair_.reuses) refit(first, index);
   code_.when(first > 0 && queue.get(code_, index, Part::kLast),
              [&] { queue.set(code_, first - 1, Part::kLast, 1); });
   queue.set(code_, index, Part::kLast, 1);
@@ -131,7 +196,7 @@ void DirectionCode::bring_in_stale(Value index) const {
 }
 
 // Accepts what has been put ahead of the packets in flight, or leaves.
-void DirectionCode::accept_alone(Value others_in_flight) {
+void DirectionCode::accept_alone(Value others_in_flight, Value follows_copy) {
   const Value atomics = unexecuted();
   std::vector<std::pair<const Column*, Value>> real;
   for (const Column* column :
@@ -139,13 +204,14 @@ void DirectionCode::accept_alone(Value others_in_flight) {
     real.emplace_back(column, column->get(code_));
     column->set(code_, column == &state_.error ? 1 : 0);
   }
+  code_.when(follows_copy, [&] { state_.precursor.set(code_, static_cast<int64_t>(Precursor::kCopy)); });
   code_.when(runs_on_accept(placing()), [&] {
     code_.leave_if(placing() != 0 || update_waits() || item_has_wrong_key(state_.items, 0), kTryNextChoice);
     leave_copy(copy_of(0));
     run_first_item();
   });
   code_.repeat_while([&] { return state_.items.size(code_) - placing() > others_in_flight; },
-                     [&] { code_.leave_if(!try_accept(), kTryNextChoice); });
+                     [&] { code_.leave_if(!try_accept(true), kTryNextChoice); });
   code_.when(unexecuted() > atomics, [&] { state_.unexecuted.set(code_, atomics, Part::kStale, 1); });
   Column::set_all(code_, real);
 }
@@ -153,10 +219,14 @@ void DirectionCode::accept_alone(Value others_in_flight) {
 void DirectionCode::accept_stale(Value index) {
   code_.leave_if(index >= stale() || reaches_no_responder(), kNoMoreChoices);
   const Value in_flight = state_.items.size(code_) - placing();
-  bring_in_stale(index);
+  const Value first = first_stale_accepted(index);
+  code_.leave_if(first < 0, kTryNextChoice);
+  const Value follows_copy =
+      state_.stale.get(code_, first, kFit) == kFitDue && copies() != 0 && !state_.has_more_copies.get(code_);
+  bring_in_stale(first, index);
   leave_gap();
   state_.has_old_answers.set(code_, has_strays());
-  accept_alone(in_flight);
+  accept_alone(in_flight, follows_copy);
   state_.displaced.set(code_, 1);
   code_.leave(wake_self() | wake_receivers());
 }
@@ -187,6 +257,7 @@ void DirectionCode::discard() {
   see_earlier_doorbells(state_.items, placing());
   code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
     leave_copy(copy_of(at));
+    blur_fits(StaleFit::kDue);
     const Value immediate = item_is(at + !item(at, Part::kLast), Item::kImmediate);
     code_.when(item(at, Part::kLast) || immediate, [&] {
       close_last_request();
@@ -198,6 +269,7 @@ void DirectionCode::discard() {
   });
   code_.leave_if(answered(), kNotEnabled);
   leave_copy(copy_of(at));
+  blur_fits(StaleFit::kDue);
   leave_out_if(strays().are_heeded && !error(), Points::kStray);
   const Queue& atomics = state_.unexecuted;
   code_.when(!error() && item_is_atomic(at) && unexecuted() > abandoned(), [&] {

@@ -132,7 +132,7 @@ void DirectionCode::accept() {
   code_.leave(1);
 }
 
-Value DirectionCode::try_accept() {
+Value DirectionCode::try_accept(bool is_alone) {
   const bool counts = state_.displaced.total_bits() != 0;
   const Cell is_probe = code_.cell(0);
   code_.when(counts ? has_packets() : 0, [&] { is_probe.set(item_is(placing(), Item::kProbe)); });
@@ -142,6 +142,7 @@ Value DirectionCode::try_accept() {
   code_.when(counts ? taken : 0, [&] {
     count_sequence_number(!is_probe.get());
     leave_copy(packet);
+    if (!is_alone) blur_fits(StaleFit::kEarly);
   });
   drop_marks();
   return taken;
@@ -219,6 +220,7 @@ void DirectionCode::run_atomic() {
                  kNotEnabled);
   count_sequence_number(1);
   leave_copy(copy_of(0));
+  blur_fits(StaleFit::kEarly);
   const Value old = run_first_item();
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);

@@ -144,6 +144,7 @@ void DirectionCode::accept_copy(Value index) {
     const Value displaces = displaced() || !is_current || peer_is_rejoining();
     bring_in_copies(first, index);
     use_numbers_up_to(index);
+    blur_fits(StaleFit::kEarly);
     state_.has_strays.set(code_, 0);
     accept_alone(in_flight);
     state_.has_strays.set(code_, 1);

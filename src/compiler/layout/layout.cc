@@ -310,6 +310,10 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
                                                                 : depth;
   layout.stale = layout.items;
   layout.stale.range(Part::kFence) = Range();
+  if (queue_pair.reuses) {
+    layout.stale.range(Part::kStale) = Range(0, static_cast<int64_t>(StaleFit::kPassed));
+    layout.stale.range(Part::kAhead) = Range(0, static_cast<int64_t>(StaleBond::kImmediate));
+  }
   layout.stale.lay_out((stale_requests + forestalled) * longest, packer, component);
   counter(layout.displaced, queue_pair.reuses && depth != 0 && plan.usage.resets_either_end(end) ? 1 : 0);
   counter(layout.rejoining, usage.resets() ? 1 : 0);

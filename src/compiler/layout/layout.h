@@ -103,7 +103,7 @@ struct UnderWayLayout {
   // The peer's placement queue, which is the first `placing` items, and then all that is yet to be accepted.
   Queue items;
   Queue unexecuted;  // Accepted atomics: as they were as items, and kAhead.
-  Queue stale;       // Items that were in flight at a reset.
+  Queue stale;       // Items that were in flight at a reset. kStale is a StaleFit, and kAhead a StaleBond.
   Column has_strays;
   // As in the reference checker. Each is an item, with its Precursor in kAhead, and kStale if it is live. The
   // `imm` of a word is in kId, if it has kSignaled.

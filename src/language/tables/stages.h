@@ -24,4 +24,19 @@ enum class Precursor : uint8_t {
   kCopy,     // The copy before it.
 };
 
+// How a stale packet's sequence number stands to the one that its responder expects, under `reuse = same`.
+enum class StaleFit : uint8_t {
+  kPossible,
+  kDue,     // It follows the packet that the responder took last.
+  kEarly,   // Until the responder accepts some other packet, or resets.
+  kPassed,  // Until the responder resets.
+};
+
+// What joins such a packet to the stale one before it.
+enum class StaleBond : uint8_t {
+  kNothing,
+  kConnection,
+  kImmediate,  // It is that word's `imm`.
+};
+
 }  // namespace ringcheck

@@ -2,6 +2,9 @@
 //
 // A stale packet has no request, like one of an end in error. So it is accepted by that rule, with the end
 // made to look so for a moment.
+//
+// A responder takes only the number that it expects. The numbers themselves are not kept, since a connection
+// may have a past, and a word may stand for many packets. Each stale packet has a StaleFit instead.
 #include <algorithm>
 #include <utility>
 
@@ -16,6 +19,14 @@ bool is_disconnected(const State& state, EndId end) {
 
 bool reuses_sequence_numbers(const Program& program, EndId end) {
   return program.queue_pair_of(end).reuses && !program.old.stale_packets_are_extra;
+}
+
+bool keeps_fits(const Program& program, EndId end) {
+  return program.queue_pair_of(end).reuses && !program.old.stale_packets_mix;
+}
+
+bool needs_no_turn(const Program& program, EndId end, const Packet& packet) {
+  return program.queue_pair_of(end).any_arrival && is_write(packet.verb);
 }
 
 // Whether the oldest packet, as a duplicate, would be answered with the result of the newest stale atomic.
@@ -36,7 +47,15 @@ void close_last_request(std::vector<Item>& queue) {
 void make_stale(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
   const bool all_fit = end.stale.empty();
-  const auto keep = [&](const Packet& packet) {
+  const size_t older = end.stale.size();
+  const bool agree = !end.displaced && !move.state.ends[peer_of(id)].rejoining;
+  const auto keep = [&](Packet packet, StaleBond bond) {
+    if (keeps_fits(move.program, id)) {
+      const bool is_first = end.stale.size() == older;
+      const StaleFit first = end.precursor == Precursor::kCopy ? StaleFit::kDue : StaleFit::kPossible;
+      packet.fit = !agree ? StaleFit::kPossible : is_first ? first : StaleFit::kEarly;
+      packet.bond = is_first ? StaleBond::kNothing : bond;
+    }
     if (all_fit ||
         std::ranges::count_if(end.stale, &Packet::last) < move.program.queue_pair_of(id).most_stale()) {
       end.stale.push_back(packet);
@@ -51,9 +70,9 @@ void make_stale(Move& move, EndId id) {
     packet.last = packet.last || move.fabric.word_places(id) != 0;
     const std::optional<int64_t> imm =
         is_write(packet.verb) ? std::exchange(packet.notice, {}) : std::nullopt;
-    keep(packet);
+    keep(packet, StaleBond::kConnection);
     if (imm) {
-      keep({.verb = Verb::kSend, .notice = imm, .unseen = packet.unseen});
+      keep({.verb = Verb::kSend, .notice = imm, .unseen = packet.unseen}, StaleBond::kImmediate);
     }
   }
 }
@@ -61,10 +80,10 @@ void make_stale(Move& move, EndId id) {
 void reset_requester(Move& move, EndId id) {
   const QueuePair& queue_pair = move.program.queue_pair_of(id);
   EndState& end = move.state.ends[id];
-  strays_meet_requesters_reset(move, id);
   if (queue_pair.reuses || !is_disconnected(move.state, id)) {
     make_stale(move, id);
   }
+  strays_meet_requesters_reset(move, id);
   close_last_request(move.state.ends[peer_of(id)].placement);
   if (move.program.old.errors_drop_atomics && end.unexecuted.size() > queue_pair.depth) {
     end.unexecuted.resize(queue_pair.depth);
@@ -104,9 +123,33 @@ void reset_responder(Move& move, EndId id) {
   if (!move.program.queue_pair_of(id).reuses) {
     return peer.stale.clear();
   }
+  blur_fits(peer, StaleFit::kPassed);
   peer.severed |= std::ranges::any_of(peer.requests, [](const Request& request) {
     return is_atomic(request.verb) && request.accepted > 0 && request.data[0].stage == Datum::kAwaited;
   });
+}
+
+// The responder is about to accept the stale packets from `first` to `last`.
+void refit(std::vector<Packet>& stale, uint32_t first, uint32_t last, bool in_turn) {
+  const Packet taken = stale[last];
+  uint32_t begins = first;
+  uint32_t ends = last + 1;
+  while (stale[begins].bond != StaleBond::kNothing) --begins;
+  while (ends < stale.size() && stale[ends].bond != StaleBond::kNothing) ++ends;
+  for (uint32_t each = 0; each < stale.size(); ++each) {
+    StaleFit& fit = stale[each].fit;
+    if (each < begins || each >= ends) {
+      fit = fit == StaleFit::kPassed ? fit : StaleFit::kPossible;
+    } else if (in_turn) {
+      fit = each < first ? StaleFit::kPassed : StaleFit::kEarly;
+    }
+  }
+  if (last + 1 == ends) return;
+  Packet& next = stale[last + 1];
+  next.bond = first == begins ? StaleBond::kNothing : StaleBond::kConnection;
+  // The rest of a write is not kDue, so that its copy can still be placed before that of the first words.
+  if (taken.fit <= StaleFit::kDue || in_turn)
+    next.fit = in_turn && taken.last ? StaleFit::kDue : StaleFit::kPossible;
 }
 
 Wait take_stale(Move& move, EndId id, uint32_t index) {
@@ -116,18 +159,27 @@ Wait take_stale(Move& move, EndId id, uint32_t index) {
     return Wait::kForOthers;
   }
   std::vector<Packet> packets(end.stale.begin() + first, end.stale.begin() + index + 1);
+  const bool follows_copy =
+      packets.front().fit == StaleFit::kDue && !end.copies.empty() && !end.has_more_copies;
+  for (Packet& packet : packets) {
+    packet.fit = StaleFit::kPossible;
+    packet.bond = StaleBond::kNothing;
+  }
+  if (keeps_fits(move.program, id)) {
+    refit(end.stale, first, index, !needs_no_turn(move.program, id, packets.back()));
+  }
   end.stale.erase(end.stale.begin() + first, end.stale.begin() + index + 1);
   if (first > 0 && packets.back().last) {
     end.stale[first - 1].last = true;
   }
   leave_gap(end);
   end.has_old_answers |= end.has_strays && move.program.strays(id).are_followed;
-  return accept_alone(move, id, std::move(packets));
+  return accept_alone(move, id, std::move(packets), follows_copy ? Precursor::kCopy : Precursor::kNothing);
 }
 
 }  // namespace
 
-Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets) {
+Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets, Precursor precursor) {
   EndState& end = move.state.ends[requester];
   const EndState real = end;
   end.in_flight = std::move(packets);
@@ -135,7 +187,7 @@ Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets) {
   close_last_request(move.state.ends[peer_of(requester)].placement);
   end.error = true;
   end.rejoining = end.severed = end.denied = false;
-  end.precursor = Precursor::kNothing;
+  end.precursor = precursor;
   Wait wait = Wait::kNot;
   while (!end.in_flight.empty() && (wait = accept_wait(move.fabric, move.state, requester)) == Wait::kNot) {
     accept(move, requester);
@@ -144,6 +196,7 @@ Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets) {
     end.unexecuted.back().stale = true;
   }
   end.in_flight = real.in_flight;
+  end.stale = real.stale;
   std::tie(end.error, end.rejoining, end.severed, end.denied, end.precursor) =
       std::tie(real.error, real.rejoining, real.severed, real.denied, real.precursor);
   return wait;
@@ -179,11 +232,21 @@ uint32_t first_stale_accepted(const Program& program, const State& state, EndId 
   if (index >= stale.size()) {
     return kNone;
   }
-  const QueuePair& queue_pair = program.queue_pair_of(requester);
-  if (queue_pair.reuses || (queue_pair.any_arrival && is_write(stale[index].verb))) {
-    return index;
+  const bool reuses = program.queue_pair_of(requester).reuses;
+  if ((reuses && program.old.stale_packets_mix) || needs_no_turn(program, requester, stale[index])) {
+    return stale[index].fit == StaleFit::kPassed ? kNone : index;
   }
-  return std::none_of(stale.begin(), stale.begin() + index, std::mem_fn(&Packet::last)) ? 0 : kNone;
+  uint32_t first = index;
+  while (first > 0 && !stale[first - 1].last) --first;
+  const bool fits =
+      reuses ? stale[first].fit <= StaleFit::kDue && stale[first].bond != StaleBond::kImmediate : first == 0;
+  return fits ? first : kNone;
+}
+
+void blur_fits(EndState& end, StaleFit worst) {
+  for (Packet& packet : end.stale) {
+    packet.fit = packet.fit <= worst ? StaleFit::kPossible : packet.fit;
+  }
 }
 
 Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index) {
@@ -199,6 +262,7 @@ void accept_stale(Move& move, EndId requester, uint32_t index) {
 
 // What a responder accepts between its own reset and its peer's counts towards the next connection.
 void count_sequence_number(Move& move, EndId requester, bool shows_agreement) {
+  blur_fits(move.state.ends[requester], StaleFit::kEarly);
   bool& displaced = move.state.ends[requester].displaced;
   displaced = (displaced && !shows_agreement) || (reuses_sequence_numbers(move.program, requester) &&
                                                   move.state.ends[peer_of(requester)].rejoining);
@@ -219,6 +283,7 @@ bool can_discard(const Program& program, const State& state, EndId requester) {
 void discard(Move& move, EndId requester) {
   leave_copy(move, requester);
   EndState& end = move.state.ends[requester];
+  blur_fits(end, StaleFit::kDue);
   const bool needs_reply = replies(end.in_flight.front().verb);
   if (needs_reply && !end.error && move.program.strays(requester).are_heeded) {
     move.reach(move.program.points.full(requester / 2, Points::kStray));

@@ -150,6 +150,8 @@ void reset(Move& move, EndId end, int64_t number);
 uint32_t first_stale_accepted(const Program& program, const State& state, EndId requester, uint32_t index);
 Wait stale_wait(const Fabric& fabric, const State& state, EndId requester, uint32_t index);
 void accept_stale(Move& move, EndId requester, uint32_t index);
+// The responder's number moves on, or back. Each fit up to `worst` becomes StaleFit::kPossible.
+void blur_fits(EndState& end, StaleFit worst);
 void lose_stale(EndState& end);
 bool may_be_duplicate(const Program& program, const State& state, EndId requester);
 bool can_discard(const Program& program, const State& state, EndId requester);
@@ -157,7 +159,8 @@ void discard(Move& move, EndId requester);
 // The responder accepts a packet. It `shows_agreement` if it comes in order and is no read or flush.
 void count_sequence_number(Move& move, EndId requester, bool shows_agreement);
 // Accepts packets of one request that is gone. After a wait, the state is of no use.
-Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets);
+Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets,
+                  Precursor precursor = Precursor::kNothing);
 
 // Copies and old answers, in stray_rules.cc.
 void note_post(Move& move, EndId id);

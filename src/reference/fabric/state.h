@@ -70,6 +70,9 @@ struct Packet {
   Grant grant;
   bool strict = false;
   int64_t unseen = 0;  // As in its request.
+  // Only while it is stale.
+  StaleFit fit = StaleFit::kPossible;
+  StaleBond bond = StaleBond::kNothing;
   bool operator==(const Packet&) const = default;
 };
 

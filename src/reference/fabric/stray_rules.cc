@@ -67,6 +67,7 @@ Wait take_copy(Move& move, EndId id, uint32_t index) {
     packets.push_back(end.copies[each].packet);
   }
   use_numbers_up_to(end.copies, index);
+  blur_fits(end, StaleFit::kEarly);
   // A copy from the requester's present connection uses its own number, and no other's.
   const bool is_current =
       end.precursor == Precursor::kCopy && series_of(end.copies, index).second == end.copies.size();

@@ -156,6 +156,7 @@ class KeyWriter {
     put(end.stale.size());
     for (const Packet& packet : end.stale) {
       put_packet(packet);
+      put(packet.fit, packet.bond);
     }
   }
 

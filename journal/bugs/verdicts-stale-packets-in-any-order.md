@@ -1,0 +1,40 @@
+# Stale packets came in orders that no RC responder takes
+
+State: partly fixed
+
+Found by a reading of the rules beside Linux's rxe driver (a model). It gave false violations.
+
+**How it showed.** Under `reuse = same`, `write(data); write(flag); reset(q);` let the flag arrive without its data, though the peer never reset and nothing else was sent. An `imm` could arrive without its word.
+Copies of such packets came in any order too.
+
+**Source.** `check_psn` and `check_op_seq` in `drivers/infiniband/sw/rxe/rxe_resp.c`, at 009bd55d. On RC, a packet with a later number than the expected one is dropped, and one with an earlier number is a duplicate.
+So a network that reorders packets does not reorder their effects. Nothing was tried on an adapter, and the InfiniBand specification was not read.
+
+| order | real? |
+|---|---|
+| A packet skips another, behind a packet of another connection | Yes. That one uses the skipped numbers. |
+| The same, after the responder's reset | Yes, if its new first number falls among them. Numbers have 24 bits, and a connection may have a past. |
+| The same, with neither | No. |
+| A skipped packet comes later | Only once the responder has reset. |
+
+**Fix.** Each stale packet records whether its number can be the expected one, is still too high, or has been passed, and whether it belongs to the connection of the one before it. Stale packets that are taken
+one after another leave copies in one series. A step now takes the earlier words of its write along, as under `fresh`: the free order of arrival had stood in for the free order of placement, so without that the fix would give false `safe`s.
+Traces of fabrics 1 to 4 keep the old rule.
+
+| option, not built | why not |
+|---|---|
+| Use the order of `fresh`. | It loses the two real rows, which is a false `safe`. |
+| One bit for each end, cleared by any other packet or reset. | Each ring that posts again would still see its writes go backwards. |
+| Keep the numbers. | They would put the past into the state, and a word may stand for many packets. |
+
+**Cost.** Four bits for each place for a stale packet, only under `reuse = same`. The effect on large searches was not measured.
+
+**What is left.** Without the numbers, the rule allows whatever some numbers could. A trace may need numbers that contradict each other, in these ways:
+
+- After a new packet was accepted in its place, the stale packet that was next can still come, though the responder has not reset.
+- Copies of stale packets between which the responder took another packet have no order.
+
+And copies, unlike stale packets, skip nothing after a mere reset, which assumes that the first number does not fall among them. `reuse = fresh` has none of this.
+
+**Tests.** The litmus tests `stale-packets-skip-no-number`, `stale-packets-never-go-back` and `copies-of-stale-packets-keep-their-order`, in which seven cases failed before.
+`test_a_stale_packet_whose_number_was_used_is_a_duplicate` in tests/known_issues is expected to fail.
