@@ -70,7 +70,7 @@ Program build_loose_program(const Variant& variant) {
   }
   exempt_endless_processes(program);
   find_avoidable_ends(program);
-  find_witnesses(program);
+  find_excuses(program);
   find_strays(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);

@@ -167,11 +167,6 @@ struct QueuePair {
   // tells of them only then. See reference/fabric/blame.h.
   bool notes_strikes = false;
   bool notes_mistakes = false;
-  // The protocol can break it, and a thread can turn to it because of an error or a timer. Only set where
-  // Program::orders_errors.
-  bool is_fallback = false;
-  std::vector<uint32_t> stands_in_for;  // Of a fallback: the queue pairs whose faults can lead to its use.
-  std::array<bool, 2> retries = {};     // By end: its refusals can be routine. See passes/retries.h.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -296,17 +291,8 @@ struct Instruction {
   std::vector<uint32_t> own_streams;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
-  // Of a kAbort, kClose or kReset: no fault accounts for it if the last error that one of these threads saw
-  // was the protocol's doing. See passes/witnesses.cc.
-  std::vector<uint32_t> witnesses;
-  std::vector<uint32_t> timers;  // Nor if the last silence that one of these waited for was.
-  bool sees_errors = false;      // A poll, a test or a kQuiet whose result is used, if that is noted.
-  bool drains = false;           // And it expects the error of its thread's `close`. See passes/drains.cc.
-  bool tries_again = false;      // A poll whose refusals are routine, on an end that `retries`.
-  bool reuses = false;           // A post of new work, on an end that its thread may have closed.
-  bool is_joint_look =
-      false;             // And its condition may have just seen another error, which it does not replace.
   bool is_fair = false;  // A kProgress whose goal must recur in every fair run.
+  bool reuses = false;   // A post on an end that its thread may have closed. See passes/excuses.cc.
   bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
   uint32_t variable = kNone;
@@ -345,9 +331,6 @@ struct Thread {
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
-  bool is_witness = false;        // Of some step.
-  bool is_timer = false;          // Likewise.
-  bool is_heard = false;          // Another thread's step depends on what it has seen.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -357,19 +340,6 @@ struct Thread {
         buffered_calls, [&](const BufferedCall& each) { return each.code == call && each.end == end; });
     return found == buffered_calls.end() ? kNone : found - buffered_calls.begin();
   }
-};
-
-// Whether another thread's step can depend on whether this one has been taken, by way of the error that it
-// sees or causes.
-inline bool is_heard_of(const Thread& thread, const Instruction& at) {
-  return thread.is_heard && (at.sees_errors || at.reuses);
-}
-
-// Where a queue pair's error stands in the order in which errors were first seen, by any thread.
-enum Sighting : uint8_t {
-  kUnseenError,
-  kFreshFault,
-  kSpentError,  // The protocol's own error on a fallback, or a fault that was seen before one.
 };
 
 // Some `progress` statements, of which one must stay within reach until all their threads have ended: those
@@ -494,9 +464,6 @@ struct Program {
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
-  bool tracks_blame = false;  // Some `abort` has a witness, so a state tells what caused each error.
-  bool orders_errors =
-      false;  // And there is a fallback, so it tells which faults were seen before one broke.
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -574,27 +541,11 @@ inline bool same_adapter(const Program& program, EndId a, EndId b) {
          program.queue_pair_of(a).path == program.queue_pair_of(b).path;
 }
 
-// Whether the two queue pairs are the same, or a fault that lasts can fail both.
-inline bool fail_together(const Program& program, uint32_t one, uint32_t other) {
-  const QueuePair& a = program.queue_pairs[one];
-  const QueuePair& b = program.queue_pairs[other];
-  return one == other || (a.path == b.path && !a.reliable && !b.reliable &&
-                          (program.link_failures > 0 ||
-                           (program.nic_failures > 0 && std::ranges::is_permutation(a.hosts, b.hosts))));
-}
-
 // Whether the step posts a receive that the end can use.
 inline bool gives_receive(const Program& program, const Instruction& at, EndId end) {
   const uint32_t pool = program.pool_of(end);
   return pool != kNone ? at.code == Code::kPostRecv && at.number == pool
                        : at.code == Code::kRecv && std::ranges::count(at.pick.ids, end) != 0;
-}
-
-inline bool retries(const Program& program, EndId end) { return program.queue_pair_of(end).retries[end % 2]; }
-
-// Whether each time-out of the end is a fault of its own.
-inline bool times_out_anew(const Program& program, EndId end) {
-  return fails_alone(program, end) && program.link_failures + program.nic_failures == 0;
 }
 
 // The pool that a late `post_recv` adds to, or kNone for any other step.

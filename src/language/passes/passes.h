@@ -40,8 +40,8 @@ void exempt_endless_processes(Program& program);
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
-// Sets Instruction::witnesses and all that goes with it. The flow must be simplified.
-void find_witnesses(Program& program);
+// Sets QueuePair::notes_strikes and notes_mistakes, and Instruction::reuses. The flow must be simplified.
+void find_excuses(Program& program);
 
 // For `cpu = arm`: adds the ways in which a store passes earlier loads. Values must be apart. The flow must
 // be simplified, and stays so.

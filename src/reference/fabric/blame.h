@@ -1,41 +1,34 @@
-// Whether a fault or the protocol caused an error, which threads have seen it, and so what excuses an
-// `abort`. Nothing is noted unless Program::tracks_blame.
+// Whether a fault or the protocol caused a queue pair's latest error, and so what excuses an `abort`.
 //
-// Errors are ordered by when any thread first saw them. A thread that turns to a fallback because of an error
-// does so after that, so this order has each cause before its effect. And it is an order of the threads'
-// steps, so it does not change when pulled steps put a fault off.
+// A fault *strikes* both ends of a queue pair when it times out a request there, or kills an adapter of it.
+// An end stays struck until its own `reset`. A queue pair has *erred* from a mistake of the protocol until
+// the next strike. What only follows from either changes nothing: a flush, a time-out because the peer has
+// failed, and a `close` or `reset` once a fault has fired. Nor does any look of a thread.
+//
+// `abort(q, ...)` is excused if each named end is struck and has not erred. A plain one is excused if a fault
+// has fired, some end has failed, and no queue pair has erred.
 #pragma once
 
-#include <vector>
+#include <optional>
+#include <string>
 
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
 
-// Stands around one step, and notes the cause of what it does to each end.
-class ErrorCauses {
- public:
-  ErrorCauses(const Move& move, Step step);
-  void note(State& state) const;
+// Both concern the end's whole queue pair.
+void note_strike(const Move& move, EndId end);
+void note_mistake(const Move& move, EndId end);
 
- private:
-  std::vector<bool> had_failed_;
-  bool is_own_ = false;        // The step is the protocol's doing, whatever has become of the peer.
-  bool follows_peer_ = false;  // It is so if the peer's error or reset was.
-  EndId reset_ = kNone;
-  EndId closed_ = kNone;  // By `actor_`.
-  EndId reused_ = kNone;
-  uint32_t actor_ = 0;
-};
+// Call these before the step has any effect on the end.
+void note_time_out(const Move& move, EndId end, StepKind kind);
+void note_call(const Move& move, const Instruction& at, EndId end);
 
-// The thread's step shows it that the end has failed. `status` is that of a completion, or kFlushed for a
-// test.
-void see_error(const Move& move, uint32_t thread, const Instruction& at, EndId end, Status status);
+// An end whose queue pair has erred, and so takes the excuse from the `abort` at which the thread is; or
+// kNone.
+EndId end_to_blame(const Fabric& fabric, const State& state, uint32_t thread);
 
-// The thread finds the fabric quiet, which counts as a look at every end.
-void see_silence(const Move& move, uint32_t thread);
-
-// Why an `abort` here would be a violation, as in "aborts, though ..."; nothing if it is excused.
-std::optional<std::string> lack_of_excuse(const Program& program, const State& state, uint32_t thread);
+// Why that `abort` would be a violation, as in "aborts, though ..."; nothing if it is excused.
+std::optional<std::string> lack_of_excuse(const Fabric& fabric, const State& state, uint32_t thread);
 
 }  // namespace ringcheck::rules

@@ -6,7 +6,6 @@
 
 #include "language/length/length.h"
 #include "language/traverse.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -89,7 +88,6 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .loss = program_.loss,
            .link_failures = program_.link_failures,
            .nic_failures = program_.nic_failures,
-           .sightings = std::vector<uint8_t>(program_.orders_errors ? program_.queue_pairs.size() : 0),
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
   state.keys.resize(program_.regions.size());
   state.completion_orders.resize(program_.old.fewer_orders ? program_.completion_queues.size() : 0);
@@ -107,7 +105,6 @@ Outcome Fabric::start(State& state, Observer* observer) const {
     for (const Variable& variable : thread.variables) {
       variables.insert(variables.end(), variable.size, variable.type.low);
     }
-    state.threads.back().known_faults.resize(thread.is_witness ? program_.ends() : 0);
     state.threads.back().dates.resize(stale_.dates(state.threads.size() - 1).cells);
   }
   rules::Move move{*this, program_, state, observer};
@@ -139,7 +136,6 @@ bool Fabric::enabled(const State& state, Step step) const {
 Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   const StepKind kind = step.kind;
   rules::Move move{*this, program_, state, observer};
-  const rules::ErrorCauses causes(move, step);
   // A loss that is repaired shows to nobody, so it excuses nothing.
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
     state.fault_fired = notes_faults_;
@@ -148,7 +144,6 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);
   rules::trim_settles(state);
-  causes.note(state);
   return std::move(move.outcome);
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -84,6 +85,7 @@ void pay_for_time_out(Move& move, EndId end, StepKind kind) {
 
 void time_out(Move& move, Step step) {
   const auto [kind, end, which, request] = step;
+  note_time_out(move, end, kind);
   pay_for_time_out(move, end, kind);
   if (fails_alone(move.program, end)) {
     return fail_request(move.state, end, which);
@@ -174,6 +176,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
+    note_strike(move, id);
     go_into_error(move, id, Status::kFlushed);
     stop_failed_requests(end);
     drop_atomics(state, peer_of(id));

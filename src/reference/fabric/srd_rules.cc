@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -93,6 +94,7 @@ void complete_request(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
   const uint32_t owners = end.error ? end.with_pieces-- : end.requests.size();
   const auto request = end.requests.begin() + (owners - requests_from(end, index));
+  if (end.pieces[index].stage == kRefused) note_mistake(move, id);
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
   end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);

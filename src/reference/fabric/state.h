@@ -194,8 +194,8 @@ struct EndAtRest {
   bool denied = false;       // Its peer has denied the oldest request that is not wholly served.
   uint32_t late_pieces = 0;  // So many of the first pieces are of requests that have timed out. 0 in error.
   bool timed_out = false;    // A request has, which `failed` shows as it does an error. False in error.
-  bool own_error = false;    // The protocol, and no fault, caused its error or its unanswered reset.
-  bool retired = false;      // It was closed with nothing known to be wrong, and has had no new work since.
+  bool struck = false;       // These two are explained in blame.h.
+  bool erred = false;        // It is the same at both ends.
   Status next_error = Status::kFlushed;  // What the oldest failed request will get.
   uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
   bool vanished = false;     // Of its pieces, only what was served still counts. False if it has none.
@@ -266,11 +266,7 @@ struct ThreadState {
   uint32_t settle_notices = 0;
   EndId settle_end = 0;
   std::vector<OldValue> old_values;  // By address, and then the newest first.
-  bool blamed = false;               // The last error that it saw was the protocol's doing.
-  bool waited_in_vain = false;       // So was the newest error of all, when it last found the fabric quiet.
-  std::vector<uint8_t>
-      known_faults;             // Of a witness, by end: it has seen the error that a fault caused there.
-  std::vector<uint32_t> dates;  // The cells of its Dates.
+  std::vector<uint32_t> dates;       // The cells of its Dates.
   bool is_settling() const { return settle_ahead + settle_atomics + settle_notices != 0; }
   bool operator==(const ThreadState&) const = default;
 };
@@ -303,7 +299,6 @@ struct State {
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
   bool fault_fired = false;           // Only where that can excuse an `abort`.
-  std::vector<uint8_t> sightings;     // A Sighting for each queue pair, if Program::orders_errors.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.
   std::vector<StreamState> streams;
   std::vector<std::vector<EndId>>

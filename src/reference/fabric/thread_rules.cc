@@ -69,10 +69,6 @@ class ThreadRun {
       self_.pc = next;
       run_locals();
     }
-    // A test that makes its guard fail leaves the thread as it was.
-    if (!at.sees_errors || (at.in_guard && move_.outcome.retried)) return;
-    if (failed_end_ != kNone) see_error(move_, index_, at, failed_end_, Status::kFlushed);
-    if (at.code == Code::kQuiet) see_silence(move_, index_);
   }
 
   void run_locals() {
@@ -127,6 +123,8 @@ class ThreadRun {
     if (at.pick.index != kNone) {
       value(at.pick.index);  // Tells the observer if it wraps.
     }
+    if (at.code == Code::kPost || at.code == Code::kClose || at.code == Code::kReset)
+      note_call(move_, at, id);
     const uint32_t id =
         at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, {StepKind::kThread, index_, which});
     // clang-format off
@@ -297,7 +295,7 @@ class ThreadRun {
   }
 
   void abort_run(const Instruction& at) {
-    if (const std::optional<std::string> though = lack_of_excuse(move_.program, state_, index_)) {
+    if (const std::optional<std::string> though = lack_of_excuse(move_.fabric, state_, index_)) {
       move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though),
                     at.where);
     } else {
@@ -315,9 +313,6 @@ class ThreadRun {
     const Completion completion = take_oldest(end.completions);
     buffer_call(move_, index_, at.code, id, completion.places);
     give(at, static_cast<int64_t>(completion.status));
-    if (at.sees_errors && completion.status != Status::kOk) {
-      see_error(move_, index_, at, id, completion.status);
-    }
     set(at.id_variable, completion.id);
     set(at.which_variable, std::ranges::find(at.pick.ids, id) - at.pick.ids.begin());
   }
@@ -337,9 +332,6 @@ class ThreadRun {
 
   void test(const Instruction& at, EndId end, Condition condition) {
     const bool result = holds(move_.fabric, state_, index_, end, condition) || finds_taken(at, end);
-    if (result && at.sees_errors) {
-      failed_end_ = end;
-    }
     if (result && condition == Condition::kIsDrained) {
       move_.reach(Points::kDrainedTrue);
     } else if (!result && condition == Condition::kRoom) {
@@ -457,7 +449,6 @@ class ThreadRun {
   const Thread& thread_;
   ThreadState& self_;
   RoundCounter rounds_;
-  EndId failed_end_ = kNone;  // As the step's test has shown.
 };
 
 }  // namespace

@@ -151,7 +151,7 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
   if (is_over && end.in_flight.empty() && end.pieces.empty() &&
       is_abandoned(plan, fabric, state, peer_of(id))) {
     state.ends[peer_of(id)].error = true;
-    state.ends[peer_of(id)].timed_out = state.ends[peer_of(id)].own_error = false;
+    state.ends[peer_of(id)].timed_out = false;
   }
 }
 

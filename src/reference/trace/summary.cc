@@ -8,6 +8,7 @@
 #include "language/frontend.h"
 #include "language/locks.h"
 #include "language/traverse.h"
+#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 #include "reference/trace/guards.h"
@@ -160,6 +161,7 @@ Summary::Summary(const Fabric& fabric, const History& history)
 void Summary::remember(const Event& event, uint32_t index) {
   const std::vector<Array>& arrays = fabric_.program().arrays;
   last_step_ = event.step;
+  last_deed_ = {event.step, event.code, event.where};
   if (!event.failed.empty()) {
     Step& cause = failing_.emplace(index, event).first->second.step;
     cause = cause.kind == StepKind::kCompleteInError ? failed_by_[cause.actor] : cause;
@@ -344,6 +346,38 @@ std::string Summary::two_sends() const {
                                      named(last));
 }
 
+// It proposes no names: the queue pairs that a fault has struck are just those that would excuse a broken
+// failover.
+void Summary::explain_abort(const State& last, std::vector<std::string>& texts) const {
+  const Program& program = fabric_.program();
+  const EndId end = rules::end_to_blame(fabric_, last, last_step_.actor);
+  if (end == kNone || !last.fault_fired) return;
+  const auto& [step, code, where] = mistakes_.at(end / 2);
+  std::string deed = "a notice found no receive";
+  if (step.kind == StepKind::kThread) {
+    deed =
+        fmt::format("{}, at {}, {}", program.threads[step.actor].name, file_and_line(program.variant, where),
+                    code == Code::kClose   ? "closed it before any fault"
+                    : code == Code::kReset ? "reset it before any fault"
+                                           : "posted on it after a `close`, though no fault had struck it");
+  } else if (step.kind == StepKind::kTimeOut) {
+    deed = "a request timed out on a connection that its peer had not joined";
+  } else if (step.kind == StepKind::kDiscard) {
+    deed = "a request was taken for a duplicate";
+  } else if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial ||
+             step.kind == StepKind::kAcceptCopy) {
+    deed = "a request had a wrong key";
+  }
+  const std::string& pair = program.queue_pair_of(end).name;
+  texts.push_back(fmt::format("The protocol's first error on {} was that {}.", pair, deed));
+  if (fabric_.instruction(last, last_step_.actor).named.empty()) {
+    texts.push_back(
+        fmt::format("A plain `abort` answers for every queue pair. If this one does not give up for {}, "
+                    "name all those that it does give up for: `abort(q, ...);`.",
+                    pair));
+  }
+}
+
 std::string closing_sentence(const Program& program, const Violation& violation) {
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
@@ -370,6 +404,7 @@ std::vector<std::string> Summary::sentences(const Violation& violation, const St
   if (std::string sends = two_sends(); violation.kind == ViolationKind::kDuplicate && !sends.empty()) {
     texts.push_back(std::move(sends));
   }
+  if (violation.kind == ViolationKind::kAbort) explain_abort(last, texts);
   if (violation.kind == ViolationKind::kStuck || violation.kind == ViolationKind::kOverflow) {
     add_full_queues(fabric_, last, violation.kind == ViolationKind::kStuck, texts);
   }

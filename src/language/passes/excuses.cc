@@ -1,0 +1,68 @@
+// What a state must keep for an `abort` to be judged. reference/fabric/blame.h has the rule.
+#include <algorithm>
+#include <vector>
+
+#include "language/passes/passes.h"
+#include "language/traverse.h"
+
+namespace ringcheck::language {
+namespace {
+
+// By queue pair: the protocol can make it fail by itself.
+std::vector<bool> find_breakable(const Program& program) {
+  std::vector<bool> breakable(program.queue_pairs.size());
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      for (const EndId end : is_on_end(at.code) ? at.pick.ids : std::vector<EndId>()) {
+        if (at.code == Code::kClose || at.code == Code::kReset || at.post.key != kNone ||
+            (at.post.notice != kNone && program.queue_pair_of(end).rnr_fails)) {
+          breakable[end / 2] = true;
+        }
+      }
+    }
+  }
+  return breakable;
+}
+
+void mark_reuses(Thread& thread) {
+  for (const Instruction& close : thread.code) {
+    if (close.code != Code::kClose) continue;
+    walk(thread, close.next, [&](Pc pc) {
+      Instruction& at = thread.code[pc];
+      if (!is_on_end(at.code) || std::ranges::find_first_of(at.pick.ids, close.pick.ids) == at.pick.ids.end())
+        return true;
+      at.reuses |= at.code == Code::kPost;
+      return at.code != Code::kReset || at.pick.ids.size() > 1 || close.pick.ids.size() > 1;
+    });
+  }
+}
+
+}  // namespace
+
+void find_excuses(Program& program) {
+  if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;
+  bool has_plain_abort = false;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      has_plain_abort |= at.code == Code::kAbort && at.named.empty();
+      for (const Pick& name : at.named) {
+        for (const EndId end : name.ids) program.queue_pairs[end / 2].notes_strikes = true;
+      }
+    }
+  }
+  const std::vector<bool> breakable = find_breakable(program);
+  for (uint32_t id = 0; QueuePair & pair : program.queue_pairs) {
+    pair.notes_mistakes = breakable[id++] && (has_plain_abort || pair.notes_strikes);
+  }
+  for (Thread& thread : program.threads) {
+    mark_reuses(thread);
+    for (const Instruction& at : thread.code) {
+      for (const EndId end : at.reuses ? at.pick.ids : std::vector<EndId>()) {
+        QueuePair& pair = program.queue_pairs[end / 2];
+        pair.notes_strikes |= pair.notes_mistakes;
+      }
+    }
+  }
+}
+
+}  // namespace ringcheck::language
