@@ -167,6 +167,7 @@ struct QueuePair {
   // tells of them only then. See reference/fabric/blame.h.
   bool notes_strikes = false;
   bool notes_mistakes = false;
+  bool notes_closes = false;  // Some post `reuses` it. Then it notes the other two.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }

@@ -24,14 +24,17 @@ std::vector<bool> find_breakable(const Program& program) {
   return breakable;
 }
 
-void mark_reuses(Thread& thread) {
+void mark_reuses(Program& program, Thread& thread) {
   for (const Instruction& close : thread.code) {
     if (close.code != Code::kClose) continue;
     walk(thread, close.next, [&](Pc pc) {
       Instruction& at = thread.code[pc];
       if (!is_on_end(at.code) || std::ranges::find_first_of(at.pick.ids, close.pick.ids) == at.pick.ids.end())
         return true;
-      at.reuses |= at.code == Code::kPost;
+      for (const EndId end : at.pick.ids) {
+        if (QueuePair& pair = program.queue_pairs[end / 2]; at.code == Code::kPost && pair.notes_mistakes)
+          at.reuses = pair.notes_closes = pair.notes_strikes = true;
+      }
       return at.code != Code::kReset || at.pick.ids.size() > 1 || close.pick.ids.size() > 1;
     });
   }
@@ -54,15 +57,7 @@ void find_excuses(Program& program) {
   for (uint32_t id = 0; QueuePair & pair : program.queue_pairs) {
     pair.notes_mistakes = breakable[id++] && (has_plain_abort || pair.notes_strikes);
   }
-  for (Thread& thread : program.threads) {
-    mark_reuses(thread);
-    for (const Instruction& at : thread.code) {
-      for (const EndId end : at.reuses ? at.pick.ids : std::vector<EndId>()) {
-        QueuePair& pair = program.queue_pairs[end / 2];
-        pair.notes_strikes |= pair.notes_mistakes;
-      }
-    }
-  }
+  for (Thread& thread : program.threads) mark_reuses(program, thread);
 }
 
 }  // namespace ringcheck::language

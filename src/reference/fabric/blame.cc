@@ -21,7 +21,7 @@ std::vector<EndId> named_ends(const Fabric& fabric, const State& state, uint32_t
 void note_strike(const Move& move, EndId end) {
   for (const EndId each : {end, peer_of(end)}) {
     move.state.ends[each].struck = move.program.queue_pair_of(end).notes_strikes;
-    move.state.ends[each].erred = false;
+    move.state.ends[each].erred = move.state.ends[each].retired = false;
   }
 }
 
@@ -42,10 +42,12 @@ void note_time_out(const Move& move, EndId end, StepKind kind) {
 }
 
 void note_call(const Move& move, const Instruction& at, EndId end) {
+  if (at.reuses && move.state.ends[end].retired) note_mistake(move, end);
+  if (at.code != Code::kClose && at.code != Code::kReset) return;
+  if (!move.state.fault_fired) note_mistake(move, end);
   EndState& own = move.state.ends[end];
-  const bool breaks = at.code == Code::kClose || at.code == Code::kReset;
-  if ((breaks && !move.state.fault_fired) || (at.reuses && own.error && !own.struck)) note_mistake(move, end);
-  if (at.code == Code::kReset) own.struck = false;
+  own.retired = at.code == Code::kClose && !own.struck && move.program.queue_pair_of(end).notes_closes;
+  own.struck &= at.code == Code::kClose;
 }
 
 EndId end_to_blame(const Fabric& fabric, const State& state, uint32_t thread) {

@@ -5,6 +5,9 @@
 // the next strike. What only follows from either changes nothing: a flush, a time-out because the peer has
 // failed, and a `close` or `reset` once a fault has fired. Nor does any look of a thread.
 //
+// An end that is closed while it is not struck is *retired*, until a strike or its `reset`. A post there is a
+// mistake if its own thread may have closed it (Instruction::reuses). Any other may just have met a teardown.
+//
 // `abort(q, ...)` is excused if each named end is struck and has not erred. A plain one is excused if a fault
 // has fired, some end has failed, and no queue pair has erred.
 #pragma once

@@ -194,8 +194,9 @@ struct EndAtRest {
   bool denied = false;       // Its peer has denied the oldest request that is not wholly served.
   uint32_t late_pieces = 0;  // So many of the first pieces are of requests that have timed out. 0 in error.
   bool timed_out = false;    // A request has, which `failed` shows as it does an error. False in error.
-  bool struck = false;       // These two are explained in blame.h.
+  bool struck = false;       // These three are explained in blame.h.
   bool erred = false;        // It is the same at both ends.
+  bool retired = false;
   Status next_error = Status::kFlushed;  // What the oldest failed request will get.
   uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
   bool vanished = false;     // Of its pieces, only what was served still counts. False if it has none.

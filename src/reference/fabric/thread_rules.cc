@@ -123,10 +123,9 @@ class ThreadRun {
     if (at.pick.index != kNone) {
       value(at.pick.index);  // Tells the observer if it wraps.
     }
-    if (at.code == Code::kPost || at.code == Code::kClose || at.code == Code::kReset)
-      note_call(move_, at, id);
     const uint32_t id =
         at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, {StepKind::kThread, index_, which});
+    if (is_on_end(at.code)) note_call(move_, at, id);
     // clang-format off
     switch (at.code) {
       case Code::kAssign: assign(at); break;
