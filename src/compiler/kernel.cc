@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include "compiler/code/blame_code.h"
 #include "compiler/code/completion_code.h"
 #include "compiler/code/native_rule.h"
 #include "compiler/code/scan_code.h"
@@ -122,11 +121,7 @@ class KernelWriter {
       step = code_.define(
           "", [&] { write_fabric_step(action, action.more_choices ? code_.argument() : action.choice); });
     }
-    Value result;
-    BlameCode(codegen_, directions_).around_fabric_step(action.kind, action.actor, [&] {
-      result = code_.call(step, choice);
-    });
-    return result;
+    return code_.call(step, choice);
   }
 
   void write_action(const Action& action) {

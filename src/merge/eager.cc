@@ -42,6 +42,12 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
       std::ranges::any_of(instruction.pick.ids, [&](EndId end) { return can_fall_silent(program, end); })) {
     return false;
   }
+  // It is a mistake only after the `close`, which can be another thread's.
+  if (instruction.reuses && std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
+        return has_other(usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)), thread);
+      })) {
+    return false;
+  }
   // A `poll` of a shared queue picks an end. The order of the steps that fill it decides whether it overruns.
   if (uses_completion_queue(program, instruction) &&
       (code != Code::kPost || std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
@@ -73,7 +79,7 @@ std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
   std::vector<bool> eager(thread.code.size());
   for (Pc pc = 0; pc < eager.size(); ++pc) {
     eager[pc] =
-        !is_heard_of(thread, thread.code[pc]) && unseen(program, usage, can_fail, thread_id, thread.code[pc]);
+         unseen(program, usage, can_fail, thread_id, thread.code[pc]);
   }
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {

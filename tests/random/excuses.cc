@@ -8,6 +8,10 @@ namespace {
 using generator::Dice;
 using generator::fill;
 
+std::string some_abort(Dice& dice) {
+  return dice.one_of({"abort;", "abort;", "abort;", "abort(probe);", "abort(q);", "abort(r);", "abort(probe, q);"});
+}
+
 // Runs `then` if the thread finds the queue pair in error.
 std::string look(Dice& dice, const std::string& pair, const std::string& then) {
   return fill(dice.one_of({"send($1, 0); if (poll($1) != OK) { $2 }",
@@ -41,7 +45,7 @@ std::string failover(Dice& dice) {
                  dice.maybe(50, "path = 1;"), dice.maybe(30, "rnr = fail; receives = pool;"),
                  dice.maybe(is_srd ? 0 : 25, "signaled = false;")});
   };
-  const std::string give_up = dice.one_of({"abort;", "abort;", "dead = true;", "send(alarm, 0);"});
+  const std::string give_up = dice.one_of<std::string>({some_abort(dice), some_abort(dice), "dead = true;", "send(alarm, 0);"});
   const std::string last = dice.chance(70) ? look(dice, dice.one_of({"q", "r"}), give_up) : give_up;
   return fill(
              "fabric { $1 $2 }\nhost a { mem dead: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
@@ -55,9 +59,9 @@ std::string failover(Dice& dice) {
              "$3\n  $4\n}\n",
              {deeds(dice, 1, resets), deeds(dice, 1, resets), last, deeds(dice, 1, false)}) +
          fill("service neighbour on a {\n  $1\n}\nservice peer on b {\n  $2\n  $3\n}\n",
-              {give_up == "dead = true;" ? "await (dead); abort;"
+              {give_up == "dead = true;" ? fill("await (dead); $1", {some_abort(dice)})
                                          : dice.maybe(25, "if (failed(q)) { close(r); }"),
-               deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? "recv(alarm); abort;" : ""});
+               deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? fill("recv(alarm); $1", {some_abort(dice)}) : ""});
 }
 
 // The sender tries one queue pair after another. It, a watchdog or a timer gives up.
@@ -80,7 +84,7 @@ std::string attempts(Dice& dice) {
                              "choose { when (quiet() && moved) { $3 } when (done) { } }",
                              "await (moved); await (quiet()); if (!done) { $3 }", "await (dead); abort;",
                              "if (failed($1)) { dead = true; }"}),
-                {pair(), pair(), dice.one_of({"abort;", "abort;", "dead = true;"})});
+                {pair(), pair(), dice.chance(66) ? some_abort(dice) : "dead = true;"});
   };
   return fill(
              "fabric { $1 $2 }\nhost a { mem moved: bool; mem done: bool; mem dead: bool; }\nhost b { }\n"
@@ -94,10 +98,53 @@ std::string attempts(Dice& dice) {
                dice.one_of({"if (poll(probe) == OK) { return; }", "await (failed(probe));",
                             "await (quiet() && failed(probe));"}),
                teardown(),
-               look(dice, "q", teardown() + look(dice, "r", dice.one_of({"", "abort;", "dead = true;"}))),
+               look(dice, "q", teardown() + look(dice, "r", dice.one_of<std::string>({"", some_abort(dice), "dead = true;"}))),
                dice.chance(40) ? watch() : dice.maybe(50, "done = true;")}) +
          fill("service watchdog on a { $1 }\nservice peer on b { $2 }\nprocess idle on b { }\n",
               {watch(), dice.maybe(40, fill("await (failed($1)); $2", {pair(), teardown()}))});
+}
+
+// After a fault, one thread gives up while others may make mistakes whose errors nobody looks at.
+std::string unseen_mistakes(Dice& dice) {
+  enum Kind : uint8_t { kResets, kCloses, kKeys, kRefusals };
+  const Kind kind = dice.one_of({kResets, kResets, kCloses, kCloses, kKeys, kRefusals});
+  const auto deed = [&](bool on_a) -> std::string {
+    switch (kind) {
+      case kResets:
+        return dice.one_of({"reset(q[0]);", "reset(q[0]); send(q[0], 0);", "send(q[0], 0);", "close(q[0]);",
+                            "send(q[0], 0); poll(q[0]);", on_a ? "fetch_add(q[0], b.x, 1, got);" : ""});
+      case kCloses:
+        return dice.one_of({"close(q[1]);", "close(q[1]);", "close(q[k]); send(q[1], 0);", "send(q[k], 0);",
+                            "if (failed(q[1])) { k = 1; }"});
+      case kKeys:
+        return !on_a ? dice.one_of({"", "revoke(window);"})
+                     : fill("write(q[0], b.y, 1, key = $1); $2",
+                            {dice.one_of({"0", "0", "1"}), dice.one_of({"", "close(q[0]);", "poll(q[0]);"})});
+      default:
+        return on_a ? dice.one_of({"send(q[0], 0);", "send(q[0], 0); close(q[0]);", "send(q[0], 0); poll(q[0]);"})
+                    : dice.one_of({"post_recv(pool);", "send(q[0], 0);", "close(q[0]);"});
+    }
+  };
+  const auto some = [&](bool on_a) { return fill("$1 $2", {dice.maybe(70, deed(on_a)), dice.maybe(25, deed(on_a))}); };
+  const std::string settings =
+      kind == kResets     ? dice.one_of({"reuse = fresh;", "reuse = fresh;", "reuse = same;"})
+      : kind == kRefusals ? fill("rnr = fail; receives = pool; $1", {dice.maybe(50, "transport = srd;")})
+                          : dice.maybe(kind == kCloses ? 15 : 0, "transport = srd;");
+  return fill("fabric { $1 $2 }\nhost a { mem hit: bool; mem got: mod 4; }\n"
+              "host b { mem x: mod 4; region window { mem y: bool; } }\nreceives pool on b: 4 = $3;\n"
+              "qp probe: a <-> b;\nqp alarm: a <-> b { reliable = true; }\nqp q[2]: a <-> b { depth = 6; $4 $5 }\n",
+              {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 1;", "nic_failures = 1; dead_adapter = flushes;"}),
+               dice.maybe(50, "cpu = sc;"), dice.one_of({"0", "1"}), settings,
+               dice.one_of({"", "path = 1;", "reliable = true;"})}) +
+         fill("process sender on a {\n  var k: 0..1;\n  send(probe, 0);\n  if (poll(probe) == OK) { return; }\n"
+              "  $1\n  hit = true; send(alarm, 0);\n  $2\n  $3\n}\n"
+              "service neighbour on a { var k: 0..1; await (hit); $4 }\n"
+              "service peer on b { var k: 0..1; recv(alarm); $5 $6 }\n",
+              {dice.maybe(50, deed(true)), dice.maybe(60, some(true)),
+               dice.one_of({"abort;", "abort;", "abort;", "if (failed(q[k])) { abort(q[k]); }",
+                            "if (failed(q[1])) { abort(probe, q[1]); }"}),
+               dice.maybe(kind == kCloses ? 80 : 30, deed(true)), some(false),
+               dice.maybe(20, dice.one_of({"abort;", "abort(probe);", "if (failed(q[0])) { abort(q[0]); }"}))});
 }
 
 // It refuses, and may have nothing to do with attempts().
@@ -174,6 +221,7 @@ std::string event_loop(Dice& dice) {
 std::string random_excuses(uint64_t seed) {
   Dice dice(seed);
   if (seed % 6 == 3) return event_loop(dice);
+  if (seed % 12 == 2 || seed % 12 == 4 || seed % 12 == 7) return unseen_mistakes(dice);
   if (seed % 12 == 5) {
     const std::string text = attempts(dice);
     return text + side_channel(dice);

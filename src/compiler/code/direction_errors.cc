@@ -145,6 +145,7 @@ void fire_time_out(const Writing& at, Value choice) {
   const DirectionCode& direction = at.direction();
   at.code.leave_if(!direction.has_requests(), kNotEnabled);
   direction.pay_for_time_out(at.action.kind);
+  direction.note_time_out(at.action.kind);
   if (fails_alone(at.program, at.actor)) {
     direction.fail_request(choice);
     return at.code.leave(direction.wake_senders());
@@ -194,6 +195,7 @@ void fire_kill(const Writing& at, Value way) {
     if (silently) {
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
     }
+    at.directions[end].note_strike();
     wakes |= fail_end(at.directions, end, kFlushed);
     at.directions[end].stop_failed_requests();
     at.directions[end].fade();

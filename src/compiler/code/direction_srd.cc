@@ -220,6 +220,7 @@ void DirectionCode::complete_any(Value first, Value index, Value request) const 
   const Value owner = plan_.late_errors
                           ? select(error(), sending() - count_requests(state_.pieces, index), request)
                           : request;
+  note_mistake_if(piece_is(index, PieceStage::kRefused));
   complete_alone(owner, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
   state_.sending.add(code_, 0 - (sending() != 0));
   code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });

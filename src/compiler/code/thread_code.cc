@@ -31,8 +31,6 @@ ThreadWriter::ThreadWriter(const Codegen& codegen, std::vector<DirectionCode>& d
       thread_(codegen.program.threads[thread]),
       state_(codegen.layout.threads[thread]),
       buffer_(codegen, thread),
-      blame_(codegen, directions),
-      look_(codegen, thread),
       wakes_(code_.cell()),
       retried_(code_.cell()),
       guard_due_(code_.cell()),
@@ -61,7 +59,6 @@ void ThreadWriter::write() {
       write_arrival(pc);
       code_.enter(take_[pc]);
       all_rounds_.set(0);
-      look_.keep();
       note_step(pc);
     }
     write_instruction(pc);
@@ -216,7 +213,6 @@ void ThreadWriter::write_round(Pc pc) const {
 }
 
 void ThreadWriter::write_retry(const Instruction& at) const {
-  look_.take_back();
   const Value again = retried_.get();
   retried_.set(1);
   code_.branch(again, rest_[at.next], arrive_[at.next]);
@@ -227,10 +223,6 @@ void ThreadWriter::write_quiet(const Instruction& at) {
   const Value quiet = code_.call(quiet_);
   code_.when(codegen_.program.doorbells.empty() ? 0 : quiet, [&] {
     for (EndId end = 0; end < codegen_.program.ends(); ++end) see_doorbells(codegen_, end);
-  });
-  code_.when(at.sees_errors ? quiet : 0, [&] {
-    look_.begin();
-    blame_.see_silence(id_);
   });
   set(at.variable, quiet);
 }
@@ -269,12 +261,12 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kPostRecv: post_receive(codegen_, at.number); break;
     case Code::kHasCompletion: case Code::kHasNotice: case Code::kHasRoom: case Code::kFailed: case Code::kDrained: write_test(pc); break;
     case Code::kQuiet: write_quiet(at); break;
-    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); blame_.around_close(id_, at, end, [&] { wake(fail_end(directions_, end, kFlushed)); }); }); break;
+    case Code::kClose: for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); directions_[end].note_close(); wake(fail_end(directions_, end, kFlushed)); }); break;
     case Code::kBeginSettle: for_picked(pc, [&](EndId end) { directions_[peer_of(end)].begin_settle(id_); }); break;
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); blame_.around_reset(at, end, [&] { wake(reset_end(directions_, end, at.value == kNone ? Value(0) : value(at.value))); }); }); break;
+      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); wake(reset_end(directions_, end, at.value == kNone ? Value(0) : value(at.value))); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);

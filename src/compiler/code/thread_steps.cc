@@ -170,7 +170,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     Value& data = values[&post.values[word]];
     data = codegen_.fit_value_of(post.values[word], data, codegen_.program.arrays[post.remote.array].type);
   }
-  if (thread_.code[pc].reuses) blame_.note_reuse(end);
+  if (thread_.code[pc].reuses) direction.note_reuse();
   direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].eager;
@@ -184,8 +184,6 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
               codegen_.layout.directions[end].completions.get(code_, 0, Part::kPlaces));
   const auto [status, id] = direction.take_completion();
   direction.end_loans();
-  code_.when(thread_.code[pc].sees_errors ? status != 0 : 0,
-             [&, &status = status] { blame_.see_error(id_, thread_.code[pc], end, status); });
   set(thread_.code[pc].variable, status);
   set(thread_.code[pc].id_variable, id);
   if (const Pick& pick = thread_.code[pc].pick; pick.completion_queue != kNone) {
@@ -232,10 +230,6 @@ void ThreadWriter::write_test(Pc pc) const {
     if (at.code == Code::kHasRoom) {
       code_.reach_if(!result, codegen_.program.points.full(end / 2, Points::kSendQueue));
     }
-    code_.when(at.sees_errors ? result : 0, [&] {
-      if (at.in_guard) look_.begin();
-      blame_.see_error(id_, at, end, kFlushed);
-    });
     code_.reach_if(at.code == Code::kDrained && result, Points::kDrainedTrue);
     codegen_.note_outcome((result != 0) << kHoldsBit);
     set(at.variable, result);
@@ -253,8 +247,26 @@ void ThreadWriter::write_any(const Instruction& at) const {
   set(at.variable, value(at.value) + choice_);
 }
 
+Value ThreadWriter::is_excused(const Instruction& abort) const {
+  Value excused = codegen_.layout.fault_fired.get(code_);
+  for (const Pick& name : abort.named) {
+    const Value index = value(name.index);
+    for (size_t i = 0; i < name.ids.size(); ++i) {
+      const DirectionCode& direction = directions_[name.ids[i]];
+      excused = excused && (index != i || (direction.is_struck() && !direction.has_erred()));
+    }
+  }
+  if (!abort.named.empty()) return excused;
+  Value in_error = 0;
+  for (const DirectionCode& direction : directions_) {
+    in_error = in_error || direction.has_failed();
+    excused = excused && !direction.has_erred();
+  }
+  return excused && in_error;
+}
+
 void ThreadWriter::write_abort(const Instruction& at) const {
-  const Value excused = blame_.is_excused(at);
+  const Value excused = is_excused(at);
   code_.reach_if(excused, Points::kAborted);
   Value is_cut = at.is_avoidable ? 1 : 0;
   for (const uint32_t stream : at.own_streams) {

@@ -1,7 +1,7 @@
 // The inside of define_thread(). Control flow is in thread_code.cc, and the steps are in thread_steps.cc.
 #pragma once
 
-#include "compiler/code/blame_code.h"
+#include "compiler/code/direction_code.h"
 #include "compiler/code/store_buffer.h"
 
 namespace ringcheck::compiler {
@@ -47,6 +47,7 @@ class ThreadWriter {
   Value answer(const Instruction& test, EndId end) const;
   void write_test(Pc pc) const;
   void write_any(const Instruction& at) const;
+  Value is_excused(const Instruction& abort) const;
   void write_abort(const Instruction& at) const;
   void write_choose(const Instruction& at) const;
 
@@ -58,8 +59,6 @@ class ThreadWriter {
   const Thread& thread_;
   const ThreadLayout& state_;
   StoreBuffer buffer_;
-  BlameCode blame_;
-  TentativeLook look_;
 
   Cell wakes_;
   Cell retried_;

@@ -30,10 +30,9 @@ class PacketForgetter {
     code_.when((rules_.late_probes || rules_.old_keys) && direction_.error() && direction_.has_packets() &&
                    !direction_.sending(),
                [&] { forget_late_packets(); });
-    const Value is_blank = direction_.responder_error() && !peer_.own_error.get(code_);
-    code_.when(rules_.peer_error && direction_.error() && !is_blank, [&] {
+    code_.when(rules_.peer_error && direction_.error() && !direction_.responder_error(), [&] {
       code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(), [&] {
-        Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}, {&peer_.own_error, 0}});
+        Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}});
       });
     });
   }

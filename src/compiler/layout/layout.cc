@@ -146,6 +146,8 @@ void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLa
   const uint32_t late =
       queue_pair.reliable ? 0 : std::min(queue_pair.unplaced, paths_fail ? UINT32_MAX : program.loss);
   pieces.lay_out((queue_pair.depth + late) * longest, packer, component);
+  place_counter(layout.struck, queue_pair.notes_strikes ? 1 : 0, packer, component);
+  place_counter(layout.retired, queue_pair.notes_closes ? 1 : 0, packer, component);
   place_counter(layout.timed_out, plan.directions[end].shows_time_outs ? 1 : 0, packer, component);
   place_counter(layout.late_pieces, int64_t{late} * longest, packer, component);
   layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? kRnrExceeded
@@ -516,11 +518,6 @@ void lay_out_thread(const Plan& plan, uint32_t id, ThreadLayout& layout, Packer&
   lay_out_posts(plan, id, layout.buffered, packer, component);
   lay_out_calls(program, thread, layout, packer, component);
   lay_out_old_values(plan, id, layout, packer, component);
-  place_counter(layout.waited_in_vain, thread.is_timer ? 1 : 0, packer, component);
-  if (thread.is_witness) {
-    place_counter(layout.blamed, 1, packer, component);
-    packer.add(layout.known_faults = Column(Range(0, 1), program.ends()), component);
-  }
 }
 
 const Column* telltale(const Column& column) { return &column; }
@@ -610,9 +607,6 @@ Layout::Layout(const Plan& plan)
     lay_out_direction(
         plan, end, directions[end], packer,
         component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
-    for (Column* cause : {&directions[end].own_error, &directions[end].retired}) {
-      place_counter(*cause, program.tracks_blame ? 1 : 0, packer, components.size() - 1);
-    }
   }
   lay_out_devices(plan, *this, packer);
   for (size_t index = 0; index < streams.size(); ++index) {
@@ -646,8 +640,9 @@ Layout::Layout(const Plan& plan)
   place_counter(link_failures, program.link_failures, packer, faults);
   place_counter(nic_failures, program.nic_failures, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
-  if (program.orders_errors) {
-    packer.add(sightings = Column(Range(0, kSpentError), program.queue_pairs.size()), faults);
+  erred.resize(program.queue_pairs.size());
+  for (size_t pair = 0; pair < erred.size(); ++pair) {
+    place_counter(erred[pair], program.queue_pairs[pair].notes_mistakes ? 1 : 0, packer, faults);
   }
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   failed_paths = Column(Range(0, paths_fail), program.paths.size());

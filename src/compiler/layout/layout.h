@@ -129,7 +129,7 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column precursor;
   Column forestalled;
   Column denied;
-  Column own_error;
+  Column struck;
   Column retired;
   Column late_pieces;
   Column timed_out;
@@ -201,9 +201,6 @@ struct ThreadLayout {
   PostBufferLayout buffered;
   std::map<uint32_t, Column> taken;  // By buffered call, and then by store. See BufferedStore::taken.
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
-  Column blamed;                                   // These three are as in the reference ThreadState.
-  Column known_faults;
-  Column waited_in_vain;
   Column dates;  // The cells of its Dates.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
@@ -240,7 +237,7 @@ struct Layout {
   Column link_failures;
   Column nic_failures;
   Column fault_fired;  // Only where that can excuse an `abort`.
-  Column sightings;
+  std::vector<Column> erred;  // By queue pair.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
 

@@ -111,8 +111,7 @@ int64_t has_room_for_notices(const PullTable& table, const uint64_t* state, uint
 Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc) {
   const Program& program = plan.program;
   const Instruction& at = program.threads[thread].code[pc];
-  if (plan.eager[thread][pc] || !plan.reductions.applies(Reduction::kFollowingSteps, thread) ||
-      is_heard_of(program.threads[thread], at)) {
+  if (plan.eager[thread][pc] || !plan.reductions.applies(Reduction::kFollowingSteps, thread)) {
     return Follows::kNever;
   }
   const auto only_if = [](bool holds, Follows follows) { return holds ? follows : Follows::kNever; };

@@ -87,6 +87,7 @@ class Puller final : private Histories::Listener {
   void list_time_out(EndId end);
   void list_failures(EndId end);
   void list_for_death(EndId end);
+  void list_mistakes();
   void list_commits(uint32_t thread);
 
   // Rest (rest_states.cc).

@@ -27,6 +27,16 @@ void Puller::list_failures(EndId end) {
   }
 }
 
+// The time-outs that can be of a connection that the peer has not joined. No other mistake is an event.
+void Puller::list_mistakes() {
+  for (const EndId end : table_.used_ends) {
+    if (table_.program.queue_pair_of(end).notes_mistakes && table_.plan.usage.resets_either_end(end) &&
+        events_.lanes(end).can_time_out(ActionKind::kTimeOut)) {
+      list_time_out(end);
+    }
+  }
+}
+
 void Puller::list_commits(uint32_t thread) { events_.list_pending(events_.commits(thread), histories_.list); }
 
 // A death also loses what its responders have accepted.
@@ -123,6 +133,9 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
         }
       }
       return Pull::kEachChoice;
+    case Code::kAbort:
+      list_mistakes();
+      return Pull::kUntilReady;
     case Code::kDrained:
       return is_ready ? Pull::kNothing : list_for_drained(operand, state);
     case Code::kFinishRevoke:
@@ -130,7 +143,6 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
     case Code::kBeginSettle:
     case Code::kPostRecv:
     case Code::kDeliver:
-    case Code::kAbort:
     case Code::kCut:
     case Code::kLoadFence:
     case Code::kStoreFence:

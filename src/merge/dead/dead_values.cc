@@ -155,10 +155,8 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
   const bool unseen = usage.threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
   const bool late_for_good = plan.can_fail[end] && unseen && !resets;
   const uint32_t pool = program.pool_of(peer_of(end));
-  // It sees each end's error, and each refusal that nobody has polled.
-  const bool timer_looks = program.orders_errors && has_step(program, Code::kQuiet);
-  DeadRules rules{.completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone &&
-                                 !(timer_looks && queue_pair.is_srd() && queue_pair.is_fallback),
+  const bool denial_shows = queue_pair.notes_mistakes && usage.posts_keys();  // To an `abort`.
+  DeadRules rules{.completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone,
                   .notices = plan.can_fail[peer_of(end)] && usage.posts_notices(),
                   .late_probes = late_for_good && !queue_pair.is_srd() &&
                                  !is_behind_a_doorbell(program, end) && usage.posts_any(is_sampled),
@@ -167,7 +165,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .pieces = unseen && queue_pair.is_srd(),
                   .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
-                                !timer_looks && (pool == kNone || !program.pools[pool].is_private())};
+                                !denial_shows && (pool == kNone || !program.pools[pool].is_private())};
   for (const Ending ending : {Ending::kOk, Ending::kRefused, Ending::kError}) {
     if (can_blank_ids(plan, end) && std::ranges::none_of(threads, [&](const Prospects& each) {
           return each.used_ids.contains({end, ending});

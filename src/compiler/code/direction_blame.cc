@@ -1,0 +1,36 @@
+// What faults and the protocol's mistakes have done to a queue pair, and so what excuses an `abort`: the twin
+// of reference/fabric/blame.h. A bit that no `abort` can depend on has no place in a state, and takes no code.
+#include "compiler/code/direction_code.h"
+
+namespace ringcheck::compiler {
+
+void DirectionCode::note_strike() const {
+  for (const EndId end : {end_, peer_of(end_)}) {
+    const DirectionLayout& each = codegen_.layout.directions[end];
+    each.struck.set(code_, 1);
+    each.retired.set(code_, 0);
+  }
+  erred().set(code_, 0);
+}
+
+void DirectionCode::note_mistake_if(Value is_mistake) const { erred().set(code_, has_erred() || is_mistake); }
+
+void DirectionCode::note_time_out(ActionKind kind) const {
+  if (fails_by_fault(kind)) return note_strike();
+  note_mistake_if(state_.rejoining.get(code_) || (state_.severed.get(code_) && !peer_is_rejoining()));
+}
+
+void DirectionCode::note_close() const {
+  note_mistake_if(!codegen_.layout.fault_fired.get(code_));
+  state_.retired.set(code_, !is_struck());
+}
+
+void DirectionCode::note_reset() const {
+  note_mistake_if(!codegen_.layout.fault_fired.get(code_));
+  state_.struck.set(code_, 0);
+  state_.retired.set(code_, 0);
+}
+
+void DirectionCode::note_reuse() const { note_mistake_if(state_.retired.get(code_)); }
+
+}  // namespace ringcheck::compiler
