@@ -78,8 +78,7 @@ std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
   const Thread& thread = program.threads[thread_id];
   std::vector<bool> eager(thread.code.size());
   for (Pc pc = 0; pc < eager.size(); ++pc) {
-    eager[pc] =
-         unseen(program, usage, can_fail, thread_id, thread.code[pc]);
+    eager[pc] = unseen(program, usage, can_fail, thread_id, thread.code[pc]);
   }
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {

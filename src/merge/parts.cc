@@ -58,6 +58,22 @@ class Groups {
     }
   }
 
+  // Joins each thread with the queue pairs that can take away the excuse of its `abort`.
+  void join_excuses() {
+    for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+      for (const Instruction& at : program_.threads[thread].code) {
+        for (uint32_t pair = 0; at.code == Code::kAbort && pair < program_.queue_pairs.size(); ++pair) {
+          const auto has_pair = [&](const Pick& name) {
+            return std::ranges::any_of(name.ids, [&](EndId end) { return end / 2 == pair; });
+          };
+          if (at.named.empty() ? program_.queue_pairs[pair].notes_mistakes
+                               : std::ranges::any_of(at.named, has_pair))
+            join_if_any({kThread, thread}, {kPair, pair});
+        }
+      }
+    }
+  }
+
   Thing root_of(Thing thing) {
     const Thing parent = parents_.try_emplace(thing, thing).first->second;
     return parent == thing ? thing : parents_[thing] = root_of(parent);
@@ -235,6 +251,7 @@ Parts independent_parts(const Program& program) {
   if (!may_split(program)) return {};
   const Plan plan(program, {});
   Groups groups(plan);
+  groups.join_excuses();
   const auto first_thread_with = [&](uint32_t thread) {
     return groups.root_of({Groups::kThread, thread}).second;
   };

@@ -147,6 +147,22 @@ TEST(Parts, AnAbortIsNotExcusedByAnErrorThatAnotherPartClears) {
   EXPECT_FALSE(compare_with_whole(program).proved);
 }
 
+// Alone, the quitter sees only the fault.
+TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
+  const Program program = two_links("loss = 1", R"(
+    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
+    process closer on a { close(link[1]); })");
+  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
+  EXPECT_FALSE(prove_by_parts(program));
+}
+
+TEST(Parts, AnAbortThatNamesItsQueuePairIsProvedBesideAnothersMistake) {
+  EXPECT_TRUE(compare_with_whole(two_links("loss = 1", R"(
+    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort(link[0]); } }
+    process closer on a { close(link[1]); })"))
+                  .proved);
+}
+
 TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
   constexpr auto kSenders = R"(
     process sender[i in 2] on a {{

@@ -9,7 +9,8 @@ using generator::Dice;
 using generator::fill;
 
 std::string some_abort(Dice& dice) {
-  return dice.one_of({"abort;", "abort;", "abort;", "abort(probe);", "abort(q);", "abort(r);", "abort(probe, q);"});
+  return dice.one_of(
+      {"abort;", "abort;", "abort;", "abort(probe);", "abort(q);", "abort(r);", "abort(probe, q);"});
 }
 
 // Runs `then` if the thread finds the queue pair in error.
@@ -45,7 +46,8 @@ std::string failover(Dice& dice) {
                  dice.maybe(50, "path = 1;"), dice.maybe(30, "rnr = fail; receives = pool;"),
                  dice.maybe(is_srd ? 0 : 25, "signaled = false;")});
   };
-  const std::string give_up = dice.one_of<std::string>({some_abort(dice), some_abort(dice), "dead = true;", "send(alarm, 0);"});
+  const std::string give_up =
+      dice.one_of<std::string>({some_abort(dice), some_abort(dice), "dead = true;", "send(alarm, 0);"});
   const std::string last = dice.chance(70) ? look(dice, dice.one_of({"q", "r"}), give_up) : give_up;
   return fill(
              "fabric { $1 $2 }\nhost a { mem dead: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
@@ -61,7 +63,8 @@ std::string failover(Dice& dice) {
          fill("service neighbour on a {\n  $1\n}\nservice peer on b {\n  $2\n  $3\n}\n",
               {give_up == "dead = true;" ? fill("await (dead); $1", {some_abort(dice)})
                                          : dice.maybe(25, "if (failed(q)) { close(r); }"),
-               deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? fill("recv(alarm); $1", {some_abort(dice)}) : ""});
+               deeds(dice, 1, resets),
+               give_up == "send(alarm, 0);" ? fill("recv(alarm); $1", {some_abort(dice)}) : ""});
 }
 
 // The sender tries one queue pair after another. It, a watchdog or a timer gives up.
@@ -98,7 +101,9 @@ std::string attempts(Dice& dice) {
                dice.one_of({"if (poll(probe) == OK) { return; }", "await (failed(probe));",
                             "await (quiet() && failed(probe));"}),
                teardown(),
-               look(dice, "q", teardown() + look(dice, "r", dice.one_of<std::string>({"", some_abort(dice), "dead = true;"}))),
+               look(dice, "q",
+                    teardown() +
+                        look(dice, "r", dice.one_of<std::string>({"", some_abort(dice), "dead = true;"}))),
                dice.chance(40) ? watch() : dice.maybe(50, "done = true;")}) +
          fill("service watchdog on a { $1 }\nservice peer on b { $2 }\nprocess idle on b { }\n",
               {watch(), dice.maybe(40, fill("await (failed($1)); $2", {pair(), teardown()}))});
@@ -121,30 +126,39 @@ std::string unseen_mistakes(Dice& dice) {
                      : fill("write(q[0], b.y, 1, key = $1); $2",
                             {dice.one_of({"0", "0", "1"}), dice.one_of({"", "close(q[0]);", "poll(q[0]);"})});
       default:
-        return on_a ? dice.one_of({"send(q[0], 0);", "send(q[0], 0); close(q[0]);", "send(q[0], 0); poll(q[0]);"})
+        return on_a ? dice.one_of(
+                          {"send(q[0], 0);", "send(q[0], 0); close(q[0]);", "send(q[0], 0); poll(q[0]);"})
                     : dice.one_of({"post_recv(pool);", "send(q[0], 0);", "close(q[0]);"});
     }
   };
-  const auto some = [&](bool on_a) { return fill("$1 $2", {dice.maybe(70, deed(on_a)), dice.maybe(25, deed(on_a))}); };
+  const auto some = [&](bool on_a) {
+    return fill("$1 $2", {dice.maybe(70, deed(on_a)), dice.maybe(25, deed(on_a))});
+  };
   const std::string settings =
       kind == kResets     ? dice.one_of({"reuse = fresh;", "reuse = fresh;", "reuse = same;"})
       : kind == kRefusals ? fill("rnr = fail; receives = pool; $1", {dice.maybe(50, "transport = srd;")})
                           : dice.maybe(kind == kCloses ? 15 : 0, "transport = srd;");
-  return fill("fabric { $1 $2 }\nhost a { mem hit: bool; mem got: mod 4; }\n"
-              "host b { mem x: mod 4; region window { mem y: bool; } }\nreceives pool on b: 4 = $3;\n"
-              "qp probe: a <-> b;\nqp alarm: a <-> b { reliable = true; }\nqp q[2]: a <-> b { depth = 6; $4 $5 }\n",
-              {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 1;", "nic_failures = 1; dead_adapter = flushes;"}),
-               dice.maybe(50, "cpu = sc;"), dice.one_of({"0", "1"}), settings,
-               dice.one_of({"", "path = 1;", "reliable = true;"})}) +
-         fill("process sender on a {\n  var k: 0..1;\n  send(probe, 0);\n  if (poll(probe) == OK) { return; }\n"
-              "  $1\n  hit = true; send(alarm, 0);\n  $2\n  $3\n}\n"
-              "service neighbour on a { var k: 0..1; await (hit); $4 }\n"
-              "service peer on b { var k: 0..1; recv(alarm); $5 $6 }\n",
-              {dice.maybe(50, deed(true)), dice.maybe(60, some(true)),
-               dice.one_of({"abort;", "abort;", "abort;", "if (failed(q[k])) { abort(q[k]); }",
-                            "if (failed(q[1])) { abort(probe, q[1]); }"}),
-               dice.maybe(kind == kCloses ? 80 : 30, deed(true)), some(false),
-               dice.maybe(20, dice.one_of({"abort;", "abort(probe);", "if (failed(q[0])) { abort(q[0]); }"}))});
+  return fill(
+             "fabric { $1 $2 }\nhost a { mem hit: bool; mem got: mod 4; }\n"
+             "host b { mem x: mod 4; mem y: bool; }\nregion window on b { y }\nreceives pool on b: 4 = $3;\n"
+             "qp probe: a <-> b;\nqp alarm: a <-> b { reliable = true; }\nqp q[2]: a <-> b { depth = 6; $4 "
+             "$5 }\n",
+             {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 1;",
+                           "nic_failures = 1; dead_adapter = flushes;"}),
+              dice.maybe(50, "cpu = sc;"), dice.one_of({"0", "1"}), settings,
+              dice.one_of({"", "path = 1;", "reliable = true;"})}) +
+         fill(
+             "process sender on a {\n  var k: 0..1;\n  send(probe, 0);\n  if (poll(probe) == OK) { return; "
+             "}\n"
+             "  $1\n  hit = true; send(alarm, 0);\n  $2\n  $3\n}\n"
+             "service neighbour on a { var k: 0..1; await (hit); $4 }\n"
+             "service peer on b { var k: 0..1; recv(alarm); $5 $6 }\n",
+             {dice.maybe(50, deed(true)), dice.maybe(60, some(true)),
+              dice.one_of({"abort;", "abort;", "abort;", "if (failed(q[k])) { abort(q[k]); }",
+                           "if (failed(q[1])) { abort(probe, q[1]); }"}),
+              dice.maybe(kind == kCloses ? 80 : 30, deed(true)), some(false),
+              dice.maybe(20,
+                         dice.one_of({"abort;", "abort(probe);", "if (failed(q[0])) { abort(q[0]); }"}))});
 }
 
 // It refuses, and may have nothing to do with attempts().

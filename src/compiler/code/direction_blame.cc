@@ -1,5 +1,6 @@
 // What faults and the protocol's mistakes have done to a queue pair, and so what excuses an `abort`: the twin
-// of reference/fabric/blame.h. A bit that no `abort` can depend on has no place in a state, and takes no code.
+// of reference/fabric/blame.h. A bit that no `abort` can depend on has no place in a state, and takes no
+// code.
 #include "compiler/code/direction_code.h"
 
 namespace ringcheck::compiler {

@@ -315,8 +315,10 @@ void fire_discard(const Writing& at, Value /*choice*/) {
   DirectionCode& direction = at.direction();
   direction.discard();
   const Cell wakes = at.code.cell(direction.wake_on_accept());
-  at.code.when(!direction.error(),
-               [&] { direction.note_mistake(); wakes.set(wakes.get() | fail_end(at.directions, at.actor, kRetryExceeded)); });
+  at.code.when(!direction.error(), [&] {
+    direction.note_mistake();
+    wakes.set(wakes.get() | fail_end(at.directions, at.actor, kRetryExceeded));
+  });
   direction.drop_oldest_packet();
   at.code.leave(wakes.get());
 }

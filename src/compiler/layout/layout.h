@@ -201,7 +201,7 @@ struct ThreadLayout {
   PostBufferLayout buffered;
   std::map<uint32_t, Column> taken;  // By buffered call, and then by store. See BufferedStore::taken.
   std::map<uint32_t, OldValuesLayout> old_values;  // By array.
-  Column dates;  // The cells of its Dates.
+  Column dates;                                    // The cells of its Dates.
 
   int64_t position_of(Pc pc) const;  // -1 if it never rests there.
 };
@@ -236,7 +236,7 @@ struct Layout {
   Column loss;
   Column link_failures;
   Column nic_failures;
-  Column fault_fired;  // Only where that can excuse an `abort`.
+  Column fault_fired;         // Only where that can excuse an `abort`.
   std::vector<Column> erred;  // By queue pair.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
