@@ -192,7 +192,7 @@ std::vector<std::string> caveats(const json& result) {
   if (result.at("aborts_reached"))
     out.emplace_back(
         "Some runs end in `abort`, after a queue pair went into error. A failover that never works can end "
-        "so too, unless a required `cover` shows that it does.");
+        "so too, unless its `abort` names the standby.");
   note_assumptions(result, out);
   note_covers(coverage, out);
   const json unknown = coverage.value("unknown", json::array());

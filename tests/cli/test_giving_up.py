@@ -152,14 +152,27 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
 
 
 @pytest.mark.parametrize("file, defines, words", [
-    ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error that it saw came from the protocol"]),
-    ("abort-on-what-another-thread-saw", ["BROKEN=true"], ["neighbour aborts", "error that sender saw"]),
+    ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error on standby came from the protocol"]),
+    ("abort-on-what-another-thread-saw", ["BROKEN=true", "NAMES=true"], ["neighbour aborts", "on standby"]),
     ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
     ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
     ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
 def test_a_message_names_who_is_to_blame(file, defines, words):
     result = check(ROOT / f"tests/litmus/{file}.ring", *(f"-D{each}" for each in defines), status=1)
     assert all(each in result["violation"]["message"] for each in words)
+
+
+def test_a_report_shows_the_protocols_error_and_how_to_name_queue_pairs():
+    summary = " ".join(check(ROOT / "tests/litmus/abort-after-an-orderly-close.ring", status=1)["violation"]["summary"])
+    assert "first error on setup was that sender, at abort-after-an-orderly-close.ring:" in summary
+    assert "closed it before any fault" in summary and "`abort(q, ...);`" in summary
+
+
+@pytest.mark.parametrize("names, status", [("data", 0), ("data, spare", 1)])
+def test_a_proof_for_any_length_judges_the_names_of_an_abort(tmp_path, names, status):
+    (tmp_path / "a.ring").write_text(
+        (ANY_LENGTH % f"abort({names});").replace("process", "qp spare: a <-> b; process"))
+    check(tmp_path / "a.ring", "-DMESSAGES=any", status=status)
 
 
 def test_a_proof_for_any_length_asks_for_each_goal():

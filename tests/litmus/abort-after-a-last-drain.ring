@@ -1,21 +1,25 @@
-// After a fault the sender closes its control channel, and drains it behind a marker. It then gives up, or has another
-// thread do so.
+// After a fault the sender closes its control channel, and drains it behind a marker. It then gives up. If it ends,
+// and has another thread do so, the marker could be work, so that `abort` needs names.
 // expect: safe
 // expect with DRAIN=COUNTS_ERRORS: safe
 // expect with DRAIN=FREES_BUFFERS: safe
 // expect with DRAIN=HAS_A_TIMER: safe
-// expect with DRAIN=TESTS_FIRST TELLS=true: safe
-// expect with DRAIN=POSTS_UNDER_A_LOCK TELLS=true: safe
+// expect with DRAIN=TESTS_FIRST TELLS=true: violation abort
+// expect with DRAIN=TESTS_FIRST TELLS=true NAMES=true: safe
+// expect with DRAIN=POSTS_UNDER_A_LOCK TELLS=true NAMES=true: safe
 // expect with DRAIN=WORKS_ON: violation abort
 enum Drain { LEAVES_IT, COUNTS_ERRORS, FREES_BUFFERS, HAS_A_TIMER, TESTS_FIRST, POSTS_UNDER_A_LOCK, WORKS_ON }
 param DRAIN: Drain = LEAVES_IT;
 param TELLS = false;
+param NAMES = false;
 
 fabric { link_failures = 1; }
 host tx { mem flushed: bool; mem freed: 0..2; mem dead: bool; }
 host rx { }
 qp data: tx <-> rx;
 qp control: tx <-> rx { reliable = true; path = 1; }
+
+fn give_up() { if (NAMES) { abort(data); } abort; }
 
 process sender on tx {
   send(data, 0);
@@ -36,8 +40,8 @@ process sender on tx {
   while (DRAIN == TESTS_FIRST) { await (has_completion(control)); if (poll(control) != OK) { break; } }
   while (DRAIN == POSTS_UNDER_A_LOCK && poll(control) == OK) { }
   while (DRAIN == WORKS_ON && poll(control) == OK) { send(control, 0); }
-  if (TELLS) { dead = true; } else { abort; }
+  if (TELLS) { dead = true; } else { give_up(); }
 }
 
 service poller on tx { if (DRAIN == LEAVES_IT) { while (poll(control) == OK) { } flushed = true; } }
-service neighbour on tx { await (dead); abort; }
+service neighbour on tx { await (dead); give_up(); }

@@ -1,18 +1,20 @@
-// The standby is `srd`, and the sender tries a refused request again. That is a broken failover if no receive can ever
-// come, or if the sender stops trying.
+// The standby is `srd`, and the sender tries a refused request again. A timer that gives up meanwhile is excused only
+// if it names the primary alone.
 // expect: violation abort
 // expect with TRIES=THREE: violation abort
-// expect with REFILLS=true: safe
+// expect with REFILLS=true: violation abort
+// expect with REFILLS=true NAMES=true: safe
 // expect with REFILLS=true TRIES=THREE: violation abort
 // expect with REFILLS=true TRIES=COUNTED: violation abort
 // expect with REFILLS=true TRIES=TWO: violation abort
 // expect with REFILLS=true TRIES=ONE_FOR_EACH: violation abort
-// expect with REFILLS=true TRIES=WHILE_ONE_IS_OWED: safe
+// expect with REFILLS=true TRIES=WHILE_ONE_IS_OWED NAMES=true: safe
 // expect with POSTED=1 TRIES=THREE: safe
 enum Tries { ENDLESS, THREE, COUNTED, TWO, ONE_FOR_EACH, WHILE_ONE_IS_OWED }
 param TRIES: Tries = ENDLESS;
 param REFILLS = false;
 param POSTED = 0;
+param NAMES = false;
 
 fabric { link_failures = 1; transport = srd; }
 host tx { mem moved: bool; mem done: bool; }
@@ -20,6 +22,8 @@ host rx { }
 receives spare on rx: 1 = POSTED;
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; reliable = true; path = 1; }
+
+fn give_up() { if (NAMES) { abort(primary); } abort; }
 
 process sender on tx {
   send(primary, 0);
@@ -52,7 +56,7 @@ process sender on tx {
 service timer on tx {
   choose {
     when (done) { }
-    when (quiet() && moved && !done) { abort; }
+    when (quiet() && moved && !done) { give_up(); }
   }
 }
 service poster on rx { if (REFILLS) { post_recv(spare); } }

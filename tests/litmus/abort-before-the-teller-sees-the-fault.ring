@@ -1,7 +1,9 @@
-// The sender reports a refusal, and only later polls a fault. The neighbour can give up in between.
+// The sender meets a refusal, and later a fault. Its neighbour must say that it gives up for the fault.
 // expect: violation abort
-// expect with EARLY=false: safe
+// expect with EARLY=false: violation abort
+// expect with EARLY=false NAMES=true: safe
 param EARLY = true;
+param NAMES = false;
 
 fabric { loss = 1; cpu = sc; }
 host tx { mem dead: bool; }
@@ -9,6 +11,8 @@ host rx { }
 receives none on rx: 1 = 0;
 qp first: tx <-> rx { receives = none; rnr = fail; reliable = true; }
 qp second: tx <-> rx;
+
+fn give_up() { if (NAMES) { abort(second); } abort; }
 
 process sender on tx {
   send(first, 0);
@@ -18,4 +22,4 @@ process sender on tx {
   if (poll(second) != OK) { dead = true; }
 }
 
-service neighbour on tx { await (failed(second)); await (dead); abort; }
+service neighbour on tx { await (failed(second)); await (dead); give_up(); }

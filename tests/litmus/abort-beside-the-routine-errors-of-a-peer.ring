@@ -1,10 +1,11 @@
-// The receiver meets errors that are part of the protocol, and all that it tells the sender is credits. The sender
-// gives up on a fault, which those errors do not spoil. They count once the receiver reports them.
-// expect: safe
-// expect with ERROR=DRAINS: safe
-// expect with LOOK=POLLS: safe
-// expect with LOOK=IS_TOLD: safe
-// expect with fabric.cpu=arm: safe
+// The receiver meets errors that are part of the protocol, and the sender gives up on a fault. They spoil a plain
+// `abort`, whether or not the receiver reports them.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with ERROR=DRAINS NAMES=true: safe
+// expect with LOOK=POLLS NAMES=true: safe
+// expect with LOOK=IS_TOLD NAMES=true: safe
+// expect with fabric.cpu=arm NAMES=true: safe
 // expect with ERROR=REPORTS: violation abort
 // expect with ERROR=PASSES_THE_STATUS: violation abort
 // expect with ERROR=REPORTS_LATER: violation abort
@@ -13,6 +14,7 @@ enum Error { RETRIES, DRAINS, REPORTS, PASSES_THE_STATUS, REPORTS_LATER, GOES_ON
 enum Look { TESTS, POLLS, IS_TOLD }
 param ERROR: Error = RETRIES;
 param LOOK: Look = TESTS;
+param NAMES = false;
 
 fabric { link_failures = 1; }
 host tx { mem dead: bool; mem said: 0..4; }
@@ -22,17 +24,19 @@ qp data: tx <-> rx;
 qp credit: tx <-> rx { transport = srd; receives = pool; rnr = fail; reliable = true; path = 1; }
 qp control: tx <-> rx { reliable = true; path = 1; }
 
+fn give_up() { if (NAMES) { abort(data); } abort; }
+
 process sender on tx {
   write(data, rx.tail, true);
   post_recv(pool);
   if (LOOK == POLLS) {
-    if (poll(data) != OK) { if (has_notice(credit)) { recv(credit); } abort; }
+    if (poll(data) != OK) { if (has_notice(credit)) { recv(credit); } give_up(); }
   } else if (LOOK == IS_TOLD) {
     await (has_notice(credit) || dead);
-    if (dead) { abort; }
+    if (dead) { give_up(); }
   } else {
     await (has_notice(credit) || said != 0 || failed(data));
-    if (failed(data)) { abort; }
+    if (failed(data)) { give_up(); }
   }
 }
 

@@ -8,13 +8,15 @@
 // expect with ENDS=AFTER_A_DELAY BROKEN=true: violation abort
 // expect with ENDS=BY_A_NEIGHBOUR: safe
 // expect with ENDS=BY_A_NEIGHBOUR BROKEN=true: violation abort
-// expect with BROKEN=true HAS_A_THIRD=true: safe
-// expect with BROKEN=true HAS_A_THIRD=true ONLY_TIMERS=true: safe
+// expect with BROKEN=true HAS_A_THIRD=true: violation abort
+// expect with BROKEN=true HAS_A_THIRD=true NAMES=true: safe
+// expect with BROKEN=true HAS_A_THIRD=true ONLY_TIMERS=true NAMES=true: safe
 enum Ends { IN_AN_ARM, AFTER_A_DELAY, BY_A_NEIGHBOUR }
 param ENDS: Ends = IN_AN_ARM;
 param BROKEN = false;
 param ONLY_TIMERS = false;
 param HAS_A_THIRD = false;
+param NAMES = false;
 
 fabric { link_failures = 2; }
 host tx { mem answer: bool; mem dead: bool; }
@@ -23,6 +25,8 @@ region window on rx { flag }
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { path = 1; }
 qp third: tx <-> rx { path = 2; }
+
+fn give_up() { if (NAMES) { abort(primary, third); } abort; }
 
 process sender on tx {
   read(primary, rx.flag, answer, key = 0);
@@ -39,12 +43,12 @@ process sender on tx {
   }
   if (ENDS == AFTER_A_DELAY) {
     await (quiet());
-    if (!answer) { abort; }
+    if (!answer) { give_up(); }
   }
   choose {
     when (answer) { }
-    when (quiet() && !answer) { if (ENDS == BY_A_NEIGHBOUR) { dead = true; } else { abort; } }
+    when (quiet() && !answer) { if (ENDS == BY_A_NEIGHBOUR) { dead = true; } else { give_up(); } }
   }
 }
 
-service neighbour on tx { await (dead); abort; }
+service neighbour on tx { await (dead); give_up(); }

@@ -1,13 +1,15 @@
-// A timer gives up after a fault. Another thread handles the protocol's own errors on a channel that has nothing to do
-// with that, unless the sender tells it to go there.
-// expect: safe
-// expect with SIDE=TRIES_A_SECOND: safe
-// expect with SIDE=BEATS_UNTIL_CLOSED: safe
-// expect with SIDE=BEATS_UNTIL_REFUSED: safe
-// expect with SIDE=RESETS: safe
+// A timer gives up after a fault. Another thread handles the protocol's own errors on other channels, which count
+// unless the timer names `data`.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with SIDE=TRIES_A_SECOND NAMES=true: safe
+// expect with SIDE=BEATS_UNTIL_CLOSED NAMES=true: safe
+// expect with SIDE=BEATS_UNTIL_REFUSED NAMES=true: safe
+// expect with SIDE=RESETS NAMES=true: safe
 // expect with SIDE=IS_TOLD_BY_A_COMPLETION: violation abort
 enum Side { TRIES_ONCE, TRIES_A_SECOND, BEATS_UNTIL_CLOSED, BEATS_UNTIL_REFUSED, RESETS, IS_TOLD_BY_A_COMPLETION }
 param SIDE: Side = TRIES_ONCE;
+param NAMES = false;
 
 fabric { link_failures = 1; }
 host tx { mem answer: bool; }
@@ -17,13 +19,15 @@ qp data: tx <-> rx;
 qp hint[2]: tx <-> rx { receives = none; rnr = fail; reuse = fresh; reliable = true; path = 1; }
 qp beat: tx <-> rx { reliable = true; path = 1; }
 
+fn give_up() { if (NAMES) { abort(data); } abort; }
+
 process sender on tx {
   send(data, 0);
   if (poll(data) == OK) { return; }
   if (SIDE == IS_TOLD_BY_A_COMPLETION) { send(beat, 0); }
   choose {
     when (answer) { }
-    when (quiet() && !answer) { abort; }
+    when (quiet() && !answer) { give_up(); }
   }
 }
 

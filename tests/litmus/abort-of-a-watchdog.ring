@@ -1,15 +1,16 @@
-// A watchdog sees a refusal, and then a fault. That excuses it if the refusal sent the sender to the path that failed,
-// and not if the fault sent it to the path that refused.
+// A watchdog sees a refusal, and then a fault. In whichever order they arose, only a name excuses it.
 // expect: violation abort
 // expect with LEARNS=FROM_A_HELPER: violation abort
 // expect with LEARNS=FROM_THE_PEER: violation abort
 // expect with WATCHES_A_SIBLING=true: violation abort
-// expect with REFUSAL_FIRST=true: safe
-// expect with REFUSAL_FIRST=true WATCHES_A_SIBLING=true: safe
+// expect with REFUSAL_FIRST=true: violation abort
+// expect with REFUSAL_FIRST=true NAMES=true: safe
+// expect with REFUSAL_FIRST=true WATCHES_A_SIBLING=true NAMES=true: safe
 enum Learns { ITSELF, FROM_A_HELPER, FROM_THE_PEER }
 param LEARNS: Learns = ITSELF;
 param REFUSAL_FIRST = false;
 param WATCHES_A_SIBLING = false;
+param NAMES = false;
 
 fabric { link_failures = 1; }
 host tx { mem alive: bool = true; }
@@ -19,6 +20,8 @@ qp weak: tx <-> rx;
 qp sibling: tx <-> rx;
 qp refusing: tx <-> rx { receives = none; rnr = fail; reliable = true; path = 1; }
 qp alarm: tx <-> rx { reliable = true; path = 1; }
+
+fn give_up() { if (NAMES && WATCHES_A_SIBLING) { abort(sibling); } if (NAMES) { abort(weak); } abort; }
 
 service sender on tx {
   if (REFUSAL_FIRST) {
@@ -44,5 +47,5 @@ process peer on rx {
 service watchdog on tx {
   await (failed(refusing));
   if (WATCHES_A_SIBLING) { await (failed(sibling)); } else { await (failed(weak)); }
-  abort;
+  give_up();
 }

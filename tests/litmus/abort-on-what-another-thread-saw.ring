@@ -1,17 +1,19 @@
-// The sender sees the errors, and another thread gives up on its word. A bystander's error does not count.
-// expect: safe
-// expect with BROKEN=true: violation abort
-// expect with BROKEN=true WHO=PEER: violation abort
-// expect with BROKEN=true WHO=RELAYED: violation abort
-// expect with BROKEN=true WHO=CONFIRMS: violation abort
-// expect with BROKEN=true WHO=WATCHES_BOTH: violation abort
-// expect with WHO=WATCHES_BOTH: safe
-// expect with BROKEN=true WHO=TIMER: violation abort
-// expect with WHO=TIMER: safe
-// expect with WHO=PEER: safe
+// The sender sees the errors, and another thread gives up on its word. With names, a bystander's error does not count.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with BROKEN=true NAMES=true: violation abort
+// expect with BROKEN=true WHO=PEER NAMES=true: violation abort
+// expect with BROKEN=true WHO=RELAYED NAMES=true: violation abort
+// expect with BROKEN=true WHO=CONFIRMS NAMES=true: violation abort
+// expect with BROKEN=true WHO=WATCHES_BOTH NAMES=true: violation abort
+// expect with WHO=WATCHES_BOTH NAMES=true: safe
+// expect with BROKEN=true WHO=TIMER NAMES=true: violation abort
+// expect with WHO=TIMER NAMES=true: safe
+// expect with WHO=PEER NAMES=true: safe
 enum Who { NEIGHBOUR, PEER, RELAYED, TIMER, CONFIRMS, WATCHES_BOTH }
 param WHO: Who = NEIGHBOUR;
 param BROKEN = false;
+param NAMES = false;
 
 fabric { link_failures = 2; }
 host tx { mem dead: bool; mem passed_on: bool; }
@@ -21,6 +23,8 @@ qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; }
 qp alarm: tx <-> rx { reliable = true; }
 qp old: tx <-> rx { reliable = true; }
+
+fn give_up() { if (NAMES) { abort(primary, standby); } abort; }
 
 process sender on tx {
   send(primary, 0);
@@ -32,11 +36,11 @@ process sender on tx {
 
 service bystander on rx { close(old); await (drained(old)); }
 service relay on tx { if (WHO == RELAYED) { await (dead); passed_on = true; } }
-service peer on rx { recv(alarm); abort; }
+service peer on rx { recv(alarm); give_up(); }
 
 service neighbour on tx {
   if (WHO == TIMER) {
-    choose { when (quiet() && dead) { abort; } }
+    choose { when (quiet() && dead) { give_up(); } }
   }
   if (WHO == WATCHES_BOTH) {
     await (failed(standby) && failed(primary));
@@ -44,5 +48,5 @@ service neighbour on tx {
     await (WHO == RELAYED ? passed_on : dead);
   }
   if (WHO == CONFIRMS && !failed(primary)) { return; }
-  abort;
+  give_up();
 }
