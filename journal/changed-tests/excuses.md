@@ -20,3 +20,10 @@ Changed with [the order of errors](../order-of-errors.md):
   Finding of a second reader (a model): the old line pinned a false `safe`. Stricter.
 - `known_issues/test_excuses.py`, the three about the last error: now the first cases of `abort-after-work-on-what-it-closed`, `abort-of-a-watchdog` and `abort-after-an-orderly-close`.
   Finding: each demands the verdict that its expected failure called right, of the same shape. As strict.
+
+Changed with [named aborts](../named-aborts.md), and not yet read by a second reader:
+
+- 38 `safe` cases in 13 files `abort-*.ring` now run with `NAMES=true`: outdated by design. Each file also demands the violation of one of them without names. No case that demanded a violation has lost it.
+  Those of `abort-on-what-another-thread-saw.ring` have names too, since its bystander alone would now give the violation.
+- `known_issues/test_excuses.py` is now `abort-beside-a-second-queue-pair.ring`. The two false `safe`s are violations as they were written. The two false violations are `safe` only with a name.
+- `test_giving_up.py`: a message names the queue pair, and no longer the thread that saw its error.
