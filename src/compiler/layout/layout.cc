@@ -146,8 +146,6 @@ void lay_out_pieces(const Plan& plan, EndId end, uint32_t placeable, DirectionLa
   const uint32_t late =
       queue_pair.reliable ? 0 : std::min(queue_pair.unplaced, paths_fail ? UINT32_MAX : program.loss);
   pieces.lay_out((queue_pair.depth + late) * longest, packer, component);
-  place_counter(layout.struck, queue_pair.notes_strikes ? 1 : 0, packer, component);
-  place_counter(layout.retired, queue_pair.notes_closes ? 1 : 0, packer, component);
   place_counter(layout.timed_out, plan.directions[end].shows_time_outs ? 1 : 0, packer, component);
   place_counter(layout.late_pieces, int64_t{late} * longest, packer, component);
   layout.completions.range(Part::kKind) = Range(0, layout.item_kinds.has(Item::kNotice) ? kRnrExceeded
@@ -642,7 +640,12 @@ Layout::Layout(const Plan& plan)
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
   erred.resize(program.queue_pairs.size());
   for (size_t pair = 0; pair < erred.size(); ++pair) {
-    place_counter(erred[pair], program.queue_pairs[pair].notes_mistakes ? 1 : 0, packer, faults);
+    const QueuePair& queue_pair = program.queue_pairs[pair];
+    place_counter(erred[pair], queue_pair.notes_mistakes ? 1 : 0, packer, faults);
+    for (const size_t end : {2 * pair, 2 * pair + 1}) {
+      place_counter(directions[end].struck, queue_pair.notes_strikes ? 1 : 0, packer, faults);
+      place_counter(directions[end].retired, queue_pair.notes_closes ? 1 : 0, packer, faults);
+    }
   }
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   failed_paths = Column(Range(0, paths_fail), program.paths.size());
