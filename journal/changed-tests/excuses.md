@@ -27,3 +27,4 @@ Changed with [named aborts](../named-aborts.md), and not yet read by a second re
   Those of `abort-on-what-another-thread-saw.ring` have names too, since its bystander alone would now give the violation.
 - `known_issues/test_excuses.py` is now `abort-beside-a-second-queue-pair.ring`. The two false `safe`s are violations as they were written. The two false violations are `safe` only with a name.
 - `test_giving_up.py`: a message names the queue pair, and no longer the thread that saw its error.
+- `abort-that-a-race-puts-off-is-no-way-out.ring` names `data`. Its signal is a `close` before any fault, which would add a second violation to the hang that it is about.

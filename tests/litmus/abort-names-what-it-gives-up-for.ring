@@ -27,6 +27,7 @@ process sender on tx {
   read(link[1], rx.listens, answer);
   if (BUG == CLOSES_EARLY) { close(link[1]); }
   await (quiet());
+  load_fence;
   if (!answer) { abort(link[0], link[named]); }
 }
 

@@ -48,5 +48,5 @@ service watchdog on a {
   if (SIGNAL == FLICKERS) { await (lamp); }
   if (SIGNAL == ECHOES) { recv(bell); }
   await (failed(data));
-  abort;
+  abort(data);
 }
