@@ -28,3 +28,4 @@ Changed with [named aborts](../named-aborts.md), and not yet read by a second re
 - `known_issues/test_excuses.py` is now `abort-beside-a-second-queue-pair.ring`. The two false `safe`s are violations as they were written. The two false violations are `safe` only with a name.
 - `test_giving_up.py`: a message names the queue pair, and no longer the thread that saw its error.
 - `abort-that-a-race-puts-off-is-no-way-out.ring` names `data`. Its signal is a `close` before any fault, which would add a second violation to the hang that it is about.
+- `parts_test.cc`, the two parts that each need the one fault: their aborts have names. A plain one now depends on the other's `close`, so that the variant is not split.

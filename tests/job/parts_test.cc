@@ -153,7 +153,7 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
     process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
     process closer on a { close(link[1]); })");
   ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
-  EXPECT_FALSE(prove_by_parts(program));
+  EXPECT_TRUE(independent_parts(program).programs.empty());
 }
 
 TEST(Parts, AnAbortThatNamesItsQueuePairIsProvedBesideAnothersMistake) {
@@ -167,7 +167,7 @@ TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
   constexpr auto kSenders = R"(
     process sender[i in 2] on a {{
       write(link[i], b.data[i], 1);
-      if (poll(link[i]) {} OK) {{ close(link[i]); abort; }}
+      if (poll(link[i]) {} OK) {{ close(link[i]); abort(link[i]); }}
     }})";
   const Program program = two_links("loss = 1", fmt::format(kSenders, "==").c_str());
   ASSERT_EQ(independent_parts(program).programs.size(), 2);
