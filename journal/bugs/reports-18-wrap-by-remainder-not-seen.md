@@ -31,3 +31,5 @@ I did not take the proposal to note a wrap when a run lowers the value by over h
 
 A tester of that (a model) showed five more: an inner loop's counter that starts again (`for (slot in 0..3) { n = slot; }`), a value that comes back as a completion's `id`, one from `any`, a `cpu_compare_swap` to 0, and a 0 that has a variable's name.
 They are followed now, and are cases of the second test. So is `n -= n`: to subtract a position is doubted wherever the declaration itself is read.
+
+That left the constant on a separate count, for which the sentence was untrue if the user meant a wrap. Its text is also that of a reset, where the caveat is needed, so no rule can tell them apart. The sentence now says what was checked: "wrapped by arithmetic".

@@ -106,9 +106,9 @@ void note_reuse(const json& coverage, Sentences& out) {
 void note_mods(const json& coverage, Sentences& out) {
   const std::vector<std::string> unwrapped = mods_that(coverage, false);
   if (coverage.at("mod_wrapped") == false) {
-    out.emplace_back("No `mod` value wrapped.");
+    out.emplace_back("No `mod` value wrapped by arithmetic.");
   } else if (!unwrapped.empty()) {
-    out.push_back(fmt::format("No `mod` value wrapped in {}.", listed(unwrapped, kMostNamed)));
+    out.push_back(fmt::format("No `mod` value wrapped by arithmetic in {}.", listed(unwrapped, kMostNamed)));
   }
 }
 

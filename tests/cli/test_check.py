@@ -36,7 +36,7 @@ def test_wrapping_is_told_for_each_word_and_variable(engine, tmp_path):
     result, = run_json("check", tmp_path / "a.ring", *engine, status=0)
     assert {mod["name"]: mod["wrapped"] for mod in result["coverage"]["mods"]} == {
         "rx.tail": False, "rx.phase": True, "taken": False, "turn": True}
-    assert "No `mod` value wrapped in rx.tail and taken." in result["caveats"]
+    assert "No `mod` value wrapped by arithmetic in rx.tail and taken." in result["caveats"]
     assert "a wrap of rx.phase" in one_line(run("check", tmp_path / "a.ring", *engine, status=0).stdout)
 
 
@@ -55,13 +55,13 @@ def test_the_wrap_of_a_field_counts(engine, statement, wrapped, tmp_path):
         invariant h.e != Entry(lap = h.e.lap + 2, turn = 3);""")
     result, = run_json("check", tmp_path / "a.ring", *engine, status=0)
     assert {"name": "Entry.lap", "wrapped": wrapped} in result["coverage"]["mods"]
-    assert ("No `mod` value wrapped." in result["caveats"]) != wrapped
+    assert ("No `mod` value wrapped by arithmetic." in result["caveats"]) != wrapped
 
 
 def test_the_wrap_of_a_sink_does_not_count():
     result, = run_json("check", ROOT / "bench/coupled-night/faa-revoke.ring", "-DBUG=2", "-DMESSAGES=3",
                        status=0)
-    assert "No `mod` value wrapped." in result["caveats"]
+    assert "No `mod` value wrapped by arithmetic." in result["caveats"]
 
 
 @ENGINES
