@@ -11,6 +11,9 @@
 
 namespace ringcheck {
 
+// So many members keep copies of a partition's checkpoint, beside its owner.
+inline constexpr uint32_t kKeepers = 2;
+
 // The defaults suit real machines. Tests shrink them to meet the same paths on small variants.
 struct SearchTuning {
   uint64_t probe_after_us = 100'000;          // An unanswered peer is asked again this often,
@@ -29,10 +32,12 @@ struct SearchTuning {
       64;  // A level sends claims if it has so many states for each message that they add,
   uint32_t claim_successors = 2;  // and so many successors for each state.
   uint32_t slice_states = 4'096;  // About how many states one call of work() expands.
-  // What a checkpoint costs a member: so much, and so much more for each byte that it writes and copies.
+  // What a checkpoint costs a member: so much, and so much more for each byte that it writes and copies once.
   double checkpoint_us = 50'000;
   double checkpoint_us_per_byte = 0.02;
   double least_losses_per_worker_s = 1e-6;  // A calm fleet is taken to lose each worker every 12 days.
+  // The most work that a loss may cost a long search. Any other ends within four times as long.
+  uint64_t most_lost_us = 30'000'000;
 };
 
 // Fixed for a member's life.
@@ -47,6 +52,7 @@ struct MemberConfig {
   SearchTuning tuning;
   uint64_t final_progress = 0;  // The messages of all streams, or 0 if unknown. Only guesses rest on it.
   uint64_t program_bytes = 0;   // About so much of `memory_bytes` is not for states.
+  std::string domain;           // Members that have the same one may all be lost at once.
 };
 
 // The shape of a group in which a search has fitted. All zeros if none is known.
@@ -116,6 +122,8 @@ struct MemberStatus {
   double level_work_s = 0;  // What a recent level would take one worker.
   double ahead_s = 0;       // A guess at what the rest of the search would; 0 for none.
   double redo_s = 0;  // How long it would take to search again what the loss of a member would cost now.
+  // See SearchTuning::most_lost_us. Its group should have over kKeepers members, in two domains or more.
+  bool is_long = false;
 
   uint64_t memory_bytes = 0;  // This member's.
   uint64_t disk_bytes = 0;

@@ -265,6 +265,7 @@ MemberStatus Member::Parts::status() const {
                              : search::expected_states(knowledge.ledger, setup.config.final_progress),
       .states_per_second = statistics.progress.states_per_second,
       .level_work_s = statistics.progress.level_work_s,
+      .is_long = statistics.progress.is_long,
       .memory_bytes = follower.memory_bytes(),
       .disk_bytes = log ? log->bytes() : 0,
       .group_memory_bytes = statistics.progress.memory_bytes,

@@ -24,6 +24,7 @@ constexpr size_t kWordsPerLoan = 256 << 10;
 // A call of expand() stops sooner if its states prove much dearer than usual.
 constexpr uint64_t kWorkPerState = 1024;
 constexpr uint64_t kWorkPerSuccessorWord = 8;
+constexpr double kNearlyFull = 0.9;
 constexpr uint32_t kMostRefusals = 6;  // Of memory, for one batch.
 
 void keep_least(LevelSummary& summary, const StateFinding& finding) {
@@ -283,6 +284,7 @@ void Shard::flush(Route to) { impl_->partitions.outbox.flush(to); }
 
 bool Shard::settle() { return impl_->partitions.settle(); }
 bool Shard::make_room() { return impl_->partitions.make_room(); }
+bool Shard::near_overflow() const { return disk_bytes() > 0 || impl_->partitions.arena.fill() > kNearlyFull; }
 bool Shard::out_of_memory() const { return impl_->partitions.out_of_memory; }
 
 LevelSummary Shard::summary() const {

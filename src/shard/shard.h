@@ -167,6 +167,8 @@ class Shard {
   // Spends a few milliseconds on moving states to disk, if the process is short of memory. The calls that add
   // states do so themselves; this is for a shard that waits. True if it did anything.
   bool make_room();
+  // Whether states are on disk, or memory is so full that they may soon go there.
+  bool near_overflow() const;
 
   // True once a state has been refused for want of memory and disk. The level must then be abandoned, or the
   // partition that was being imported cleared.
@@ -214,13 +216,20 @@ class Shard {
   // whoever owns them. Callable at any time.
   bool encode_frontier(uint32_t partition, Cursor& at, std::string& out) const;
   // Between levels. The visited states that are not retired, frontier included, at 12 bytes each and in the
-  // order of their progress. `only_unsaved` is allowed only if unsaved_states() has a value.
+  // order of their progress. `only_unsaved` is allowed only if unsaved_states() has a value. After
+  // begin_saving() it is callable at any time, and gives the states of that moment. But if some have
+  // overflowed since, it may give too many or, with `only_unsaved`, too few.
   bool encode_visited(uint32_t partition, Cursor& at, std::string& out, bool only_unsaved = false) const;
   // Of such a piece. Once retire() passes it, the piece is not needed again.
   static uint64_t greatest_progress(std::string_view visited);
+  static uint64_t count_states(std::string_view visited);
 
-  // Between levels. The states that the partition has now are saved, and later ones are not.
+  // Between levels. Sets the partition's present states apart from those to come, until one of the next two
+  // calls. It reads no table. The caller must not retire() states that it has yet to encode.
+  void begin_saving(uint32_t partition);
+  // Those states are saved, and later ones are not. Without begin_saving(), all are.
   void mark_saved(uint32_t partition);
+  void cancel_saving(uint32_t partition);
   // Nothing while some visited states have overflowed to disk, where they lose their marks.
   std::optional<uint64_t> unsaved_states(uint32_t partition) const;
 

@@ -44,12 +44,13 @@ bool Shard::encode_frontier(uint32_t partition, Cursor& at, std::string& out) co
 }
 
 bool Shard::encode_visited(uint32_t partition, Cursor& at, std::string& out, bool only_unsaved) const {
-  impl_->ensure_between_levels();
+  const shard::VisitedSet& visited = impl_->partitions.at(partition).visited;
+  if (!visited.saving()) impl_->ensure_between_levels();
   const auto write = [&](Progress progress, std::span<const Fingerprint> some) {
     char* next = shard::start_run(progress, some.size(), out);
     for (const Fingerprint fingerprint : some) next = shard::write_fingerprint(fingerprint, next);
   };
-  return impl_->partitions.at(partition).visited.visit_piece(at, write, only_unsaved);
+  return visited.visit_piece(at, write, shard::kLate | (only_unsaved ? shard::kSaved : 0));
 }
 
 uint64_t Shard::greatest_progress(std::string_view visited) {
@@ -58,11 +59,21 @@ uint64_t Shard::greatest_progress(std::string_view visited) {
   return progress;
 }
 
-void Shard::mark_saved(uint32_t partition) {
-  impl_->ensure_between_levels();
-  impl_->partitions.at(partition).visited.for_each_slice(
-      [](shard::Slice& slice) { slice.table.mark_saved(); });
+uint64_t Shard::count_states(std::string_view visited) {
+  uint64_t count = 0;
+  while (const std::optional<FingerprintRun> run = shard::read_run(visited)) count += run->count;
+  return count;
 }
+
+void Shard::begin_saving(uint32_t partition) {
+  impl_->ensure_between_levels();
+  cancel_saving(partition);
+  impl_->partitions.at(partition).visited.begin_saving();
+}
+
+void Shard::mark_saved(uint32_t partition) { impl_->partitions.at(partition).visited.end_saving(true); }
+
+void Shard::cancel_saving(uint32_t partition) { impl_->partitions.at(partition).visited.end_saving(false); }
 
 std::optional<uint64_t> Shard::unsaved_states(uint32_t partition) const {
   return impl_->partitions.at(partition).visited.unsaved();

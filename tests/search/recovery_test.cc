@@ -87,6 +87,86 @@ TEST_F(Recovery, ACalmFleetWritesOnlyWaypointsAndAFailingOneCheckpoints) {
   EXPECT_GE(resume(), level);
 }
 
+// Destroys these members of a group with a checkpoint, whose domains are the letters.
+void expect_to_survive(std::string_view domains, const std::vector<size_t>& lost) {
+  TestGroup group(lanes_model(deep_lanes()), small_config());
+  for (const char domain : domains) {
+    group.config.domain = domain;
+    group.add_members(1);
+  }
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(10));
+  const uint32_t level = await_checkpoints(group, 2);
+  ASSERT_GT(level, 3);
+  const std::vector<MemberId> members = group.assignment.members;
+  for (const size_t place : lost) {
+    group.kill(members[place]);
+  }
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+  EXPECT_GE(group.leader().status().level, level) << domains << " without " << testing::PrintToString(lost);
+  EXPECT_EQ(group.leader().status().failed_checks, 0);
+}
+
+TEST(Domains, ACheckpointSurvivesAnyTwoMembers) {
+  for (size_t second = 1; second < 5; ++second) {
+    for (size_t first = 0; first < second; ++first) {
+      expect_to_survive("aaaaa", {first, second});
+      expect_to_survive("aabbc", {first, second});
+    }
+  }
+}
+
+TEST(Domains, ACheckpointSurvivesAnyDomain) {
+  expect_to_survive("aaabbbccc", {3, 4, 5});
+  expect_to_survive("aaaaaaaab", {0, 1, 2, 3, 4, 5, 6, 7});
+  expect_to_survive("abababababababab", {1, 3, 5, 7, 9, 11, 13, 15});
+}
+
+TEST(Runs, ALongSearchInACalmFleetNeverHasMuchAtStake) {
+  constexpr uint64_t kLimitUs = 100'000;
+  const LanesOptions lanes{.lanes = 2, .length = 400, .progress_lanes = 1};
+  TestGroup group(lanes_model(lanes), calm_config());
+  group.config.tuning.most_lost_us = kLimitUs;
+  group.add_members(4);
+  group.assign();
+  group.run_for(4 * kLimitUs);
+  ASSERT_FALSE(group.leader().outcome());
+  EXPECT_TRUE(group.leader().status().is_long);
+  double most_s = 0;
+  group.run_until([&] {
+    most_s = std::max(most_s, group.leader().status().redo_s);
+    return false;
+  });
+  EXPECT_LE(most_s * 1e6, kLimitUs);
+  expect_same_answer(group.finish(), on_one_thread(lanes));
+}
+
+TEST(Runs, LevelsCloseWhileACheckpointIsWritten) {
+  const LanesOptions lanes{.lanes = 2, .length = 150, .progress_lanes = 1};
+  TestGroup group(lanes_model(lanes), calm_config());
+  group.config.tuning.window_bytes = 1024;
+  group.config.tuning.slice_states = 1024;
+  group.config.tuning.partitions = 64;
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_to_level(180));
+  group.assignment.losses_per_worker_s = 1;
+  group.assign();
+  const MemberId only = group.assignment.leader;
+  ASSERT_TRUE(group.run_until([&] { return files_named(group.disk(only), "catalog") > 0; }));
+  const uint32_t written_at = group.leader().status().level;
+  const uint32_t level = await_checkpoints(group, 1);
+  EXPECT_GT(written_at, level + 3);
+  const std::shared_ptr<MemoryDisk> disk = group.kill(only);
+  group.assignment.members = {group.start(disk)};
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().term == group.assignment.term; }));
+  EXPECT_GE(group.leader().status().level, level);
+  expect_same_answer(group.finish(), on_one_thread(lanes));
+  EXPECT_EQ(group.leader().status().failed_checks, 0);
+}
+
 TEST_F(Recovery, ALossJustAfterGrowthGoesBackOnlyToTheLastCheckpoint) {
   for (uint64_t delay_us = 0; delay_us < 12'000; delay_us += 1'000) {
     SCOPED_TRACE(delay_us);

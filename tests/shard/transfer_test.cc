@@ -120,6 +120,38 @@ TEST(Saving, MarksOutlastGrowthSplitsAndALevelThatIsTakenBack) {
   EXPECT_EQ(shard.tally(0), since);
 }
 
+TEST(Saving, GivesTheStatesOfItsBeginningHoweverTheSearchGoesOn) {
+  const auto model = lanes_model({.lanes = 4, .length = 12, .progress_lanes = 0});
+  Group group(model, {}, 1, {.table_bytes = 8 << 10});
+  Shard& shard = *group.members[0];
+  const auto search = [&](int levels) {
+    Tally found;
+    for (; levels > 0; --levels) {
+      found += group.close_level().found;
+      group.expand();
+      shard.abandon_level();
+    }
+    return found;
+  };
+  const auto encoded = [&](bool only_unsaved) {
+    Shard other(model, {});
+    other.set_routes(std::array{kRouteHere});
+    for (const std::string& piece : visited_of(shard, 0, only_unsaved)) other.import_visited(0, piece);
+    return other.tally(0);
+  };
+  const Tally first = search(10);
+  shard.begin_saving(0);
+  const Tally second = search(8);
+  EXPECT_EQ(encoded(false), first);
+  shard.mark_saved(0);
+  shard.begin_saving(0);
+  const Tally third = search(8);
+  EXPECT_EQ(encoded(true), second);
+  shard.cancel_saving(0);
+  EXPECT_EQ(encoded(true), second + third);
+  EXPECT_EQ(shard.unsaved_states(0), second.count + third.count);
+}
+
 TEST_F(Transfer, ALevelCanBeExpandedAgainSingly) {
   run_levels(5);
   Shard& shard = *group_.members[0];

@@ -113,6 +113,9 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   } else if (mentions(line, "cannot write its checkpoint") && (small_disks || full_disks_ || disk_faults_)) {
     world_.count("checkpoints that did not fit");
     short_of_room_.insert(job);  // It begins again if it was being set aside.
+  } else if (mentions(line, "as states have overflowed") && scenario_.overflows &&
+             scenario_.memory != Memory::kRoomy) {
+    world_.count("checkpoints that overflow spoilt");
   } else if (mentions(line, "the trace needs a level that was not kept") && may_lack_waypoints) {
     world_.count("waypoints made again");
   } else if (flipped_.contains(job) &&

@@ -176,8 +176,11 @@ bool Knowledge::learn(const News& news, size_t state_words) {
 double Knowledge::search_us(uint32_t from, uint32_t to, uint32_t members) const {
   to = std::min(to, ledger.size());
   const Tally states = ledger.states_before(to) - ledger.states_before(std::min(from, to));
-  return static_cast<double>(states.count) * static_cast<double>(history.worked_us) /
-         static_cast<double>(history.expanded + 1) / members;
+  return static_cast<double>(states.count) * state_us() / members;
+}
+
+double Knowledge::state_us() const {
+  return static_cast<double>(history.worked_us) / static_cast<double>(history.expanded + 1);
 }
 
 SearchOutcome Knowledge::outcome_of(const Ending& end) const {

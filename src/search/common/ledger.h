@@ -143,6 +143,7 @@ struct Knowledge {
   bool settled() const { return ending && (!ending->trail || ending->trail->level == 0); }
   // About how long so many members take to search from one level to another.
   double search_us(uint32_t from, uint32_t to, uint32_t members) const;
+  double state_us() const;  // Of one member.
   SearchOutcome outcome_of(const Ending& end) const;
 };
 

@@ -22,7 +22,8 @@ struct WorkMeter {
 // The group as of the last round.
 struct GroupProgress {
   uint32_t level = 0;
-  uint32_t saved_level = 0;  // Of the last checkpoint that survives the loss of any member.
+  uint32_t saved_level = 0;  // Of the last checkpoint that has all its copies.
+  bool is_long = false;      // As in MemberStatus.
   double states_per_second = 0;
   double level_busy_s = 0;  // The members' busy time in a recent level, added up,
   double level_states = 0;  // and its width.

@@ -157,6 +157,7 @@ void Follower::send_inventory() {
     inventory.memory_origin = share_->origin;
     inventory.in_memory = share_->partitions;
   }
+  inventory.domain = setup_.config.domain;
   inventory.budget_bytes = setup_.capacity_bytes();
   inventory.program_bytes = setup_.config.program_bytes;
   inventory.work_per_second = statistics_.meter.work_per_second;

@@ -67,7 +67,7 @@ Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgre
   std::vector<MemberId>& participants = survey_.participants = ordered_like(previous, assignment.members);
   survey_.members = participants.size();
   survey_.suspend = assignment.suspend;
-  survey_.copies = !assignment.suspend || assignment.losses_per_worker_s > 0;
+  survey_.copies = !assignment.suspend || assignment.losses_per_worker_s > 0 || progress.is_long;
   participants.insert(participants.end(), assignment.leaving.begin(), assignment.leaving.end());
   survey_.inventories.resize(participants.size());
   for (uint32_t place = 0; place < participants.size(); ++place) {

@@ -54,9 +54,10 @@ Explorer::Explorer(const EpochView& epoch, EpochEnd& end, Exchange& exchange, Kn
 
 bool Explorer::work() {
   const uint64_t start_us = setup_.now_us();
-  const bool measured = !auditing_ && !checkpoints_.writing();
-  bool worked = !arrived_ && !checkpoints_.writing() && work_on_round();
-  const bool recorded = share_.waypoints.recorded();
+  const bool held = checkpoints_.goes_first();
+  const bool measured = !auditing_ && !held;
+  bool worked = !arrived_ && !held && work_on_round();
+  const bool recorded = share_.waypoints.recorded() && !checkpoints_.needs_frontier();
   const bool settling = !end_.trouble && exchange_.complete() && shard_.settle();
   worked = worked || settling;
   const std::optional<RoundReport> all = !end_.check_memory(shard_) || end_.trouble || !recorded || settling
@@ -84,7 +85,7 @@ bool Explorer::work() {
 }
 
 bool Explorer::save_some(bool idle) {
-  if (share_.waypoints.recorded() || !idle) {
+  if (share_.waypoints.recorded() || !(idle || checkpoints_.needs_frontier())) {
     return checkpoints_.work(idle);
   }
   if (share_.waypoints.record_some()) {
@@ -328,7 +329,9 @@ void Explorer::sum_up_level() {
 
 void Explorer::advance() {
   shard_.advance();
-  shard_.retire(knowledge_.ledger.floor_at(level_));
+  if (!checkpoints_.writing()) {
+    shard_.retire(knowledge_.ledger.floor_at(level_));
+  }
   share_.level = level_;
   share_.origin = checksum(encode(epoch_.links->epoch(), epoch_.plan.leader), 0);
   share_.resumable = false;

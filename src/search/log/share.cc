@@ -1,6 +1,7 @@
 #include "search/log/share.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ringcheck::search {
 
@@ -9,12 +10,22 @@ void Share::forget(uint32_t partition) {
   saved.erase(partition);
 }
 
+void Share::drop_drafts() {
+  for (const LogManifest& draft : std::exchange(drafts, {})) {
+    shard.cancel_saving(draft.partition);
+  }
+}
+
 void Share::sweep_log() {
   std::set<uint64_t> used = waypoints.runs();
-  for (const auto& [partition, manifest] : saved) {
+  const auto keep = [&](const LogManifest& manifest) {
     for (const Extent& piece : manifest.pieces) {
       used.insert(piece.run);
     }
+  };
+  std::ranges::for_each(drafts, keep);
+  for (const auto& [partition, manifest] : saved) {
+    keep(manifest);
   }
   if (log != nullptr) {
     log->sweep(std::move(used));
@@ -38,7 +49,7 @@ std::optional<Piece> PartitionReader::next() {
   Piece piece{kind_};
   bool more = false;
   if (kind_ == PieceKind::kVisited) {
-    more = shard_.encode_visited(partition_, cursor_, piece.bytes, only_unsaved_);
+    more = shard_.encode_visited(partition_, cursor_, piece.bytes);
     piece.last = Shard::greatest_progress(piece.bytes);
   } else if (kind_ == PieceKind::kFrontier) {
     more = shard_.encode_frontier(partition_, cursor_, piece.bytes);

@@ -22,6 +22,8 @@ struct Share {
 
   // Lets go of what it has of a partition beside the shard's part.
   void forget(uint32_t partition);
+  // Gives up what is left of the checkpoint that is being written, if there is one.
+  void drop_drafts();
   // Deletes the files that neither this nor a checkpoint needs.
   void sweep_log();
   // The partition's last checkpoint, if the next one can build on that. Otherwise null.
@@ -35,6 +37,7 @@ struct Share {
   Waypoints waypoints;
   std::map<uint32_t, LogManifest>
       saved;                         // By partition: what holds the states that the shard marks as saved.
+  std::vector<LogManifest> drafts;   // Of the checkpoint that is being written.
   uint32_t level = 0;                // Of the frontier,
   uint64_t origin = 0;               // and as in Edition.
   std::vector<uint32_t> partitions;  // Ascending.
@@ -42,12 +45,11 @@ struct Share {
   bool resumable = true;
 };
 
-// Reads a partition's visited states and then its frontier, a piece at a time. So a checkpoint or a move
-// needs memory for one piece, however large the partition is. The shard must stay between levels.
+// Reads a partition's visited states and then its frontier, a piece at a time. So a move needs memory for
+// one piece, however large the partition is. The shard must stay between levels.
 class PartitionReader {
  public:
-  PartitionReader(const Shard& shard, uint32_t partition, bool only_unsaved)
-      : shard_(shard), partition_(partition), only_unsaved_(only_unsaved) {}
+  PartitionReader(const Shard& shard, uint32_t partition) : shard_(shard), partition_(partition) {}
 
   // Nothing at the end. A piece may be empty.
   std::optional<Piece> next();
@@ -55,7 +57,6 @@ class PartitionReader {
  private:
   const Shard& shard_;
   uint32_t partition_;
-  bool only_unsaved_;
   PieceKind kind_ = PieceKind::kVisited;
   Shard::Cursor cursor_;
 };

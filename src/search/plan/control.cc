@@ -11,7 +11,9 @@ bool EpochPlan::is_sound() const {
   return is_valid(layout) && members > 0 && members <= participants.size() && members < kMaxMembers &&
          owners.size() == layout.partitions && keepers.size() == layout.partitions &&
          sources.size() == (level == 0 ? 0 : layout.partitions) && all_below(owners, members) &&
-         all_below(keepers, members) && all_below(sources, participants.size());
+         std::ranges::all_of(
+             keepers, [&](const auto& some) { return all_below(some, members); }) &&
+         all_below(sources, participants.size());
 }
 
 }  // namespace ringcheck::search

@@ -84,6 +84,7 @@ struct Inventory {
 
   std::optional<PartitionLayout> log_layout;
   std::vector<Holding> checkpoints;
+  std::string domain;  // As in MemberConfig.
 };
 
 struct EpochPlan {
@@ -98,7 +99,7 @@ struct EpochPlan {
   uint64_t origin = 0;           // As in Edition.
   std::vector<uint32_t> owners;  // For each partition, an index into `participants`.
   std::vector<uint32_t> sources;
-  std::vector<uint32_t> keepers;  // Of its copies: another member, if there is one.
+  std::vector<std::vector<uint32_t>> keepers;  // Of its copies. See keepers.h.
 
   uint32_t saved_level = 0;  // These two are as in GroupProgress.
   bool lends = false;

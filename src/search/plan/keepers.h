@@ -1,8 +1,8 @@
-// Chooses which member keeps the copy of each partition.
+// Chooses which members keep the copies of each partition.
 //
-// A lost member's partitions go to their keepers, which load them from their own disks and then copy them
-// again. That is quick if they have several keepers. But a checkpoint is lost if an owner and one of its
-// keepers go together, so in a large group they should not have many.
+// It has two keepers, so that any two members may be lost together, and the first is outside its owner's
+// domain, so that any domain may. A lost member's partitions go to their keepers, which load them from their
+// own disks and then copy them again. That is quick if an owner has several, and each costs it a link.
 #pragma once
 
 #include <cstdint>
@@ -13,9 +13,11 @@
 
 namespace ringcheck::search {
 
-// A partition stays with the first of its `holders` that is not its owner and has no more than its share.
-std::vector<uint32_t> choose_keepers(std::span<const uint32_t> owners, uint32_t members,
-                                     std::span<const std::vector<uint32_t>> holders,
-                                     std::span<const PartitionCost> costs);
+// `domains` has a number for each member. A partition stays with the first of its `holders` that suit and
+// have no more than their share. A group that is too small, or all in one domain, does what it can.
+std::vector<std::vector<uint32_t>> choose_keepers(std::span<const uint32_t> owners,
+                                                  std::span<const uint32_t> domains,
+                                                  std::span<const std::vector<uint32_t>> holders,
+                                                  std::span<const PartitionCost> costs);
 
 }  // namespace ringcheck::search

@@ -122,21 +122,38 @@ std::vector<std::vector<uint32_t>> latest_holders(const SurveyResult& survey, co
   return holders;
 }
 
-// The latest checkpoint up to the start that any one member's loss would leave whole. A lone member has no
-// copies, and counts its own.
+// For each member, a number for its domain.
+std::vector<uint32_t> domains_of(const SurveyResult& survey) {
+  std::map<std::string_view, uint32_t> numbers;
+  std::vector<uint32_t> domains;
+  domains.reserve(survey.members);
+  for (const Inventory& inventory : std::span(survey.inventories).first(survey.members)) {
+    domains.push_back(numbers.emplace(inventory.domain, numbers.size()).first->second);
+  }
+  return domains;
+}
+
+// The latest checkpoint up to the start that is as safe as this group could make it.
 uint32_t saved_level(const SurveyResult& survey, const Start& start) {
-  std::map<Edition, std::map<uint32_t, uint32_t>, std::greater<>> holders;  // By level and partition.
+  std::map<Edition, std::map<uint32_t, std::vector<uint32_t>>, std::greater<>> copies;  // With their domains.
+  const std::vector<uint32_t> domains = domains_of(survey);
   for (uint32_t member = 0; member < survey.members; ++member) {
-    const Inventory& inventory = survey.inventories[member];
-    for (const Holding& holding : inventory.checkpoints) {
-      for (const uint32_t partition : holding.partitions) {
-        holders[{holding.level, holding.origin}][partition] += inventory.log_layout == start.layout ? 1 : 0;
+    if (const Inventory& inventory = survey.inventories[member]; inventory.log_layout == start.layout) {
+      for (const Holding& holding : inventory.checkpoints) {
+        for (const uint32_t partition : holding.partitions) {
+          copies[{holding.level, holding.origin}][partition].push_back(domains[member]);
+        }
       }
     }
   }
-  for (const auto& [edition, counts] : holders) {
-    const auto safe = [&](const auto& count) { return count.second >= std::min(survey.members, 2U); };
-    if (edition.level <= start.level && std::ranges::count_if(counts, safe) == start.layout.partitions) {
+  const auto differ = [](const std::vector<uint32_t>& some) {
+    return std::ranges::min(some) != std::ranges::max(some);
+  };
+  const auto safe = [&, spans = differ(domains)](const auto& entry) {
+    return entry.second.size() >= std::min(survey.members, kKeepers + 1) && differ(entry.second) == spans;
+  };
+  for (const auto& [edition, partitions] : copies) {
+    if (edition.level <= start.level && std::ranges::count_if(partitions, safe) == start.layout.partitions) {
       return edition.level;
     }
   }
@@ -170,7 +187,8 @@ void place_partitions(const SurveyResult& survey, const Start& start, bool searc
   const bool walking = searched && !recovering;
   const double tolerance = walking ? HUGE_VAL : recovering || survey.suspend ? 1.2 : 1.03;
   plan.owners = balance(capacities, costs, tolerance);
-  plan.keepers = survey.copies ? choose_keepers(plan.owners, survey.members, logged_by, costs) : plan.owners;
+  plan.keepers = survey.copies ? choose_keepers(plan.owners, domains_of(survey), logged_by, costs)
+                               : std::vector<std::vector<uint32_t>>(plan.owners.size());
   for (uint32_t partition = 0; partition < start.holders.size(); ++partition) {
     const std::vector<uint32_t>& holders = start.holders[partition];
     const bool at_hand = std::ranges::find(holders, plan.owners[partition]) != holders.end();

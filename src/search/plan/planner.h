@@ -17,7 +17,7 @@ struct SurveyResult {
   uint32_t partitions = 0;  // For a search from level 0, if not the usual number.
   bool by_memory = false;   // Share the partitions out by their sizes alone, whatever the members' speeds.
   bool suspend = false;
-  bool copies = true;  // A calm fleet does not copy the checkpoint of a job that it suspends.
+  bool copies = true;  // A calm fleet does not copy the checkpoint of a short job that it suspends.
   bool distrust_memory = false;
   std::vector<Inventory> inventories;  // One for each participant.
 };

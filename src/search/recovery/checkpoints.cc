@@ -6,15 +6,20 @@
 #include <limits>
 #include <utility>
 
+#include "search/plan/forecast.h"
 #include "shard/encoding/fingerprint_list.h"
 
 namespace ringcheck::search {
 namespace {
 
-// A member needs room for its own part, about as much again of copies, and half of both to spare.
-constexpr uint64_t kRoomPerByte = 3;
 // A job that has been sent back so often cannot count on a calm stretch to end in.
 constexpr uint32_t kLossesToInsist = 4;
+
+// A member needs room for its own part, about as much again for each keeper, and one such part to spare.
+uint64_t room_for(uint64_t bytes, uint32_t keepers) { return (2 + keepers) * bytes; }
+
+// A member that has none plans its room as for one.
+uint32_t most_keepers(const EpochPlan& plan) { return std::max<uint32_t>(plan.keepers.front().size(), 1); }
 
 bool any_level(uint32_t /*level*/) { return true; }
 
@@ -30,9 +35,40 @@ Checkpoints::Checkpoints(const EpochView& epoch, const Knowledge& knowledge, Sha
       log_(share.log),
       due_(epoch.plan.suspending && epoch.plan.level > 0),
       wanted_(epoch.plan.saved_level > 0),
-      level_(epoch.plan.saved_level) {
+      level_(epoch.plan.saved_level),
+      cost_{.keepers = most_keepers(epoch.plan)} {
   statistics.progress.saved_level = level_;
   share.sweep_log();
+}
+
+// The work since the last one began, to the end of the open level. Recent states may be dearer than the mean.
+double Checkpoints::stake_us() const {
+  return std::max(knowledge_.search_us(level_, share_.level + 1, epoch_.plan.members),
+                  static_cast<double>(setup_.now_us() - began_us_));
+}
+
+// Half of the limit for any search leaves time to write all that it has. A group that has only just formed is
+// likely to grow, so its forecast does not count.
+bool Checkpoints::proves_long() const {
+  const auto limit_us = static_cast<double>(setup_.config.tuning.most_lost_us);
+  const uint32_t members = epoch_.plan.members;
+  const double done_us = knowledge_.search_us(0, share_.level + 1, members);
+  if (done_us < limit_us / 3) {
+    return false;
+  }
+  const double ahead_us =
+      states_ahead(knowledge_.ledger, setup_.config.final_progress) * knowledge_.state_us();
+  return done_us >= 2 * limit_us || done_us + ahead_us / members >= 4 * limit_us;
+}
+
+// The next one is safe only after two more levels, and its own time.
+bool Checkpoints::is_overdue() const {
+  const auto limit_us = static_cast<double>(setup_.config.tuning.most_lost_us);
+  const double level_us =
+      knowledge_.search_us(std::max(share_.level, 1U) - 1, share_.level, epoch_.plan.members);
+  const double at_stake_us = stake_us();
+  return statistics_.progress.is_long && at_stake_us >= 2 * cost_.repeated_us &&
+         at_stake_us + 2 * level_us + std::clamp(cost_.us, limit_us / 6, limit_us / 2) >= limit_us;
 }
 
 // The most that a checkpoint may cost now. Where states are cheap and losses frequent, none pays by that
@@ -40,19 +76,19 @@ Checkpoints::Checkpoints(const EpochView& epoch, const Knowledge& knowledge, Sha
 double Checkpoints::worth_us() const {
   const History& history = knowledge_.history;
   const uint32_t members = epoch_.plan.members;
-  const double stake_us = knowledge_.search_us(level_, share_.level + 1, members);
+  const double redo_us = knowledge_.search_us(level_, share_.level + 1, members);
   const double own_rate =
       history.losses < kLossesToInsist ? 0 : history.losses / static_cast<double>(history.worked_us + 1);
-  if (stake_us * own_rate * members >= 0.5) {
+  if (redo_us * own_rate * members >= 0.5 || is_overdue()) {
     return std::numeric_limits<double>::infinity();
   }
   const double fleet_rate =
       std::max(setup_.config.tuning.least_losses_per_worker_s, statistics_.losses_per_worker_s) / 1e6;
-  return stake_us * stake_us * std::max(own_rate, fleet_rate) * members / 2;
+  return redo_us * redo_us * std::max(own_rate, fleet_rate) * members / 2;
 }
 
 void Checkpoints::measure() {
-  next_bytes_ = whole_bytes_ = 0;
+  next_bytes_ = overflowed_bytes_ = whole_bytes_ = 0;
   for (const uint32_t partition : share_.partitions) {
     const Shard& shard = share_.shard;
     const uint64_t frontier_bytes = shard.frontier_bytes(partition);
@@ -61,6 +97,7 @@ void Checkpoints::measure() {
     whole_bytes_ += whole_bytes;
     if (const LogManifest* base = share_.base_of(partition); base == nullptr) {
       next_bytes_ += whole_bytes;
+      overflowed_bytes_ += shard.disk_bytes() == 0 || shard.unsaved_states(partition) ? 0 : whole_bytes;
     } else if (base->level != share_.level) {
       next_bytes_ += *shard.unsaved_states(partition) * shard::kFingerprintBytes + frontier_bytes;
     }
@@ -77,17 +114,25 @@ void Checkpoints::add_to(RoundReport& report) {
       now_us >= measured_us_ + tuning.checkpoint_us) {
     measured_us_ = now_us;
     measure();
+    statistics_.progress.is_long = statistics_.progress.is_long || proves_long();
   }
   const uint64_t room_bytes = log_->room_bytes();
-  report.checkpoint_us =
-      tuning.checkpoint_us + tuning.checkpoint_us_per_byte * static_cast<double>(next_bytes_);
+  const uint32_t most = most_keepers(epoch_.plan);
+  CheckpointCost& cost = report.checkpoint;
+  // A second keeper is not worth dropping the last sound checkpoint for.
+  cost.keepers =
+      room_bytes >= room_for(next_bytes_, most) ? most
+      : room_bytes >= room_for(next_bytes_, 1) || room_bytes + log_->bytes() >= room_for(whole_bytes_, 1) ? 1
+                                                                                                          : 0;
+  const double byte_us = tuning.checkpoint_us_per_byte * (1 + most) / 2;
+  cost.us = tuning.checkpoint_us + byte_us * static_cast<double>(next_bytes_);
+  cost.repeated_us = tuning.checkpoint_us + byte_us * static_cast<double>(overflowed_bytes_);
   report.checkpoint_worth_us = epoch_.leads() ? worth_us() : 0;
-  report.disk_too_small =
-      room_bytes < kRoomPerByte * next_bytes_ && room_bytes + log_->bytes() < kRoomPerByte * whole_bytes_;
-  // Waypoints may take only half of a disk, so they ask for more than they fill. Checkpoints stop when the
-  // fullest member lacks room, so they ask for a quarter more than their two copies.
-  report.total_disk_bytes += wanted_ ? whole_bytes_ * 5 / 2 : share_.waypoints.stored_bytes() * 3 / 2;
-  report.checkpoint_pending = writing_ || (copier_ && !(copier_->done() && log_->synced()));
+  // Waypoints may take only half of a disk, so they ask for more than they fill. Checkpoints ask for less
+  // than their room, since a group is sized to leave a part of its disks free.
+  report.total_disk_bytes +=
+      wanted_ ? room_for(whole_bytes_, most) * 5 / 6 : share_.waypoints.stored_bytes() * 3 / 2;
+  report.checkpoint_pending = writer_ || (copier_ && !(copier_->done() && log_->synced()));
   report.checkpoint_failed = copier_ && (failed_ || copier_->failed());
 }
 
@@ -105,10 +150,10 @@ void Checkpoints::closed_round(const RoundReport& all) {
       flawed_level_ = level_;
     }
   } else if (log_ != nullptr && !pending() && !due_ && !epoch_.plan.suspending) {
-    const bool pays = share_.level > 0 && all.checkpoint_worth_us >= all.checkpoint_us;
+    cost_ = all.checkpoint;
+    const bool pays = share_.level > 0 && all.checkpoint_worth_us >= cost_.us;
     wanted_ = wanted_ || pays;
-    due_ = pays && !all.disk_too_small;
-    late_us_ = all.checkpoint_us;
+    due_ = pays && cost_.keepers > 0;
   }
 }
 
@@ -117,15 +162,17 @@ void Checkpoints::begin() {
   if (log_ == nullptr) {
     return;
   }
-  writing_ = true;
   level_ = share_.level;
   measure();
   // The last sound checkpoint goes first only if that makes room for this one.
   const uint64_t room_bytes = log_->room_bytes();
-  if (room_bytes < kRoomPerByte * next_bytes_ && room_bytes + log_->bytes() >= kRoomPerByte * whole_bytes_) {
+  if (room_bytes < room_for(next_bytes_, cost_.keepers) &&
+      room_bytes + log_->bytes() >= room_for(whole_bytes_, cost_.keepers)) {
     share_.saved.clear();
     drop(any_level);
   }
+  began_us_ = setup_.now_us();
+  writer_.emplace(share_);
 }
 
 void Checkpoints::drop(const std::function<bool(uint32_t level)>& unwanted) {
@@ -140,7 +187,7 @@ bool Checkpoints::work(bool idle) {
     share_.saved.clear();
     drop(any_level);
   }
-  if (writing_) {
+  if (writer_) {
     write_some();
     return true;
   }
@@ -148,63 +195,26 @@ bool Checkpoints::work(bool idle) {
 }
 
 void Checkpoints::write_some() {
-  for (size_t bytes = 0; !failed_ && (reader_ || written_.size() < share_.partitions.size());
-       bytes += write_next()) {
-    if (bytes > setup_.config.tuning.window_bytes) {
-      return;
-    }
+  using Stage = CheckpointWriter::Stage;
+  const SearchTuning& tuning = setup_.config.tuning;
+  writer_->write(tuning.window_bytes);
+  if (!writer_->done()) {
+    return;
   }
-  failed_ = failed_ || !log_->publish(level_, written_, knowledge_.news_from(0));
+  failed_ =
+      writer_->stage() != Stage::kWritten || !log_->publish(level_, share_.drafts, knowledge_.news_from(0));
   if (failed_) {
-    statistics_.note = fmt::format("cannot write its checkpoint of level {} to this disk", level_);
-    written_.clear();
-    reader_.reset();
+    statistics_.note =
+        writer_->stage() == Stage::kOverflowed
+            ? fmt::format("gives up its checkpoint of level {}, as states have overflowed", level_)
+            : fmt::format("cannot write its checkpoint of level {} to this disk", level_);
+    share_.drop_drafts();
   }
+  writer_.reset();
   log_->start_sync();
-  copier_.emplace(epoch_, *log_, level_, std::exchange(written_, {}));
-  late_us_ += static_cast<double>(setup_.now_us());
-  writing_ = false;
-}
-
-void Checkpoints::open_partition(uint32_t partition) {
-  const LogManifest* base = share_.base_of(partition);
-  if (base != nullptr && base->level == level_) {
-    return written_.push_back(*base);
-  }
-  LogManifest& manifest = written_.emplace_back(share_.describe(partition));
-  if (base != nullptr) {
-    std::ranges::copy_if(base->pieces, std::back_inserter(manifest.pieces), [&](const Extent& piece) {
-      return piece.kind == PieceKind::kVisited && piece.last >= share_.shard.retired_below();
-    });
-  }
-  reader_.emplace(share_.shard, partition, base != nullptr);
-  run_ = log_->new_run();
-}
-
-size_t Checkpoints::write_next() {
-  if (!reader_) {
-    open_partition(share_.partitions[written_.size()]);
-    return 0;
-  }
-  LogManifest& manifest = written_.back();
-  const std::optional<Piece> piece = reader_->next();
-  if (!piece) {
-    reader_.reset();
-    failed_ = !share_.waypoints.list_in(manifest);
-    if (!failed_) {
-      share_.shard.mark_saved(manifest.partition);
-      share_.saved[manifest.partition] = manifest;
-    }
-    return 0;
-  }
-  if (!piece->bytes.empty()) {
-    run_ = manifest.pieces.empty() || manifest.pieces.back().kind == piece->kind ? run_ : log_->new_run();
-    const std::optional<Extent> extent = log_->put(run_, *piece);
-    failed_ = !extent;
-    manifest.pieces.push_back(extent.value_or(Extent{}));
-  }
-  // A piece with few unsaved states may still have taken a long scan.
-  return std::max<size_t>(piece->bytes.size(), setup_.config.tuning.window_bytes / 64);
+  copier_.emplace(epoch_, *log_, level_, std::exchange(share_.drafts, {}), cost_.keepers);
+  late_us_ = static_cast<double>(setup_.now_us()) +
+             std::min(cost_.us, static_cast<double>(tuning.most_lost_us) / 10);
 }
 
 }  // namespace ringcheck::search

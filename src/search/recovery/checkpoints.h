@@ -5,7 +5,10 @@
 // when checkpoints are the square root of 2CM apart (Young, 1974; Daly, 2006). The leader reports what the
 // work at stake is worth, and each member what a checkpoint would cost it, so all decide alike.
 //
-// A checkpoint is written after an audit, and is then synced and copied while the search goes on. When every
+// That rule knows nothing of a rack that is about to fail. So a long search also takes one whenever a loss
+// would otherwise cost more than SearchTuning::most_lost_us.
+//
+// A checkpoint begins after an audit, and is written, synced and copied while the search goes on. When every
 // member is done with it and none has failed, the earlier ones are dropped. Only then may another begin.
 #pragma once
 
@@ -15,6 +18,7 @@
 
 #include "search/common/statistics.h"
 #include "search/log/share.h"
+#include "search/recovery/checkpoint_writer.h"
 #include "search/recovery/copier.h"
 #include "search/rounds/round_report.h"
 
@@ -28,22 +32,28 @@ class Checkpoints {
   void closed_round(const RoundReport& all);
   // Whether the group should begin one. All members agree on this, and on pending().
   bool due() const { return due_; }
-  // The share must be resumable, and stay between levels while writing().
+  // The share must be resumable.
   void begin();
-  bool writing() const { return writing_; }
+  // The share must retire no states.
+  bool writing() const { return writer_.has_value(); }
+  // Nor may it advance.
+  bool needs_frontier() const { return writer_ && writer_->stage() == CheckpointWriter::Stage::kFrontiers; }
+  // The search had better wait: it has nothing else to do, or would spoil the checkpoint by overflowing.
+  bool goes_first() const { return writer_ && (epoch_.plan.suspending || share_.shard.near_overflow()); }
   // Some member is not done with the last one that began.
-  bool pending() const { return writing_ || copier_; }
+  bool pending() const { return writer_ || copier_; }
 
   // Copies wait for the member to be `idle`, unless they are late. Returns true if it did anything.
   bool work(bool idle);
 
  private:
+  double stake_us() const;
+  bool proves_long() const;
+  bool is_overdue() const;
   double worth_us() const;
   void measure();
   void drop(const std::function<bool(uint32_t level)>& unwanted);
   void write_some();
-  size_t write_next();
-  void open_partition(uint32_t partition);
 
   const EpochView& epoch_;
   const MemberSetup& setup_;
@@ -52,20 +62,20 @@ class Checkpoints {
   Statistics& statistics_;
   Log* log_;
 
-  // As last measured: the next checkpoint, and one that builds on no other.
+  // As last measured: the next checkpoint, its part that has overflowed, and one that builds on no other.
   uint64_t next_bytes_ = 0;
+  uint64_t overflowed_bytes_ = 0;
   uint64_t whole_bytes_ = 0;
   double measured_us_ = 0;
   bool due_;
   bool wanted_;  // The job has taken one, or would have if it had room.
 
-  uint32_t level_;  // Of the last one that began.
+  uint32_t level_;                       // Of the last one that began.
+  uint64_t began_us_ = setup_.now_us();  // Or when the epoch did.
+  CheckpointCost cost_;                  // The group's, as of the last round in which none was due.
   double late_us_ = 0;
-  bool writing_ = false;
   bool failed_ = false;
-  std::vector<LogManifest> written_;
-  std::optional<PartitionReader> reader_;  // For the last of those.
-  uint64_t run_ = 0;                       // Of the reader's visited states, or of its frontier.
+  std::optional<CheckpointWriter> writer_;
   std::optional<Copier> copier_;
   std::optional<uint32_t> flawed_level_;  // Of the last one, if it failed on some member.
 };

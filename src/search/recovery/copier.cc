@@ -1,15 +1,18 @@
 #include "search/recovery/copier.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace ringcheck::search {
 
-Copier::Copier(const EpochView& epoch, Log& log, uint32_t level, const std::vector<LogManifest>& manifests)
+Copier::Copier(const EpochView& epoch, Log& log, uint32_t level, const std::vector<LogManifest>& manifests,
+               uint32_t keepers)
     : epoch_(epoch), log_(log), level_(level) {
   std::map<MemberId, std::vector<LogManifest>> offers;
   for (const LogManifest& manifest : manifests) {
-    if (const uint32_t keeper = epoch.plan.keepers[manifest.partition]; keeper != epoch.self) {
+    const std::span<const uint32_t> planned = epoch.plan.keepers[manifest.partition];
+    for (const uint32_t keeper : planned.first(std::min<size_t>(keepers, planned.size()))) {
       offers[epoch.plan.participants[keeper]].push_back(manifest);
     }
   }

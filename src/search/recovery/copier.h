@@ -14,8 +14,9 @@ namespace ringcheck::search {
 
 class Copier {
  public:
-  // The manifests, which are of `level`, must be whole in the log.
-  Copier(const EpochView& epoch, Log& log, uint32_t level, const std::vector<LogManifest>& manifests);
+  // The manifests, which are of `level`, must be whole in the log. Each goes to its first `keepers`.
+  Copier(const EpochView& epoch, Log& log, uint32_t level, const std::vector<LogManifest>& manifests,
+         uint32_t keepers);
 
   // Sends and takes in about a megabyte. Returns true if it did anything.
   bool work();

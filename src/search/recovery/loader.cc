@@ -43,6 +43,7 @@ void Loader::prepare_share(uint64_t floor) {
     share_ = std::make_unique<Share>(epoch_.setup, log_, plan_.layout);
   }
   Share& share = *share_;
+  share.drop_drafts();
   if (plan_.frugal) {
     share.shard.be_frugal();
   }
@@ -104,7 +105,7 @@ bool Loader::open(Queue& queue) {
   queue.next = 0;
   if (in_memory(partition)) {
     queue.manifest = share_->describe(partition);
-    queue.reader.emplace(share_->shard, partition, false);
+    queue.reader.emplace(share_->shard, partition);
     queue.pieces = share_->waypoints.pieces_of(partition).size();
   } else if (const LogManifest* logged =
                  log_ != nullptr ? log_->checkpoint({plan_.level, plan_.origin}, partition) : nullptr) {

@@ -52,11 +52,12 @@ void RoundReport::merge(const RoundReport& other) {
   total_disk_bytes += other.total_disk_bytes;
   fullest_permille = std::max(fullest_permille, other.fullest_permille);
   crowded = crowded || other.crowded;
-  checkpoint_us = std::max(checkpoint_us, other.checkpoint_us);
+  checkpoint = {std::max(checkpoint.us, other.checkpoint.us),
+                std::max(checkpoint.repeated_us, other.checkpoint.repeated_us),
+                std::min(checkpoint.keepers, other.checkpoint.keepers)};
   checkpoint_worth_us = std::max(checkpoint_worth_us, other.checkpoint_worth_us);
   checkpoint_pending = checkpoint_pending || other.checkpoint_pending;
   checkpoint_failed = checkpoint_failed || other.checkpoint_failed;
-  disk_too_small = disk_too_small || other.disk_too_small;
 }
 
 bool RoundReport::fits(size_t state_words) const {

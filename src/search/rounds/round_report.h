@@ -39,6 +39,13 @@ struct Hop {
   auto operator<=>(const Hop&) const = default;
 };
 
+// What a checkpoint would cost a member now. A group's is the worst of its members'.
+struct CheckpointCost {
+  double us = 0;
+  double repeated_us = 0;         // Of that, what the one after it would cost again.
+  uint32_t keepers = UINT32_MAX;  // For how many of a partition's copies there is room. 0 rules it out.
+};
+
 struct RoundReport {
   uint32_t orders = 0;
   Tally members;     // The marks of those whose reports these are,
@@ -76,11 +83,10 @@ struct RoundReport {
   uint32_t fullest_permille = 0;  // Of a member's room for states.
   bool crowded = false;  // Every level is then audited, so that running out of room costs only the open one.
 
-  double checkpoint_us = 0;        // The most that one would cost a member now,
-  double checkpoint_worth_us = 0;  // and the most that it may, in the leader's view.
+  CheckpointCost checkpoint;
+  double checkpoint_worth_us = 0;  // The most that one may cost, in the leader's view.
   bool checkpoint_pending = false;
   bool checkpoint_failed = false;
-  bool disk_too_small = false;  // For a checkpoint and its share of the copies.
 
   // `finding`, or the suspect if that is stuck and comes first.
   std::optional<StateFinding> least_finding() const;

@@ -10,6 +10,10 @@ constexpr size_t kFingerprintsPerMerge = 8 << 10;  // They stay in the cache.
 // Only fingerprints that were made to share their keys can run out of bits.
 bool has_bits_left(const Slice& slice) { return slice.table.multiplier() << 24 != 0; }
 
+std::unique_ptr<Slice> empty_half(const Slice& slice, Arena& arena) {
+  return std::make_unique<Slice>(arena, slice.table.multiplier() << 1, slice.table.new_marks());
+}
+
 int folds_of(const Slice& slice) { return slice.run ? slice.run->folds() : 0; }
 
 // Of the slice's keys, those whose first `bits` (0 or 1) are `side`. Null if the disk is full.
@@ -38,8 +42,7 @@ void Slice::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out
 
 bool Slice::split(Arena& arena) {
   if (!has_bits_left(*this)) return false;
-  std::array made = {std::make_unique<Slice>(arena, table.multiplier() << 1),
-                     std::make_unique<Slice>(arena, table.multiplier() << 1)};
+  std::array made = {empty_half(*this, arena), empty_half(*this, arena)};
   if (!table.split_into(made[0]->table, made[1]->table)) return false;
   halves = std::move(made);
   return true;
@@ -54,7 +57,7 @@ bool Slice::spill(Arena& arena, PageFile& file) {
   } else {
     std::array<std::unique_ptr<Slice>, 2> made;
     for (const uint64_t side : {0, 1}) {
-      made[side] = std::make_unique<Slice>(arena, table.multiplier() << 1);
+      made[side] = empty_half(*this, arena);
       made[side]->heat = heat / 2;
       made[side]->run = write_run(*this, 1, side, arena, file);
       if (!made[side]->run) return false;

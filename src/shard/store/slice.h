@@ -23,7 +23,7 @@ inline constexpr size_t kPieceFingerprints = 64 << 10;
 
 // One thread at a time.
 struct Slice {
-  Slice(Arena& arena, uint64_t multiplier) : table(arena, multiplier) {}
+  Slice(Arena& arena, uint64_t multiplier, Marks new_marks) : table(arena, multiplier, new_marks) {}
 
   size_t size() const { return table.size() + (run ? run->size() : 0); }
   // As it would be with nothing on disk.

@@ -29,7 +29,8 @@ Loads loads_for(const Arena& arena) {
 
 }  // namespace
 
-Table::Table(Arena& arena, uint64_t multiplier) : multiplier_(multiplier), arena_(arena) {
+Table::Table(Arena& arena, uint64_t multiplier, Marks new_marks)
+    : multiplier_(multiplier), new_marks_(new_marks), arena_(arena) {
   segments_.push_back(first_segment_ = new_segment());
 }
 
@@ -48,8 +49,9 @@ bool Table::erase(Fingerprint fingerprint) {
     const uint32_t last = here.count() - 1;
     here.lows[slot] = here.lows[last];
     here.highs[slot] = here.highs[last];
-    saved_ -= here.is_saved(slot);
-    here.saved = ((here.saved & ~(1U << slot)) | here.is_saved(last) << slot) & ~(1U << last);
+    saved_ -= here.marks_of(slot) & kSaved;
+    constexpr uint32_t kBoth = kSaved | kLate;
+    here.marks = ((here.marks & ~(kBoth << slot)) | here.marks_of(last) << slot) & ~(kBoth << last);
     here.fill = here.is_open() ? last : last + kWasFull;
     ++holes_;
     --size_;
@@ -59,12 +61,12 @@ bool Table::erase(Fingerprint fingerprint) {
   }
 }
 
-void Table::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out, bool only_unsaved) const {
+void Table::collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out, Marks skipped) const {
   const size_t homes = bucket_of(last) - bucket_of(first) + 1;
   for (size_t read = 1, index = bucket_of(first); read <= buckets_; ++read, index = after(index)) {
     const Bucket& here = bucket(index);
     for (uint32_t slot = 0; slot < here.count(); ++slot) {
-      if (only_unsaved && here.is_saved(slot) != 0) continue;
+      if ((here.marks_of(slot) & skipped) != 0) continue;
       if (key(here.entry(slot)) - first <= last - first) out.push_back(here.entry(slot));
     }
     if (read >= homes && here.is_open()) return;
@@ -84,11 +86,17 @@ bool Table::is_intact() const {
   return read == Tally{size_, digest_};
 }
 
-void Table::mark_saved() {
-  for (size_t index = 0; saved_ < size_ && index < buckets_; ++index) {
-    bucket(index).saved = (1U << bucket(index).count()) - 1;
+void Table::end_saving(bool saved) {
+  const bool may_have_late = std::exchange(new_marks_, 0) != 0;
+  if (saved_ == size_ || !(saved || may_have_late)) return;
+  size_t all_late = 0;
+  for (size_t index = 0; index < buckets_; ++index) {
+    Bucket& here = bucket(index);
+    const uint32_t late = here.marks / kLate;
+    all_late += std::popcount(late);
+    here.marks = saved ? ((1U << here.count()) - 1) & ~late : here.marks % kLate;
   }
-  saved_ = size_;
+  if (saved) saved_ = size_ - all_late;
 }
 
 // Rounded down to what the arena gives, unless that is too few for any load.
@@ -111,7 +119,7 @@ bool Table::split_into(Table& lower, Table& upper) {
       const Fingerprint fingerprint = here.entry(slot);
       Table& half = *halves[key(fingerprint) >> 63];
       half.place(here, slot);
-      half.saved_ += here.is_saved(slot);
+      half.saved_ += here.marks_of(slot) & kSaved;
       half.digest_ += fingerprint.digest();
       half.upper_ += half.key(fingerprint) >> 63;
     }
@@ -160,8 +168,7 @@ inline void Table::place(const Bucket& from, uint32_t slot) {
     if (segment == nullptr) segment = new_segment();
     Bucket& here = segment[index % kBucketsPerSegment];
     if (!here.is_open()) continue;
-    here.saved |= from.is_saved(slot) << here.fill;
-    return here.append(fingerprint);
+    return here.append(fingerprint, from.marks_of(slot));
   }
 }
 

@@ -2,7 +2,7 @@
 //
 // A fingerprint's home bucket rises with its key, so growing reads the old buckets and writes the new ones
 // in order. The table doubles while memory is plentiful, and grows by less and runs fuller as the budget
-// nears. Each entry has a bit that says whether a checkpoint has saved it.
+// nears. Each entry has two marks, for checkpoints.
 #pragma once
 
 #include <array>
@@ -17,10 +17,14 @@ namespace ringcheck::shard {
 
 enum class Insertion : uint8_t { kNew, kPresent, kNoRoom };
 
+using Marks = uint16_t;
+inline constexpr Marks kSaved = 1;      // A checkpoint has the entry.
+inline constexpr Marks kLate = 1 << 8;  // It came after the checkpoint that is being written began.
+
 // One thread at a time. The arena must outlive it.
 class Table {
  public:
-  explicit Table(Arena& arena, uint64_t multiplier = 1);
+  explicit Table(Arena& arena, uint64_t multiplier = 1, Marks new_marks = 0);
   ~Table();
   Table(const Table&) = delete;
   Table& operator=(const Table&) = delete;
@@ -43,7 +47,7 @@ class Table {
       Bucket& here = bucket(index);
       if (here.may_hold(fingerprint) && here.find(fingerprint) != kSlots) return Insertion::kPresent;
       if (here.is_open()) {
-        here.append(fingerprint);
+        here.append(fingerprint, new_marks_);
         --room_;
         ++size_;
         upper_ += key(fingerprint) >> 63;
@@ -59,9 +63,13 @@ class Table {
   uint64_t multiplier() const { return multiplier_; }
   uint64_t key(Fingerprint fingerprint) const { return fingerprint.high * multiplier_; }
 
-  // Appends those with keys from `first` to `last`, in nearly ascending order.
-  void collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out, bool only_unsaved = false) const;
-  void mark_saved();
+  // Appends those with keys from `first` to `last`, in nearly ascending order, unless they have a `skipped`
+  // mark.
+  void collect(uint64_t first, uint64_t last, std::vector<Fingerprint>& out, Marks skipped = 0) const;
+  // Entries are late from the first call to the second, which marks the others as saved if they were.
+  void begin_saving() { new_marks_ = kLate; }
+  void end_saving(bool saved);
+  Marks new_marks() const { return new_marks_; }
   size_t unsaved() const { return size_ - saved_; }
 
   // It is large, and will soon have to grow.
@@ -85,13 +93,13 @@ class Table {
     std::array<uint32_t, kSlots> lows;
     // The number of entries, plus kWasFull once erase() has opened a hole that probes must still pass.
     uint16_t fill;
-    uint16_t saved;  // A bit for each slot.
+    uint16_t marks;  // Those of each entry, shifted by its slot.
     std::array<uint64_t, kSlots> highs;
 
     uint32_t count() const { return fill % kWasFull; }
     bool is_open() const { return fill < kSlots; }
     Fingerprint entry(uint32_t slot) const { return {highs[slot], lows[slot]}; }
-    uint32_t is_saved(uint32_t slot) const { return saved >> slot & 1; }
+    Marks marks_of(uint32_t slot) const { return marks >> slot & (kSaved | kLate); }
 
     // Free of branches, since nearly every probe is of a new state.
     bool may_hold(Fingerprint fingerprint) const {
@@ -105,8 +113,9 @@ class Table {
       }
       return kSlots;
     }
-    void append(Fingerprint fingerprint) {
+    void append(Fingerprint fingerprint, Marks its_marks) {
       const uint32_t slot = fill;
+      marks |= its_marks << slot;
       lows[slot] = fingerprint.low;
       highs[slot] = fingerprint.high;
       fill = slot + 1;
@@ -139,6 +148,7 @@ class Table {
   size_t saved_ = 0;
   size_t upper_ = 0;  // Those whose keys start with a 1.
   uint64_t digest_ = 0;
+  Marks new_marks_;
   bool split_due_ = false;
   size_t holes_ = 0;  // At least the slots that erase() has left unusable.
   std::vector<Bucket*> segments_;

@@ -28,7 +28,7 @@ Slice* VisitedSet::find_or_add(Progress progress, Fingerprint first) {
   if (found == roots_.end()) {
     if (!arena_.reserve(kTableOverheadBytes + kCacheLineBytes)) return nullptr;
     arena_.charge(kTableOverheadBytes);
-    found = roots_.try_emplace(progress, arena_, first.digest() | 1).first;
+    found = roots_.try_emplace(progress, arena_, first.digest() | 1, new_marks_).first;
   }
   recent_[progress % recent_.size()] = &*found;
   return &found->second;
@@ -51,7 +51,7 @@ void VisitedSet::retire(Progress below) {
   }
 }
 
-bool VisitedSet::visit_piece(Shard::Cursor& at, const Visit& visit, bool only_unsaved) const {
+bool VisitedSet::visit_piece(Shard::Cursor& at, const Visit& visit, Marks skipped) const {
   std::vector<Fingerprint> fingerprints;
   auto entry = roots_.lower_bound(at.part);
   for (size_t visited = 0; entry != roots_.end() && visited < kPieceFingerprints;) {
@@ -62,14 +62,25 @@ bool VisitedSet::visit_piece(Shard::Cursor& at, const Visit& visit, bool only_un
     const int bits = depth + std::bit_width(slice->size() / kPieceFingerprints);
     const uint64_t last = at.key | UINT64_MAX >> bits;
     fingerprints.clear();
-    slice->table.collect(at.key << depth, last << depth, fingerprints, only_unsaved);
-    if (slice->run && !only_unsaved) slice->run->collect(at.key << depth, last << depth, fingerprints);
+    slice->table.collect(at.key << depth, last << depth, fingerprints, skipped);
+    if (slice->run && (skipped & kSaved) == 0)
+      slice->run->collect(at.key << depth, last << depth, fingerprints);
     if (!fingerprints.empty()) visit(entry->first, fingerprints);
     visited += (slice->size() >> (bits - depth)) + 1;
     at = {entry->first + uint64_t{last == UINT64_MAX}, last + 1};
     if (last == UINT64_MAX) ++entry;
   }
   return entry != roots_.end();
+}
+
+void VisitedSet::begin_saving() {
+  new_marks_ = kLate;
+  for_each_slice([](Slice& slice) { slice.table.begin_saving(); });
+}
+
+void VisitedSet::end_saving(bool saved) {
+  new_marks_ = 0;
+  for_each_slice([&](Slice& slice) { slice.table.end_saving(saved); });
 }
 
 std::optional<uint64_t> VisitedSet::unsaved() const {

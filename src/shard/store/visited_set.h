@@ -65,8 +65,12 @@ class VisitedSet {
 
   // Visits about a megabyte of fingerprints from `at` on, and moves it past them. True if more remain. Tables
   // may grow, split and spill between two calls.
-  // `only_unsaved` leaves out what is on disk too.
-  bool visit_piece(Shard::Cursor& at, const Visit& visit, bool only_unsaved = false) const;
+  // What is on disk counts as saved, and not as late.
+  bool visit_piece(Shard::Cursor& at, const Visit& visit, Marks skipped = 0) const;
+  // These two are as in Table.
+  void begin_saving();
+  void end_saving(bool saved);
+  bool saving() const { return new_marks_ != 0; }
   // Nothing if some are on disk, where they have no marks.
   std::optional<uint64_t> unsaved() const;
 
@@ -83,6 +87,7 @@ class VisitedSet {
   std::array<Entry*, 32> recent_{};
   std::map<Progress, Slice> roots_;
   Tally retired_;
+  Marks new_marks_ = 0;
   Arena& arena_;
 };
 
