@@ -145,7 +145,7 @@ size_t stop_nodes(const std::vector<LocalNode>& nodes) {
   std::ranges::copy_if(nodes, std::back_inserter(left), &LocalNode::running);
   const size_t count = left.size();
   for (const LocalNode& node : left) {
-    kill(node.pid, SIGTERM);
+    kill(node.pid, node.role == "worker" ? SIGINT : SIGTERM);  // No worker stays to hand over its work.
     kill(node.pid, SIGCONT);
   }
   for (const Stopwatch watch; !left.empty(); std::this_thread::sleep_for(std::chrono::milliseconds(10))) {

@@ -80,7 +80,7 @@ void call_in_holders(State& state, JobEntry& job) {
     if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker) &&
         deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
       // Once released, a draining worker could not be had again.
-      const bool leaves = !worker.draining || can_leave_drained(state, job);
+      const bool leaves = !worker.drains() || can_leave_drained(state, job);
       state.add_member(job, worker).leaving = leaves;
     }
   }

@@ -84,7 +84,7 @@ void shun_small(const State& state, const JobEntry& job, Workers& workers) {
   bool drains = false;
   for (const MemberEntry& member : job.members) {
     largest_bytes = std::max(largest_bytes, member.worker->memory_limit_bytes);
-    drains |= member.worker->draining;
+    drains |= member.drains();
   }
   const auto is_small = [&](const auto* worker) {
     return kMuchSmaller * worker->memory_limit_bytes < largest_bytes;
@@ -149,7 +149,8 @@ std::string stall_of(const State& state, const JobEntry& job) {
 }  // namespace
 
 bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& worker) {
-  return state.now_ms - worker.served_ms < state.options.roster_expiry_ms && !worker.replaced &&
+  return state.now_ms - worker.served_ms < state.options.roster_expiry_ms &&
+         (!worker.replaced || (!worker.draining && state.unheard(worker))) &&
          (worker.present || !worker.draining || job.id() <= worker.last_job);
 }
 

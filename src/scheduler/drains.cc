@@ -10,6 +10,12 @@ namespace {
 
 constexpr uint64_t kGrowthOnSmaller = 8;  // A drain moves a job to less memory only if it could grow so much.
 
+constexpr int64_t kLeastHandedOverMs = 10'000;
+
+// Of a job that is set aside. It must pass the whole line to move its logs, which is dearer than a short
+// search.
+bool is_worth_handing_over(const JobEntry& job) { return job.note.served_ms >= kLeastHandedOverMs; }
+
 // The largest are first.
 std::vector<const WorkerEntry*> serving_workers(const State& state, const JobEntry& job) {
   std::vector<const WorkerEntry*> serving;
@@ -36,13 +42,24 @@ std::vector<const WorkerEntry*> drained_workers_of(const State& state, const Job
   for (const MemberEntry& member : job.members) found.push_back(member.worker);
   for (const auto& [name, holder] : job.holders) found.push_back(holder.worker);
   std::erase_if(found,
-                [&](const WorkerEntry* worker) { return !worker->draining || state.excludes(job, *worker); });
+                [&](const WorkerEntry* worker) { return !worker->drains() || state.excludes(job, *worker); });
   return found;
 }
 
 bool holds_up_a_drain(const JobEntry& job) {
   return std::ranges::any_of(job.members, &MemberEntry::drains) ||
-         std::ranges::any_of(job.holders, [](const auto& entry) { return entry.second.worker->draining; });
+         std::ranges::any_of(job.holders, [&](const auto& entry) {
+           return entry.second.worker->draining ||
+                  (entry.second.worker->stopping && is_worth_handing_over(job));
+         });
+}
+
+bool has_handed_over(const State& state, const WorkerEntry& worker) {
+  const auto is_needed = [&](JobId id) {
+    const JobEntry& job = state.jobs.at(id);
+    return job.result || (job.members.empty() && is_worth_handing_over(job));
+  };
+  return state.in_service == 0 || (worker.jobs().empty() && std::ranges::none_of(worker.holds, is_needed));
 }
 
 bool can_leave_drained(const State& state, const JobEntry& job) {

@@ -1,5 +1,6 @@
 // The one rule for a draining worker: it gets no new job, and a job that has it, as a member or a holder,
 // may keep it or return to it until its verdict. The job leaves once the workers in service have the room.
+// A worker that has been told to stop drains likewise, for as long as it lasts.
 #pragma once
 
 #include "scheduler/state.h"
@@ -10,6 +11,9 @@ namespace ringcheck::fleet {
 std::vector<const WorkerEntry*> drained_workers_of(const State& state, const JobEntry& job);
 
 bool holds_up_a_drain(const JobEntry& job);
+
+// Whether a stopping worker has nothing left to give, or nobody to give it to.
+bool has_handed_over(const State& state, const WorkerEntry& worker);
 
 // Whether the job has the room without them: on its own workers if it has any, or else on the best group that
 // the workers in service could make.

@@ -11,6 +11,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr uint32_t kJobsToRest = 3;
+constexpr uint32_t kLongestStallS = 10;
 constexpr int64_t kRestMs = 60'000;
 constexpr uint32_t kMostWorkersToTry = 8;  // A job with a bug may crash each, or search for hours on each.
 
@@ -113,6 +114,11 @@ void check_stall(State& state, JobEntry& job) {
   if (job.note.troubled_ms > 2 * state.options.roster_expiry_ms)
     state.give_up(job,
                   fmt::format("It waited {} hours for {}.", job.note.troubled_ms / 3'600'000, job.stalled));
+}
+
+void take_pulse(const State& state, WorkerEntry& worker, const Pulse& pulse) {
+  if (pulse.stalled_s >= kLongestStallS && state.in_service > (worker.in_service() ? 1 : 0))
+    worker.complaint = "its disk does not answer";
 }
 
 void check_health(State& state, WorkerEntry& worker) {

@@ -27,5 +27,7 @@ void check_stall(State& state, JobEntry& job);
 void check_health(State& state, WorkerEntry& worker);
 // Ends a job that has failed, once no worker is left that could do better.
 void check_failures(State& state, JobEntry& job);
+// A worker whose disk has stalled is sick until its next report, if its jobs have another to go to.
+void take_pulse(const State& state, WorkerEntry& worker, const Pulse& pulse);
 
 }  // namespace ringcheck::fleet

@@ -169,6 +169,7 @@ void check_fit(State& state, JobEntry& job) {
     peak = std::max(need, peak + peak / 2);
   // A lone member has no keeper, so its checkpoints go with it.
   if (job.keeps_falling_back()) peak = std::max(peak, 2U);
+  if (job.progress.is_long && job.runs()) peak = std::max(peak, kKeepers + 1);
   if (job.size() >= job.wish() && job.size() < job.usable &&
       std::ranges::any_of(job.members, &MemberEntry::drains) && !can_leave_drained(state, job)) {
     peak = job.size() + 1;

@@ -68,11 +68,12 @@ struct TaskReport {
 struct Report {
   uint64_t orders_seen = 0;  // Start, Assign, Stop and Forget, since the Hello.
   std::vector<TaskReport> tasks;
-  std::vector<JobId> logs;    // Jobs that it does not run, but of which it holds logs or a result.
-  uint64_t disk_bytes = 0;    // For all jobs together.
-  double core_share = 0;      // What it got of a core in its last seconds of work; 0 if it is idle.
-  bool disk_failing = false;  // It has lately refused overflow that was within the worker's limit.
-  std::string sickness;       // Why it can take no work; empty if it can.
+  std::vector<JobId> logs;          // Jobs that it does not run, but of which it holds logs or a result.
+  uint64_t disk_bytes = 0;          // For all jobs together.
+  double core_share = 0;            // What it got of a core in its last seconds of work; 0 if it is idle.
+  bool disk_failing = false;        // It has lately refused overflow that was within the worker's limit.
+  std::string sickness;             // Why it can take no work; empty if it can.
+  std::vector<WorkerId> unreached;  // Peers that it has dialed in vain since its last report.
 };
 
 struct Hello {
@@ -87,6 +88,7 @@ struct Hello {
   // What it would take if no other program held any; 0 if its limit is fixed.
   uint64_t most_memory_bytes = 0;
   std::string secret;  // Its own, which only coordinators see.
+  std::string domain;  // As in MemberConfig.
 };
 
 WorkerIdentity identity_of(const Hello& hello);
@@ -116,9 +118,12 @@ struct Sighted {
 };
 
 // The process is alive, but its search has been in one step for a while.
-struct Pulse {};
+struct Pulse {
+  uint32_t stalled_s = 0;  // For so long it has done nothing but wait for its disk or the like.
+};
 
-// The process has been told to stop, so no job is the cause of its end.
+// The process has been told to stop, so no job is the cause of its end. It hands over its work until the
+// scheduler closes the link, or its notice is up.
 struct Goodbye {};
 
 // The worker's limits have risen while it ran nothing. These replace what its Hello said.

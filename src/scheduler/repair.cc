@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "scheduler/drains.h"
 #include "scheduler/failures.h"
+#include "scheduler/roster.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -14,7 +16,6 @@ constexpr int64_t kSuspicionMs = 1200;  // For the other members' reports to arr
 constexpr int64_t kWarmUpMs = 2000;     // For suspicion of a member that was compiling or away to clear.
 constexpr int64_t kCalmExtraMs = 4600;  // Sits out 12 s, and still replaces a member within 15 s.
 constexpr int64_t kDeadlockMs = 20'000;
-constexpr size_t kMostWorkersWithRetired = 4000;  // The roster is one value in the store.
 constexpr int64_t kLossesKeptMs = 600'000;
 
 // The deaths of this process, or of all, are no longer evidence against the job.
@@ -59,6 +60,14 @@ void check_silence(State& state, WorkerEntry& worker, int64_t silent_ms) {
   for (JobEntry* job : worker.jobs()) {
     if (!waits(job)) lose_member(state, *job, worker, "it went silent");
   }
+}
+
+// A link may close for other reasons, so its worker gets time to dial again. Not so if its peers miss it
+// too, in a fleet that has lately lost others for good.
+bool has_died(const State& state, const WorkerEntry& worker) {
+  const int64_t since_ms = state.now_ms - state.options.reconnect_ms;
+  return worker.link == 0 &&
+         (worker.closed_ms < since_ms || (worker.unreached_ms >= since_ms && !state.losses.empty()));
 }
 
 using Accusation = std::pair<MemberId, MemberId>;  // Who suspects whom.
@@ -124,7 +133,10 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
 void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string& cause) {
   state.host.log(fmt::format("worker {} is lost: {}", worker.name, cause));
   if (loss == Loss::kDied && !worker.stopping) charge_death(state, worker);
-  worker.present = false;
+  const bool expected = worker.draining || (worker.stopping && worker.jobs().empty());
+  worker.present = worker.stopping = false;
+  worker.unreached_ms.reset();
+  give_up_place(state, worker);
   worker.last_job = state.last_job;
   state.unsaved.insert({Record::kRoster});
   state.dismiss_recruit(worker);
@@ -136,7 +148,7 @@ void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string
     lose_member(state, *job, worker, cause);
     if (job->members.empty()) state.enter(*job, Phase::kGathering);
   }
-  if (!worker.draining) state.losses.push_back({worker.id, state.now_ms});
+  if (!expected) state.losses.push_back({worker.id, state.now_ms});
 }
 
 void refund_loss(State& state, WorkerId worker) {
@@ -147,23 +159,18 @@ void refund_loss(State& state, WorkerId worker) {
 void check_workers(State& state) {
   std::erase_if(state.losses,
                 [&](const PastLoss& loss) { return state.now_ms - loss.at_ms > kLossesKeptMs; });
-  for (auto entry = state.workers.begin(); entry != state.workers.end();) {
-    WorkerEntry& worker = entry->second;
+  for (auto& [name, worker] : state.workers) {
+    if (!worker.present) continue;
     const int64_t silent_ms = state.now_ms - worker.heard_ms;
-    // A drain lasts, however long the worker is off.
-    if (!worker.present && silent_ms > state.options.roster_expiry_ms &&
-        (!worker.draining || state.workers.size() > kMostWorkersWithRetired)) {
-      entry = state.workers.erase(entry);
-      state.unsaved.insert({Record::kRoster});
-      continue;
-    }
-    if (worker.present && worker.link == 0 && state.now_ms - worker.closed_ms > state.options.reconnect_ms) {
-      lose_worker(state, worker, Loss::kDied, worker.stopping ? "it was stopped" : "its link closed");
-    } else if (worker.present && silent_ms > state.options.silence_ms) {
+    if (worker.stopping && (worker.link == 0 || has_handed_over(state, worker))) {
+      lose_worker(state, worker, Loss::kDied, "it was stopped");
+    } else if (has_died(state, worker)) {
+      lose_worker(state, worker, Loss::kDied, "its link closed");
+    } else if (silent_ms > state.options.silence_ms) {
       check_silence(state, worker, silent_ms);
     }
-    ++entry;
   }
+  prune_roster(state);
 }
 
 void check_speeds(State& state) {

@@ -21,7 +21,7 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
 // A process that was taken for dead is alive.
 void refund_loss(State& state, WorkerId worker);
 
-// Loses the workers whose time is up, and strikes long absent ones off the roster.
+// Loses the workers whose time is up or that have handed over their work, and prunes the roster.
 void check_workers(State& state);
 // Marks the workers that get under a third of the usual share of a core.
 void check_speeds(State& state);

@@ -8,6 +8,7 @@
 #include "scheduler/failures.h"
 #include "scheduler/repair.h"
 #include "scheduler/revoking.h"
+#include "scheduler/roster.h"
 #include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
@@ -127,6 +128,16 @@ void lose_missing_members(State& state, WorkerEntry& worker, const Report& repor
   }
 }
 
+void note_unreached(State& state, const WorkerEntry& witness, WorkerId id) {
+  for (const JobEntry* job : witness.jobs()) {
+    for (const MemberEntry& member : job->members) {
+      if (member.worker->id != id) continue;
+      member.worker->unreached_ms = state.now_ms;
+      state.urgent |= member.worker->link == 0;
+    }
+  }
+}
+
 // With many still away, this is a start or the end of an outage, and more are likely to follow. Jobs wait
 // for those, so a regrouping has an end, and a pause follows it.
 void expect_more(State& state) {
@@ -137,22 +148,10 @@ void expect_more(State& state) {
       std::min(state.now_ms + gather_ms, state.regrouping_since_ms + kLongestRegroupingMs);
 }
 
-void take_a_drained_place(State& state, const WorkerEntry& newcomer) {
-  WorkerEntry* largest = nullptr;
-  for (auto& [name, worker] : state.workers) {
-    if (worker.draining && !worker.replaced && worker.room_bytes / 8 * 7 <= newcomer.room_bytes &&
-        worker.memory_limit_bytes / 8 * 7 <= newcomer.memory_limit_bytes &&
-        (largest == nullptr || worker.room_bytes > largest->room_bytes))
-      largest = &worker;
-  }
-  if (largest != nullptr) largest->replaced = true;
-}
-
 void arrive(State& state, WorkerEntry& worker) {
   const std::optional<int64_t> before_ms = std::exchange(worker.arrived_ms, state.now_ms);
   if (!before_ms || state.now_ms - *before_ms > kCrashLoopMs) expect_more(state);
   state.unsaved.insert({Record::kRoster});
-  worker.stopping = false;
   worker.present = true;
   ++state.present;
   state.host.log(fmt::format("worker {} is here, at {}", worker.name, worker.address));
@@ -181,17 +180,18 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
     lose_worker(state, worker, Loss::kDied, "it restarted");
   }
   if (worker.link != 0 && worker.link != link) state.host.close(worker.link);
-  if (added) worker.served_ms = state.registered_ms = state.now_ms;
+  if (added) worker.served_ms = state.now_ms;
   worker.name = hello.name;
   worker.lasting_id = identity.id;
   worker.address = hello.address;
+  worker.domain = hello.domain;
   if (!state.shrunk(worker)) {
     worker.usual_memory_bytes = worker.memory_limit_bytes;
     worker.shrunk_ms = state.now_ms;
   }
   worker.usual_memory_bytes = std::min(worker.usual_memory_bytes, hello.most_memory_bytes);
   take_size(state, worker, {hello.memory_bytes, hello.disk_bytes, hello.overflows});
-  if (added) take_a_drained_place(state, worker);
+  if (added) take_a_place(state, worker);
   worker.id = hello.id;
   worker.link = link;
   worker.orders_sent = 0;
@@ -213,6 +213,8 @@ void take_report(State& state, WorkerEntry& worker, const Report& report) {
   worker.heard_ms = state.now_ms;
   if (state.quiet(worker)) worker.back_ms = state.now_ms;
   worker.reported_ms = state.now_ms;
+  if (!worker.drains() && std::exchange(worker.replaced, false)) take_a_place(state, worker);
+  for (const WorkerId id : report.unreached) note_unreached(state, worker, id);
   // It was written before the worker saw an order that changes which members it has.
   if (report.orders_seen < worker.last_stop) return;
   state.urgent |= std::exchange(worker.complaint, report.sickness) != report.sickness;

@@ -41,6 +41,32 @@ bool growth_pays(const State& state, const Allotment& share, uint32_t more) {
   return saved_ms >= price_ms && static_cast<double>(state.now_ms - job.assigned_ms) >= 2 * price_ms;
 }
 
+// Of the members that stay.
+std::map<std::string_view, uint32_t> domain_sizes(const JobEntry& job) {
+  std::map<std::string_view, uint32_t> sizes;
+  for (const MemberEntry& member : job.members) {
+    if (member.stays()) ++sizes[member.worker->domain];
+  }
+  return sizes;
+}
+
+// The newest members of the largest domain leave first, and never the leader. Gives how many do.
+uint32_t release_down_to(JobEntry& job, uint32_t size) {
+  std::map<std::string_view, uint32_t> sizes;
+  if (const MemberEntry* leader = job.member(job.leader); leader != nullptr && leader->stays())
+    ++sizes[leader->worker->domain];
+  std::multimap<uint32_t, MemberEntry*> by_turn;
+  for (MemberEntry& member : job.members) {
+    if (member.stays() && member.id != job.leader) by_turn.emplace(sizes[member.worker->domain]++, &member);
+  }
+  const uint32_t count = std::min<size_t>(job.size() - std::min(job.size(), size), by_turn.size());
+  for (auto entry = std::prev(by_turn.end(), count); entry != by_turn.end(); ++entry) {
+    entry->second->leaving = true;
+    job.mark_changed();
+  }
+  return count;
+}
+
 class Resizer {
  public:
   Resizer(State& state, const std::vector<Allotment>& shares) : state_(state) {
@@ -64,13 +90,21 @@ class Resizer {
         free_.push_back(&worker);
       }
     }
+    // Domains take turns, so that a group gets several.
+    std::map<std::string_view, uint32_t> sizes;
+    std::map<const WorkerEntry*, uint32_t> turns;
     std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
-      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes,
+      return std::pair(state.lot_of(*worker), std::string_view(worker->name));
+    });
+    for (const WorkerEntry* worker : free_) turns[worker] = sizes[worker->domain]++;
+    std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
+      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes, turns[worker],
                         state.lot_of(*worker), std::string_view(worker->name));
     });
   }
 
   void run() {
+    for (const Allotment& share : running_) spread(*share.job);
     for (size_t place = 0; place < running_.size(); ++place) {
       meet_need(running_[place]);
       make_way(place);
@@ -148,18 +182,33 @@ class Resizer {
       return state_.remove_members(job);
     }
     coming_ +=
-        std::ranges::count_if(job.members, [](const auto& m) { return !m.guest && !m.worker->draining; });
+        std::ranges::count_if(job.members, [](const auto& m) { return !m.guest && !m.worker->drains(); });
   }
 
   bool overdue(const JobEntry& job) const {
     return !job.changed() && state_.now_ms - job.assigned_ms > kLongestLeavingMs;
   }
 
+  // A long job whose group is all in one domain trades up to half of it for free workers in others.
+  void spread(JobEntry& job) {
+    if (!job.progress.is_long || !job.is_steady() || free_.empty()) return;
+    const auto sizes = domain_sizes(job);
+    if (sizes.size() != 1) return;
+    const auto is_outside = [&, domain = sizes.begin()->first](const WorkerEntry& worker) {
+      return worker.domain != domain && swift(worker) && state_.suits(job, worker);
+    };
+    const uint32_t size = job.size();
+    if (size < 2 || std::ranges::none_of(free_, [&](auto* worker) { return is_outside(*worker); })) return;
+    stopped_.insert(job.id());
+    take(job, size / 2, is_outside);
+    release_down_to(job, size);
+  }
+
   // Workers that are free are kept for a job until it can have all that it lacks, and so make one move.
   void meet_need(const Allotment& share) {
     JobEntry& job = *share.job;
     coming_ += std::ranges::count_if(
-        job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->draining; });
+        job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->drains(); });
     const uint32_t lack = short_of(job, share.need);
     if (lack == 0) return;
     if (lack <= spare() || (is_stopped(job) && job.size() > 0)) {
@@ -221,20 +270,14 @@ class Resizer {
     JobEntry& job = *share.job;
     const size_t supply = free_.size() + coming_;
     const bool needed = lacking_ > supply && !job.is_in(MemberPhase::kNeedsRoom);
-    uint32_t size = job.size();
+    const uint32_t size = job.size();
     const bool wished = lacking_ + wished_ > supply && size > share.target + share.target / 4;
     if (!needed && !(wished && job.is_steady() && state_.may_shrink(job))) return;
     if (size + job.recruits.size() > share.target) {
       coming_ += job.recruits.size();
       state_.dismiss_recruits(job);
     }
-    for (auto member = job.members.rbegin(); member != job.members.rend() && size > share.target; ++member) {
-      if (!member->stays() || member->id == job.leader) continue;
-      member->leaving = true;
-      job.mark_changed();
-      --size;
-      ++coming_;
-    }
+    coming_ += release_down_to(job, share.target);
   }
 
   // A slow member has few partitions by now. It still answers late, which matters if levels are short.
@@ -291,7 +334,7 @@ class Resizer {
     }
     const bool drains = job.runs() && can_leave_drained(state_, job);
     for (MemberEntry& member : job.members) {
-      const bool spared = member.worker->draining ? drains : member.guest && size >= share.need;
+      const bool spared = member.worker->drains() ? drains : member.guest && size >= share.need;
       if (spared && !std::exchange(member.leaving, true)) job.mark_changed();
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };

@@ -152,7 +152,8 @@ void Scheduler::receive(LinkId link, FromWorker message) {
   worker->heard_ms = state_.now_ms;
   if (const auto* report = std::get_if<Report>(&message)) take_report(state_, *worker, *report);
   if (const auto* grown = std::get_if<Grown>(&message)) take_size(state_, *worker, *grown);
-  if (std::holds_alternative<Goodbye>(message)) worker->stopping = true;
+  if (std::holds_alternative<Goodbye>(message)) worker->stopping = state_.urgent = true;
+  if (const auto* pulse = std::get_if<Pulse>(&message)) take_pulse(state_, *worker, *pulse);
   if (auto* searched = std::get_if<Searched>(&message)) take_outcome(state_, *worker, std::move(*searched));
   if (auto* sighted = std::get_if<Sighted>(&message)) take_early_trace(state_, std::move(*sighted));
   if (auto* finished = std::get_if<Finished>(&message)) {

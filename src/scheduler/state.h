@@ -57,25 +57,28 @@ struct WorkerEntry {
   std::string name;
   std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
   std::string address;
+  std::string domain;  // As in Hello.
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
   uint64_t room_bytes = 0;          // For states, in memory and on disk. 0 if its size is unknown.
   uint64_t usual_memory_bytes = 0;  // What it had before its last starts, as far as it may get that back,
   int64_t shrunk_ms = 0;            // and since when it has had much less.
   bool draining = false;
-  bool replaced = false;  // Since it was drained, one as large has been registered in its place.
-  JobId last_job = 0;     // The newest when it was last present. Later ones do not await it if it is drained.
+  bool replaced = false;            // One as large has been registered in its place. See roster.h.
+  std::optional<int64_t> extra_ms;  // When it was registered, if that was in nobody's place.
+  JobId last_job = 0;  // The newest when it was last present. Later ones do not await it if it is drained.
   uint64_t drain_change = 0;  // The number of the last change to `draining`.
 
   WorkerId id = 0;
   bool present = false;   // It has said hello, and has not been declared lost since.
-  bool stopping = false;  // It has said goodbye.
+  bool stopping = false;  // It is present, and has said goodbye.
   LinkId link = 0;        // 0 once closed, which a present worker has a moment to mend.
   int64_t heard_ms = 0;
   int64_t reported_ms = 0;            // Older than heard_ms while its search is stuck in one step.
   std::optional<int64_t> arrived_ms;  // When it last became present.
   int64_t back_ms = 0;                // When it last reported after having been quiet.
   int64_t closed_ms = 0;
+  std::optional<int64_t> unreached_ms;  // When a peer last said that it had dialed this process in vain.
   int64_t slow_until_ms = 0;
   uint32_t times_slow = 0;
   double core_share = 0;   // As in Report.
@@ -100,7 +103,9 @@ struct WorkerEntry {
   int64_t served_ms = 0;     // When it was last in service.
 
   WorkerIdentity identity() const { return {name, lasting_id}; }
-  bool in_service() const { return present && !draining && sickness.empty(); }
+  // Whether its jobs are to move off it, by an order or because it is about to stop.
+  bool drains() const { return draining || stopping; }
+  bool in_service() const { return present && !drains() && sickness.empty(); }
   double disk_fill() const {
     return static_cast<double>(disk_bytes) / static_cast<double>(disk_limit_bytes + 1);
   }
@@ -118,7 +123,7 @@ struct MemberEntry {
   int64_t compiled_ms = 0;  // When it was first seen to run.
   TaskReport report;        // The latest.
 
-  bool drains() const { return worker->draining; }
+  bool drains() const { return worker->drains(); }
   bool stays() const { return !guest && !leaving && !drains(); }
 };
 
@@ -318,7 +323,7 @@ struct State {
   JobId last_job = 0;         // The newest that it has been given.
   const int64_t started_ms;
   int64_t regrouping_since_ms;
-  int64_t registered_ms;          // When a new name last joined the roster.
+  int64_t registered_ms;          // When a new name last joined the roster, in nobody's place.
   int64_t regrouping_until_ms;    // Until then, many workers may be about to come back.
   bool notes_are_urgent = false;  // One has a violation that nothing else keeps.
   bool urgent = true;             // Something has happened that the next tick should plan for.

@@ -53,7 +53,8 @@ void to_json(nlohmann::json& json, const FleetStatus& status) {
   json = {{"jobs", status.jobs},
           {"workers", status.workers},
           {"recoveries", status.recoveries},
-          {"recoveries_total", status.recoveries_total}};
+          {"recoveries_total", status.recoveries_total},
+          {"workers_wanted", status.workers_wanted}};
 }
 
 }  // namespace ringcheck

@@ -63,6 +63,7 @@ struct FleetStatus {
   std::vector<WorkerStatus> workers;
   std::vector<Recovery> recoveries;  // The latest 100, newest first.
   uint64_t recoveries_total = 0;     // Under this scheduler.
+  uint64_t workers_wanted = 0;       // How many these jobs could keep busy now.
 };
 
 // Objects whose keys are the names above. A job's id is a string, a level is [depth, width], and a range is

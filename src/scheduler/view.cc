@@ -65,6 +65,13 @@ std::string outlook_of(const State& state, const JobEntry& job) {
   return fmt::format("{}, and the job has {} left.", text, duration_text(in_seconds(*left_ms)));
 }
 
+// A job that has only had its trial counts as what that showed, so the sum rises as jobs get to run.
+uint32_t workers_wanted(const JobEntry& job) {
+  if (job.result) return 0;
+  const bool takes_spares = job.is_large() && job.spec->workers == 0;
+  return std::max(job.wish(), takes_spares ? job.progress.useful_members : 0);
+}
+
 // Whether it is listed as that, and not by its entry in the roster.
 bool is_other_build(const State& state, const std::string& name) {
   const auto known = state.workers.find(name);
@@ -127,7 +134,10 @@ JobStatus view_job(const State& state, const JobEntry& job) {
 
 FleetStatus view_fleet(const State& state) {
   FleetStatus status{.recoveries_total = state.recoveries_total};
-  for (const auto& [id, job] : state.jobs) status.jobs.push_back(view_job(state, job));
+  for (const auto& [id, job] : state.jobs) {
+    status.jobs.push_back(view_job(state, job));
+    status.workers_wanted += workers_wanted(job);
+  }
   for (const auto& [name, worker] : state.workers) {
     const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms;
     if (state.other_builds.contains(name) ? !is_other_build(state, name) : worker.present || !expired)

@@ -31,6 +31,7 @@ void PeerLinks::send(const Peer& peer, const Envelope& envelope, const std::stri
     if (!dialed_ms_.emplace(peer.worker, now_ms).second) return;
     route = routes_.emplace(peer.worker, endpoint_.dial(net::parse_address(peer.address))).first;
     workers_.emplace(route->second, peer.worker);
+    unopened_.insert(route->second);
   }
   if (endpoint_.queued_bytes(route->second) > kPeerQueueBytes) return;
   net::Bytes frame(sizeof envelope + message.size());
@@ -45,6 +46,7 @@ void PeerLinks::on_open(net::LinkId link, const net::Identity& peer) {
     endpoint_.close(link);
     return on_close(link, "another process");
   }
+  unopened_.erase(link);
   // A peer dials only when it has no link, so an older one may be dead at its end.
   routes_[peer.node] = link;
 }
@@ -62,6 +64,7 @@ void PeerLinks::on_close(net::LinkId link, const std::string& /*why*/) {
   if (const auto route = routes_.find(worker); route != routes_.end() && route->second == link) {
     routes_.erase(route);
   }
+  if (unopened_.erase(link) > 0) events_.unreached(worker);
   events_.reset(worker);
 }
 

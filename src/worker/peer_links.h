@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "net/endpoint.h"
 #include "worker/worker.h"
@@ -15,6 +16,7 @@ class PeerLinks final : private net::LinkHandler {
   struct Events {
     std::function<void(const Envelope&, Message)> message;
     std::function<void(WorkerId)> reset;
+    std::function<void(WorkerId)> unreached;  // A dial has failed.
   };
 
   PeerLinks(boost::asio::io_context& io, net::EndpointOptions options, Events events);
@@ -31,6 +33,7 @@ class PeerLinks final : private net::LinkHandler {
   Events events_;
   std::unordered_map<WorkerId, LinkId> routes_;
   std::unordered_map<LinkId, WorkerId> workers_;
+  std::unordered_set<LinkId> unopened_;
   std::unordered_map<WorkerId, int64_t> dialed_ms_;  // The recent dials.
   net::Endpoint endpoint_;
 };

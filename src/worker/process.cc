@@ -95,7 +95,8 @@ class Process final : public WorkerHost {
         self_{std::string(build_id()), net::random_id()},
         peers_(loop_.io(), {options.tls_to_workers, self_},
                {[this](const Envelope& to, Message message) { worker_->receive(to, std::move(message)); },
-                [this](WorkerId peer) { worker_->link_reset(peer); }}) {
+                [this](WorkerId peer) { worker_->link_reset(peer); },
+                [this](WorkerId peer) { worker_->unreached(peer); }}) {
     net::Address advertised = options.advertise;
     const uint16_t port = peers_.listen(options.listen);
     if (advertised.port == 0) advertised.port = port;
@@ -107,13 +108,15 @@ class Process final : public WorkerHost {
                         .crashed_in = std::move(crashed_in),
                         .program_bytes = kProgramBytes,
                         .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0,
-                        .secret = own_secret(options.dir)};
+                        .secret = own_secret(options.dir),
+                        .domain = options.domain.empty() ? advertised.host : options.domain};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
     uplink_.emplace(options.list_coordinators, net::EndpointOptions{options.tls_to_coordinators, self_},
-                    config.name, BookmarkFile(options.dir / "ringcheck-bookmark"), uplink_events());
+                    config.name, BookmarkFile(options.dir / "ringcheck-bookmark"), options.notice_s,
+                    uplink_events());
     hang_watch_.start(options.hang_limit_s);
   }
 
@@ -134,7 +137,8 @@ class Process final : public WorkerHost {
                     worker_->receive(link, *held);
                   });
                 },
-            .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); }};
+            .closed = [this](LinkId link) { loop_.post([this, link] { worker_->closed(link); }); },
+            .stalled_s = [this] { return hang_watch_.stalled_s(); }};
   }
 
   uint64_t now_us() override {

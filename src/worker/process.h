@@ -19,11 +19,13 @@ struct WorkerOptions {
   net::Tls tls_to_coordinators;
   std::filesystem::path dir;
   std::string name;           // Empty for its advertised address.
+  std::string domain;         // Empty for the host of that address.
   net::Address listen;        // Port 0 for any.
   net::Address advertise;     // Port 0 for the one that it listens on.
   uint64_t memory_bytes = 0;  // 0 for most of the machine's.
   uint64_t disk_bytes = 0;    // 0 for most of what is free.
   uint32_t hang_limit_s = 120;
+  uint32_t notice_s = 25;   // How long it may hand over its work after SIGTERM.
   uint32_t lifetime_s = 0;  // The longest that a worker is expected to last, or 0 for the usual.
 };
 

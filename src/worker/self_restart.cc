@@ -103,7 +103,9 @@ HangWatch::Hang HangWatch::check() {
   const uint64_t calls = calls_;
   const bool is_stuck = std::exchange(checked_calls_, calls) == calls;
   stuck_s_ = is_stuck ? stuck_s_ + 1 : 0;
-  waited_s_ = is_stuck ? waited_s_ + (waits_for_machine() ? 1 : 0) : 0;
+  const bool waits = is_stuck && waits_for_machine();
+  waited_s_ = is_stuck ? waited_s_ + (waits ? 1 : 0) : 0;
+  stalled_s_ = waits ? stalled_s_ + 1 : 0;
   return {stuck_s_, inside_ && 2 * waited_s_ <= stuck_s_ ? std::optional(job_.load()) : std::nullopt};
 }
 

@@ -38,6 +38,8 @@ class HangWatch {
   };
   // What that other thread calls once a second.
   Hang check();
+  // For how many checks in a row it has been stuck and waiting for its machine. Thread-safe.
+  uint32_t stalled_s() const { return stalled_s_; }
 
  private:
   bool waits_for_machine() const;
@@ -49,6 +51,7 @@ class HangWatch {
   uint64_t checked_calls_ = 0;
   uint32_t stuck_s_ = 0;
   uint32_t waited_s_ = 0;  // Of those, for its machine.
+  std::atomic<uint32_t> stalled_s_ = 0;
   std::jthread watcher_;
 };
 

@@ -23,18 +23,17 @@ constexpr int64_t kGoodbyeMs = 20;
 }  // namespace
 
 Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
-               Events events)
+               uint32_t notice_s, Events events)
     : listing_(std::move(listing)),
       name_(std::move(name)),
       bookmark_file_(std::move(bookmark_file)),
+      notice_s_(notice_s),
       events_(std::move(events)),
       endpoint_(loop_.io(), for_fragments(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }) {
   for (const net::Address& address : listing_())
     coordinators_.push_back({.address = address, .heard_ms = -kDialGapMs});
-  signals_.async_wait([this](const boost::system::error_code& error, int) {
-    if (!error) say_goodbye();
-  });
+  await_signal();
   thread_ = std::jthread([this](const std::stop_token& stop) {
     tick();
     while (!stop.stop_requested()) loop_.turn(kUplinkTickMs);
@@ -42,6 +41,8 @@ Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, 
 }
 
 void Uplink::send(LinkId link, const FromWorker& message) {
+  if (const auto* report = std::get_if<Report>(&message))
+    loop_.post([this, has_work = !report->tasks.empty() || !report->logs.empty()] { has_work_ = has_work; });
   loop_.post([this, link, bytes = encode(message)] {
     spoken_link_ = link;
     spoken_ms_ = net::steady_ms();
@@ -49,10 +50,21 @@ void Uplink::send(LinkId link, const FromWorker& message) {
   });
 }
 
+void Uplink::await_signal() {
+  signals_.async_wait([this](const boost::system::error_code& error, int signal) {
+    if (error) return;
+    const bool is_heard =
+        spoken_link_ != 0 && std::ranges::count(coordinators_, spoken_link_, &Coordinator::link) > 0;
+    say_goodbye(signal == SIGTERM && !exit_ && has_work_ && is_heard);
+    await_signal();
+  });
+}
+
 // Nothing needs flushing.
-void Uplink::say_goodbye() {
+void Uplink::say_goodbye(bool hands_over) {
   send(spoken_link_, Goodbye{});
-  exit_.emplace(loop_.io(), kGoodbyeMs, [] { std::_Exit(0); });
+  const int64_t wait_ms = std::max(hands_over ? int64_t{notice_s_} * 1000 : 0, kGoodbyeMs);
+  exit_.emplace(loop_.io(), wait_ms, [] { std::_Exit(0); });
 }
 
 void Uplink::tick() {
@@ -72,7 +84,7 @@ void Uplink::tick() {
         endpoint_.send(coordinator.link, net::Bytes(text.begin(), text.end()));
     }
   }
-  if (now_ms - spoken_ms_ > kPulseMs) send(spoken_link_, Pulse{});
+  if (now_ms - spoken_ms_ > kPulseMs) send(spoken_link_, Pulse{events_.stalled_s()});
 }
 
 void Uplink::relist() {
@@ -110,6 +122,7 @@ void Uplink::keep(LinkId link, const Beat& beat) {
 
 // Each complaint is logged once, not at every retry.
 void Uplink::drop(Coordinator& coordinator, const std::string& why) {
+  if (exit_ && coordinator.link == spoken_link_) std::_Exit(0);
   if (coordinator.complaint != why)
     spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;

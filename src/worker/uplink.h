@@ -1,6 +1,7 @@
 // A worker's links to the coordinators. They have a thread of their own, so the worker stays audible while
 // its search is in a long step or a slow write. SIGTERM and SIGINT end the process from that thread, once it
-// has told the scheduler.
+// has told the scheduler. After a first SIGTERM, a worker that has work stays until the scheduler has moved
+// that and closes the link, or its notice is up.
 #pragma once
 
 #include <boost/asio/signal_set.hpp>
@@ -25,13 +26,14 @@ class Uplink final : private net::LinkHandler {
   struct Events {
     std::function<void(LinkId, ToWorker)> message;
     std::function<void(LinkId)> closed;
+    std::function<uint32_t()> stalled_s;  // As in Pulse.
   };
 
   using Listing = std::function<std::vector<net::Address>()>;
 
   // While a coordinator does not answer, `listing` is asked again, since it may have been replaced elsewhere.
   Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
-         Events events);
+         uint32_t notice_s, Events events);
   ~Uplink() override = default;
 
   // Thread-safe.
@@ -51,6 +53,8 @@ class Uplink final : private net::LinkHandler {
   void relist();
   void keep(LinkId link, const Beat& beat);
   void say_goodbye();
+  void await_signal();
+  void say_goodbye(bool hands_over);
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
   void on_open(net::LinkId link, const net::Identity& peer) override;
@@ -63,10 +67,12 @@ class Uplink final : private net::LinkHandler {
   std::string bookmark_ = bookmark_file_.text();
   std::string bar_list_ = bookmark_file_.bar_list();
   bool keeping_ = false;
+  const uint32_t notice_s_;
   const Events events_;
   std::vector<Coordinator> coordinators_;
   LinkId spoken_link_ = 0;
   int64_t spoken_ms_ = 0;
+  bool has_work_ = false;  // By its last report.
   int64_t ticked_ms_ = net::steady_ms();
   int64_t led_ms_ = ticked_ms_;  // When a scheduler was last heard.
   int64_t listed_ms_ = ticked_ms_;

@@ -68,7 +68,7 @@ void Worker::hear(LinkId link, const Beat& beat) {
   reported_us_ = host_.now_us();
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
                           std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                          config_.most_memory_bytes, config_.secret});
+                          config_.most_memory_bytes, config_.secret, config_.domain});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
@@ -158,6 +158,10 @@ void Worker::link_reset(WorkerId peer) {
   for (const auto& [job, task] : tasks_) task->link_reset(peer);
 }
 
+void Worker::unreached(WorkerId peer) {
+  if (link_ != 0) unreached_.insert(peer);
+}
+
 // A search that is refused memory must search its level again. So when jobs or children share too little, all
 // first move states to disk, and then one goes on alone, since the others will have its memory afterwards.
 bool Worker::search() {
@@ -236,11 +240,13 @@ void Worker::report_if_due() {
   Report now = report();
   const bool leads = std::ranges::any_of(now.tasks, &TaskReport::leader);
   const bool same = std::ranges::equal(now.tasks, reported_.tasks, std::not_fn(is_news));
-  if (same && now.orders_seen == reported_.orders_seen && now.disk_failing == reported_.disk_failing &&
-      now.sickness == reported_.sickness &&
+  if (same && unreached_.empty() && now.orders_seen == reported_.orders_seen &&
+      now.disk_failing == reported_.disk_failing && now.sickness == reported_.sickness &&
       checked_us_ < reported_us_ + (leads ? kLeaderBeatMs * 1000 : kReportUs)) {
     return;
   }
+  now.unreached.assign(unreached_.begin(), unreached_.end());
+  unreached_.clear();
   reported_ = now;
   reported_us_ = checked_us_;
   host_.send(link_, std::move(now));

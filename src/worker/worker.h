@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <stop_token>
 #include <string>
@@ -109,8 +110,9 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // These two are as in Hello.
+  uint64_t most_memory_bytes = 0;  // These three are as in Hello.
   std::string secret;
+  std::string domain;
 };
 
 class Task;
@@ -127,6 +129,8 @@ class Worker {
   // From the links to other workers.
   void receive(const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);
+  // A new link to it could not be made.
+  void unreached(WorkerId peer);
 
   // Works for a few milliseconds. Returns true if there is more to do at once. Otherwise call it after the
   // next input, and at least every 20 ms.
@@ -160,6 +164,8 @@ class Worker {
   std::map<JobId, std::unique_ptr<Task>> tasks_;
   std::map<JobId, Finished> results_;
   std::vector<JobId> logs_;  // Of the jobs that it runs, too.
+
+  std::set<WorkerId> unreached_;  // Since the last report.
 
   LinkId link_ = 0;  // To the scheduler; 0 if there is none.
   uint32_t token_ = 0;

@@ -3,9 +3,11 @@
 Both are functions of a Strike (nemesis.py). A harm calls strike.begin() just before it takes effect.
 """
 import contextlib
+import ctypes
 import dataclasses
 import functools
 import itertools
+import os
 import shutil
 import signal
 import time
@@ -14,7 +16,9 @@ from typing import Callable
 from . import damage
 from .gauges import overflow_files
 from .history import now
-from .testbed import Node, kill, send, wait_until
+from .testbed import RACKS, Node, kill, send, wait_until
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 
 
 def a_member(strike):
@@ -52,6 +56,11 @@ a_worker_with_a_child = functools.partial(a_worker_that, Node.children)
 
 def all_workers(strike):
     return strike.testbed.workers
+
+
+def a_rack(strike):
+    workers = strike.testbed.workers
+    return workers[workers.index(*a_member(strike)) % RACKS::RACKS]
 
 
 def a_coordinator(strike):
@@ -148,6 +157,40 @@ def restart_in_turn(strike):
         kill([node], signal.SIGTERM)
         strike.hold(1, 2)
         node.start()
+
+
+def lose_power(strike):
+    """They fall silent with their links open, and come back without the ends of their files, or with none."""
+    strike.begin()
+    send(pids_of(strike.nodes), signal.SIGSTOP)
+    strike.hold(1, 4, 15)
+    kill(strike.nodes)
+    spoil = strike.dice.choice((damage.truncate, damage.empty))
+    for node in strike.nodes:
+        strike.note(node, spoil(node.data, strike.dice))
+    start(strike)
+
+
+def replace_again_and_again(strike):
+    """As spot machines are, with or without notice. Only the last has a name that was there before."""
+    [node] = strike.nodes
+    alias = f"spot-{strike.number}"
+    strike.begin(alias=alias)
+    for name in [alias, node.name] * strike.dice.randint(1, 2):
+        kill([node], strike.dice.choice((signal.SIGTERM, signal.SIGKILL)))
+        damage.empty(node.data, strike.dice)
+        node.start(name=name)
+        strike.hold(3)
+
+
+def stall(strike):
+    """Holds the searching thread alone, which is what a stalled disk does to a worker."""
+    pid, libc = strike.nodes[0].process.pid, ctypes.CDLL(None)
+    strike.begin()
+    if all(libc.ptrace(request, pid, None, None) == 0 for request in (PTRACE_SEIZE, PTRACE_INTERRUPT)):
+        os.waitpid(pid, 0)
+        strike.hold(4, 15)
+        libc.ptrace(PTRACE_DETACH, pid, None, None)
 
 
 def kill_children(strike):
@@ -408,5 +451,8 @@ KINDS = [
     Kind("isolate: several nodes", some_nodes, isolate, needs_isolation=True),
     Kind("lose answers: coordinator", a_coordinator, lose_answers, needs_isolation=True),
     Kind("fleet: crash loop", a_member, crash_again_and_again),
+    Kind("fleet: a rack loses power", a_rack, lose_power),
+    Kind("fleet: spot replacement", a_member, replace_again_and_again),
+    Kind("fleet: stalled worker", a_member, stall),
     Kind("fleet: rolling restart", all_workers, restart_in_turn),
 ]

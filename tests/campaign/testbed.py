@@ -18,6 +18,7 @@ from .variants import build_version
 ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledger|differ from the ledger|"
                     "not expanded in full|was not planned|does not hold states|not what its manifest lists|"
                     "has no predecessor|has no step to the trace|a request failed")
+RACKS = 3
 
 
 def wait_until(condition, timeout_s):
@@ -120,6 +121,8 @@ class Testbed:
                               "--listen", node.host]
         for node in self.workers[::2]:  # With the default, short jobs have few checkpoints to damage.
             node.arguments += ["--lifetime", 1]
+        for number, node in enumerate(self.workers):  # The notice is within the time for SIGTERM to act.
+            node.arguments += ["--domain", f"rack-{number % RACKS}", "--notice", 1]
         self.other_build = self.make_other_build()
 
     def make_other_build(self):

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 from local_cluster import RINGCHECK, eventually, is_alive
-from worker_support import await_line, finish, start_job, start_worker
+from worker_support import await_line, finish, start_job, start_worker, workers
 
 PORT = 25450
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
@@ -27,6 +27,20 @@ def test_a_hung_worker_starts_afresh_and_its_job_goes_on(start_cluster, tmp_path
     await_line(worker, "this worker hung, and starts afresh")
     assert finish(alone, job)["recoveries"] >= 1
     assert is_alive(worker.pid)
+
+
+def test_a_job_leaves_its_only_worker_once_that_has_stalled(cluster):
+    """To the worker, a thread that is held looks like one that waits for its disk."""
+    job, [name] = start_job(cluster, 1)
+    pid = cluster.nodes()[name]["pid"]
+    assert freeze_thread(pid)
+    try:
+        eventually(lambda: workers(cluster)[name]["reason"] == "its disk does not answer")
+        assert finish(cluster, job)["recoveries"] == 1
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(pid, WAIT_FOR_THREADS)[1]):
+            pass
 
 
 def thread_names(pid):

@@ -115,6 +115,11 @@ void ModelFleet::stop(size_t node) {
   kill(node);
 }
 
+void ModelFleet::give_notice(size_t node) {
+  nodes[node].stopping = true;
+  scheduler->receive(nodes[node].link, Goodbye{});
+}
+
 void ModelFleet::restart(size_t node) {
   kill(node);
   nodes[node].alive = true;
@@ -172,7 +177,10 @@ void ModelFleet::step() {
   }
   for (const auto& [id, leader] : leaders) advance(id, *leader.first, leader.second);
   if (!scheduler) return;
-  for (size_t i = 0; i < nodes.size(); ++i) speak(i);
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (nodes[i].link == 0 && std::exchange(nodes[i].stopping, false)) kill(i);
+    speak(i);
+  }
   timed([&] { scheduler->tick(); });
 }
 
@@ -372,6 +380,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   status.width = static_cast<uint64_t>(width_of(search));
   status.group_memory_bytes = static_cast<uint64_t>(16 * live_states(search));
   status.redo_s = search.unsaved_s;
+  status.is_long = search.job.is_long;
   status.level_work_s = width_of(search) / search.job.states_per_second;
   if (search.job.ring) {  // The guess is low while the ring fills, and for long if its levels keep growing.
     status.ahead_s = (search.job.states - search.states) / search.job.states_per_second *
@@ -449,7 +458,7 @@ void ModelFleet::speak(size_t index) {
     scheduler->receive(node.link,
                        Hello{node.id, name_of(index), name_of(index) + ":1", scaled(uint64_t{3} << 30),
                              scaled(disk_bytes), std::exchange(node.crashed_in, {}), report_of(index), true,
-                             static_cast<uint64_t>(node.most_size * (3U << 30))});
+                             static_cast<uint64_t>(node.most_size * (3U << 30)), "", node.domain});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

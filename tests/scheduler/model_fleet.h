@@ -26,6 +26,7 @@ struct ModelJob {
   bool deadlocked = false;           // Its members all wait, until they are started afresh.
   bool lopsided = false;             // The same, for want of room.
   bool unsavable = false;            // Its checkpoints do not fit on its disks.
+  bool is_long = false;              // As in MemberStatus.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
 };
 
@@ -47,6 +48,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool audible = true;  // To the scheduler, both ways.
     bool disk_failing = false;
     bool paused = false;
+    bool stopping = false;
+    std::string domain;  // It counts from the next start.
     double speed = 1;
     double size = 1;       // Times the usual memory and disk. It counts from the next start.
     double most_size = 0;  // If it has no fixed limit: its size on a machine that it has to itself.
@@ -90,7 +93,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   bool finish(double limit_s);
 
   void add_node(double size = 1);
-  void stop(size_t node);  // As SIGTERM does.
+  void stop(size_t node);         // As SIGINT does.
+  void give_notice(size_t node);  // As SIGTERM does: it ends when its link closes.
   void kill(size_t node);
   void restart(size_t node);  // With its logs.
   void reset_link(size_t node);

@@ -16,6 +16,9 @@ std::span<const Storm::Fault> Storm::all_faults() {
       {"fault: a machine loses power", 3, &Storm::cut_power},
       {"fault: the cluster loses power", 2, &Storm::cut_all_power},
       {"fault: a machine is destroyed", 2, &Storm::destroy},
+      {"fault: a rack loses power", 2, &Storm::cut_rack_power},
+      {"fault: a spot machine is replaced", 4, &Storm::reclaim},
+      {"fault: a disk stalls", 2, &Storm::stall_disk},
       {"fault: a disk comes back empty", 2, &Storm::empty_disk},
       {"fault: a disk comes back old", 2, &Storm::old_disk},
       {"fault: a disk comes back damaged", 3, &Storm::damaged_disk},
@@ -118,6 +121,31 @@ void Storm::destroy(const Target& target) {
   take_down(target.machine, dice_.chance(50), duration_us());
   target.machine.disk.wipe();
 }
+
+// Its disks may go with it.
+void Storm::cut_rack_power(const Target& target) {
+  const uint32_t racks = cluster_.scenario.racks;
+  const bool wipes = dice_.chance(50);
+  const int dark_us = duration_us();
+  for (Machine& machine : cluster_.machines) {
+    if (machine.node % racks != target.machine.node % racks) continue;
+    take_down(machine, true, dark_us);
+    if (wipes) machine.disk.wipe();
+  }
+}
+
+// With or without notice. Another comes under a new name, with an empty disk.
+void Storm::reclaim(const Target& target) {
+  const bool warned = dice_.chance(70);
+  if (warned) target.machine.give_notice();
+  world_.after(warned ? spread(dice_, 100 * kMs, 25 * kSecond) : 0, [this, target] {
+    Machine& machine = target.machine;
+    empty_disk(target);
+    machine.name = fmt::format("{}-{}", machine.node, ++machine.folders);
+  });
+}
+
+void Storm::stall_disk(const Target& target) { target.machine.stall(uint64_t{2} * duration_us()); }
 
 void Storm::empty_disk(const Target& target) {
   crash(target);

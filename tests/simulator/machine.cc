@@ -29,7 +29,9 @@ void Machine::boot(std::vector<JobId> crashed_in) {
   world_.log("worker {} starts", node);
   fleet::WorkerConfig config = cluster_.scenario.worker;
   config.id = id_ = uint64_t{node + 1} << 32 | world_.dice.between(0, 1 << 30);
-  config.name = config.address = name;
+  config.name = name;
+  config.address = std::to_string(node);
+  config.domain = std::to_string(node % cluster_.scenario.racks);
   config.memory_bytes = config.memory_bytes * cluster_.scenario.memory_percent[node] / 100;
   config.secret = secret();
   identity_ = identity();
@@ -41,7 +43,8 @@ void Machine::boot(std::vector<JobId> crashed_in) {
 
 void Machine::stop(bool silently) {
   thread_.kill();
-  frozen_until_us_ = 0;
+  frozen_until_us_ = stalled_until_us_ = 0;
+  handing_over_ = false;
   worker_.reset();
   for (const auto& [token, uplink] : std::exchange(uplinks_, {}))
     uplink.connection->close(Connection::kWorker, silently);
@@ -50,6 +53,18 @@ void Machine::stop(bool silently) {
 void Machine::stop_in_order() {
   send(spoken_link_, fleet::Goodbye{});
   stop(false);
+}
+
+void Machine::give_notice() {
+  handing_over_ = up();
+  send(spoken_link_, fleet::Goodbye{});
+}
+
+void Machine::stall(uint64_t time_us) {
+  if (!up()) return;
+  pause(time_us, true);
+  stalled_us_ = world_.now_us();
+  stalled_until_us_ = stalled_us_ + time_us;
 }
 
 void Machine::cut_power() {
@@ -104,10 +119,17 @@ void Machine::tick_uplinks() {
       hear(token, uplink.connection->id, std::nullopt);
     }
   }
+  const auto is_spoken_on = [&](const auto& entry) { return entry.second.connection->id == spoken_link_; };
+  if (handing_over_ && std::ranges::none_of(uplinks_, is_spoken_on)) {
+    if (worker_->idle()) world_.count("workers that handed over their work");
+    return stop(false);
+  }
   for (Coordinator& coordinator : cluster_.coordinators) {
     if (coordinator.leads() && !uplinks_.contains(coordinator.token)) dial(coordinator);
   }
-  if (now_us > spoken_us_ + kPulseUs) send(spoken_link_, fleet::Pulse{});
+  const auto stalled_s =
+      static_cast<uint32_t>(now_us < stalled_until_us_ ? (now_us - stalled_us_) / kSecond : 0);
+  if (now_us > spoken_us_ + kPulseUs) send(spoken_link_, fleet::Pulse{stalled_s});
 }
 
 void Machine::dial(Coordinator& coordinator) {
@@ -155,7 +177,8 @@ void Machine::send(const fleet::Peer& peer, const fleet::Envelope& envelope, Mes
   cluster_.names.see_sharing(envelope.job, envelope.from, identity_);
   Machine& to = cluster_.machines[node_of(peer)];
   cluster_.network.carry(node, to.node, std::move(message),
-                         [&to, id = peer.worker, envelope](const Message& arrived) {
+                         [this, &to, id = peer.worker, envelope](const Message& arrived) {
+                           if (to.id_ != id || !to.up()) give([this, id] { worker_->unreached(id); });
                            if (to.id_ == id)
                              to.give([&to, envelope, arrived] { to.worker_->receive(envelope, arrived); });
                          });

@@ -33,8 +33,12 @@ class Machine final : fleet::WorkerHost {
   void boot(std::vector<JobId> crashed_in = {});
   // The process dies, and the kernel closes its connections.
   void crash() { stop(false); }
-  // As on SIGTERM.
+  // As on SIGINT.
   void stop_in_order();
+  // As on SIGTERM: it ends when the scheduler closes its link.
+  void give_notice();
+  // The search waits for its disk.
+  void stall(uint64_t time_us);
   void cut_power();
   // Stops the whole process or, if `search_only`, all but the thread that talks to the coordinators.
   void pause(uint64_t time_us, bool search_only);
@@ -44,7 +48,7 @@ class Machine final : fleet::WorkerHost {
   void tick_uplinks();
 
   const Node node;
-  const std::string name;
+  std::string name;  // Change it only while the worker is down.
   Disk disk;
   MemoryScratch overflow;
   uint32_t slowness = 1;
@@ -87,6 +91,9 @@ class Machine final : fleet::WorkerHost {
   uint64_t clock_us_ = 0;  // Runs ahead of the world's while it works.
   uint64_t wake_us_ = 0;
   uint64_t frozen_until_us_ = 0;
+  uint64_t stalled_us_ = 0;
+  uint64_t stalled_until_us_ = 0;
+  bool handing_over_ = false;
   std::map<uint32_t, Uplink> uplinks_;  // By the coordinator's token.
   WorkerIdentity identity_;
   fleet::LinkId spoken_link_ = 0;

@@ -117,6 +117,8 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   draw_jobs(scenario, seed % 5 == 4 ? Shelf::kDefault : Shelf::kUsual, dice);
   draw_room(scenario, dice);
   draw_storm(scenario, dice);
+  scenario.racks = dice.one_of({1U, 2U, 3U, scenario.workers});
+  if (dice.chance(50)) scenario.worker.tuning.most_lost_us = spread(dice, 16, 512) * scenario.step_us;
   return scenario;
 }
 

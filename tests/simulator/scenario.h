@@ -41,6 +41,7 @@ enum class Memory : uint8_t {
 
 struct Scenario {
   uint32_t workers = 0;
+  uint32_t racks = 1;               // The machines are dealt out to them in turn.
   fleet::WorkerConfig worker;       // All but its names.
   std::vector<int> memory_percent;  // Of `worker`, for each machine. None has less.
   fleet::SchedulerOptions scheduler;

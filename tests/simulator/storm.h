@@ -49,6 +49,9 @@ class Storm {
   void cut_power(const Target& target);
   void cut_all_power(const Target& target);
   void destroy(const Target& target);
+  void cut_rack_power(const Target& target);
+  void reclaim(const Target& target);
+  void stall_disk(const Target& target);
   void empty_disk(const Target& target);
   void old_disk(const Target& target);
   void damaged_disk(const Target& target);

@@ -59,6 +59,8 @@ ExitStatus serve_as_worker(const WorkerFlags& flags) {
       options.name.find_first_of("/ ") != std::string::npos) {
     throw InputError("--name takes up to 100 printable characters, with no space or slash");
   }
+  if (options.domain.size() > 100 || printable(options.domain) != options.domain)
+    throw InputError("--domain takes up to 100 printable characters");
   const ClusterFile cluster = read_cluster_file(flags.cluster);
   options.list_coordinators = [path = flags.cluster] { return worker_ports(read_cluster_file(path)); };
   options.tls_to_workers = net::tls_among_workers(cluster);
@@ -80,6 +82,9 @@ Action define_worker(CLI::App& app) {
       ->type_name("DIR")
       ->required();
   app.add_option("--name", options.name, "Unique in the cluster (default: its advertised address)");
+  app.add_option("--domain", options.domain,
+                 "Its rack or zone, whose workers may all be lost at once (default: its advertised host)")
+      ->type_name("NAME");
   app.add_option("--listen", options.listen.host,
                  "Where to listen for other workers (default: 127.0.0.1, if the coordinators are there too)")
       ->type_name("HOST");
@@ -95,12 +100,16 @@ Action define_worker(CLI::App& app) {
                  "The most disk, for logs and overflow (default: 90% of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))
       ->type_name("SIZE");
-  // Gains checkpoints before the first loss, so that it does not send a job back to its start. Off, since a
-  // calm night then pays for them. Turn it on for machines that can be taken away. journal/checkpoints-by-
-  // risk.md has the times.
+  // Gains checkpoints before the first loss, so that it does not send a short job back to its start. Off,
+  // since a calm night then pays for them. Turn it on for machines that can be taken away.
+  // journal/checkpoints-by- risk.md has the times.
   app.add_option("--lifetime", options.lifetime_s, "Take checkpoints as if workers last at most this long")
       ->type_name("SECONDS")
       ->check(CLI::Range(1, 100'000'000));
+  app.add_option("--notice", options.notice_s, "After SIGTERM, hand over its work for at most this long")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0, 86'400))
+      ->capture_default_str();
   app.add_option("--hang-limit", options.hang_limit_s, "Start afresh if one step of a search takes this long")
       ->type_name("SECONDS")
       ->check(CLI::Range(2, 86'400))

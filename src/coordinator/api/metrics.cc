@@ -51,6 +51,8 @@ void add_fleet_metrics(MetricsPage& page, const json& fleet) {
     return total;
   };
   page.add("workers", "Registered workers.", "state", by_state);
+  page.add("workers_wanted", "Workers that the unfinished jobs could keep busy.",
+           fleet.value("workers_wanted", uint64_t{0}));
   page.add("states_per_second", "New states a second, over all workers.", sum("states_per_s"));
   page.add("worker_memory_bytes", "Memory that searches use.", sum("memory_bytes"));
   page.add("worker_memory_limit_bytes", "Memory that searches may use.", sum("memory_limit_bytes"));

@@ -1,0 +1,36 @@
+"""Workers that are taken away."""
+import os
+import signal
+
+from local_cluster import RINGCHECK, eventually, is_alive
+from worker_support import finish, start_job, start_worker, workers
+
+PORT = 25700
+
+
+def test_a_lone_worker_hands_over_its_job_on_sigterm_and_is_forgotten_once_replaced(cluster, tmp_path):
+    job, [name] = start_job(cluster, 1)
+    assert b"\nringcheck_workers_wanted 1\n" in cluster.exchange(0, "/metrics")[1]
+    cluster.signal(name, signal.SIGTERM)
+    assert finish(cluster, job)["recoveries"] == 0
+    eventually(lambda: not is_alive(cluster.nodes()[name]["pid"]))
+    newcomer = start_worker(cluster, RINGCHECK, "--dir", tmp_path, "--name", "new", "--memory", "1G",
+                            "--disk", "1000T", "--domain", "rack-2")
+    eventually(lambda: "new" in (listed := workers(cluster)) and name not in listed)
+    newcomer.terminate()
+    assert newcomer.wait(10) == 0
+
+
+def test_a_worker_that_cannot_hand_over_stops_when_its_notice_is_up(start_cluster, tmp_path):
+    pair = start_cluster(1, "--worker-memory", "1G", port_offset=40)
+    worker = start_worker(pair, RINGCHECK, "--dir", tmp_path, "--memory", "1G", "--notice", "1")
+    start_job(pair, 2)
+    other = pair.nodes()["worker-0"]["pid"]
+    os.kill(other, signal.SIGSTOP)
+    worker.terminate()
+    assert worker.wait(7) == 0  # The scheduler would give up on the other after 8 s at the soonest.
+
+
+def test_a_domain_is_printable(cluster, tmp_path):
+    done = cluster.run("worker", "--dir", tmp_path, "--domain", "a\nb")
+    assert done.returncode == 2 and "--domain" in done.stderr
