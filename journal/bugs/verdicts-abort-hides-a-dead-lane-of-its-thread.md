@@ -25,6 +25,6 @@ A process with a `progress`, or a service with all of several goals, now needs i
 
 **The exception was too wide and too narrow.** Found by a tester (a model), with 17 loops. An optional probe gave a false `safe` if it used the dead lane's own queue pair, or one that the live arm merely tested.
 A lane that began with `if (failed(q)) { abort; }` was `stuck`. Now only posts, polls and receives make a `progress` need a queue pair. And an `OK` must lead to that `progress` within the arm, or be noted, or answer a request of that work.
-`failed` counts in the first case. The test is `progress-is-not-rescued-by-a-probe.ring`. [The values of its variables now decide](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md).
+`failed` counts in the first case. The test is `progress-is-not-rescued-by-a-probe.ring`. [Fairness now decides](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md).
 
 **Tests.** `progress-of-one-lane-puts-an-abort-off` and `progress-or-abort-ends-each-attempt` in `tests/litmus`, the event loops of `scripts/compare --excuses`, and four planted bugs.

@@ -292,6 +292,8 @@ struct Instruction {
   std::vector<uint32_t> own_streams;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
+  // Set, and unique in its thread but for copies, if this post, poll or `failed` is bound for a `progress`.
+  uint32_t attempt = kNone;
   bool is_fair = false;  // A kProgress whose goal must recur in every fair run.
   bool reuses = false;   // A post on an end that its thread may have closed. See passes/excuses.cc.
   bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
@@ -351,6 +353,17 @@ struct ProgressGoal {
   uint32_t point = 0;    // Reached by each of the statements, and by the end of each of the threads.
   bool is_fair = false;  // It must also recur in every fair run.
   Location where;        // Of its first statement, if it is fair.
+};
+
+// A run that puts off an `abort` with goals must do each chore of that thread again and again, for as long as
+// it is within reach. A chore is one attempt on one end, or to poll an end. A completion that only a new post
+// would bring is not due.
+struct Chore {
+  uint32_t thread = 0;
+  EndId end = 0;
+  uint32_t attempt = kNone;  // As in Instruction; kNone for the polls.
+  uint32_t done = 0;         // The point that doing it reaches,
+  uint32_t posted = 0;       // and for the polls, the point of a post.
 };
 
 // An `invariant`, a `final`, or a `cover "name": E;`.
@@ -465,6 +478,7 @@ struct Program {
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
+  std::vector<Chore> chores;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -603,6 +617,29 @@ inline bool is_among(uint32_t goal, const std::vector<uint32_t>& goals) {
 // Whether there are such goals, and to serve any of them is to serve that one.
 inline bool stands_for(uint32_t goal, const std::vector<uint32_t>& goals) {
   return is_among(goal, goals) && (goal == kAnyGoal || goals.size() == 1);
+}
+
+// A step has done one of Program::chores, or has posted on the end of one.
+struct ChoreMark {
+  uint32_t chore = 0;
+  bool is_done = false;
+  bool operator==(const ChoreMark&) const = default;
+};
+
+// Those of the thread's step on that end.
+inline std::vector<ChoreMark> chore_marks(const Program& program, uint32_t thread, const Instruction& at,
+                                          EndId end) {
+  std::vector<ChoreMark> marks;
+  for (uint32_t id = 0; id < program.chores.size(); ++id) {
+    const Chore& chore = program.chores[id];
+    if (chore.end != end) continue;
+    if (chore.attempt != kNone) {
+      if (chore.thread == thread && chore.attempt == at.attempt) marks.push_back({id, true});
+    } else if (at.code == Code::kPost || at.code == Code::kPoll) {
+      marks.push_back({id, at.code == Code::kPoll});
+    }
+  }
+  return marks;
 }
 
 // The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone

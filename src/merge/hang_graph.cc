@@ -4,6 +4,7 @@
 #include <boost/graph/adjacency_list.hpp>
 #include <boost/graph/strong_components.hpp>
 #include <set>
+#include <utility>
 
 namespace ringcheck {
 namespace {
@@ -17,16 +18,21 @@ bool ignores_eager_steps(const Instruction& at) {
 
 using Links = std::vector<std::pair<uint32_t, uint32_t>>;
 
-// By state: it is in `work`, or the links, which are sorted, lead to it from there.
+// By state: it is in `work`, or the links lead to it from there.
 std::vector<bool> reached_from(std::vector<uint32_t> work, const Links& links, uint32_t states) {
+  std::vector<uint32_t> last_link(states, kNone);
+  std::vector<uint32_t> link_before(links.size());  // From the same state.
+  for (uint32_t link = 0; link < links.size(); ++link) {
+    link_before[link] = std::exchange(last_link[links[link].first], link);
+  }
   std::vector<bool> reached(states);
   while (!work.empty()) {
     const uint32_t state = work.back();
     work.pop_back();
     if (!reached[state]) {
       reached[state] = true;
-      for (const auto& link : std::ranges::equal_range(links, state, {}, &Links::value_type::first)) {
-        work.push_back(link.second);
+      for (uint32_t link = last_link[state]; link != kNone; link = link_before[link]) {
+        work.push_back(links[link].second);
       }
     }
   }
@@ -36,9 +42,12 @@ std::vector<bool> reached_from(std::vector<uint32_t> work, const Links& links, u
 }  // namespace
 
 // The millions of values of an `any` often all lead to one state.
-void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed,
-                         std::span<const uint32_t> goals_served) {
-  const Arc step{from, to, deed};
+void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served,
+                         std::span<const ChoreMark> marks) {
+  const auto known =
+      std::ranges::find_if(mark_lists_, [&](const auto& list) { return std::ranges::equal(list, marks); });
+  const Arc step{from, to, deed, static_cast<uint32_t>(known - mark_lists_.begin())};
+  if (known == mark_lists_.end()) mark_lists_.emplace_back(marks.begin(), marks.end());
   if (steps_.empty() || steps_.back() != step) {
     steps_.push_back(step);
   }
@@ -50,7 +59,7 @@ void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed,
 
 void HangGraph::add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals) {
   cuts_.emplace_back(from, thread);
-  if (!own_goals.empty()) states_giving_up_[own_goals].push_back(from);
+  if (!own_goals.empty()) states_giving_up_[{thread, own_goals}].push_back(from);
 }
 
 // By state: the thread can move there, if need be after steps of its own that only try guards.
@@ -67,7 +76,6 @@ std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
       work.push_back(state);
     }
   }
-  std::ranges::sort(tries);
   return reached_from(std::move(work), tries, states);
 }
 
@@ -90,17 +98,51 @@ void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_
   }
 }
 
-void HangGraph::drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const {
+void HangGraph::drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_of,
+                              std::vector<bool>& sets) const {
+  std::vector<bool> shuns = sets;
+  for (const Arc& step : steps_) {
+    if (set_of[step.from] == set_of[step.to] &&
+        std::ranges::count(mark_lists_[step.marks], ChoreMark{chore, true}) != 0)
+      shuns[set_of[step.from]] = false;
+  }
+  if (std::ranges::count(shuns, true) == 0) return;
+  std::vector<uint32_t> work;
+  Links back;
+  for (const Arc& step : steps_) {
+    if (step.deed.lingers || step.deed.loads_old) continue;
+    const std::vector<ChoreMark>& marks = mark_lists_[step.marks];
+    if (const auto first = std::ranges::find(marks, chore, &ChoreMark::chore); first == marks.end()) {
+      back.emplace_back(step.to, step.from);
+    } else if (first->is_done) {
+      work.push_back(step.from);
+    }
+  }
+  const std::vector<bool> is_due = reached_from(std::move(work), back, set_of.size());
+  for (uint32_t state = 0; state < set_of.size(); ++state) {
+    if (!is_due[state]) shuns[set_of[state]] = false;
+  }
+  for (uint32_t set = 0; set < sets.size(); ++set) {
+    sets[set] = sets[set] && !shuns[set];
+  }
+}
+
+void HangGraph::drop_giving_up(const Program& program, const std::vector<uint32_t>& set_of,
+                               std::vector<bool>& sets) const {
   if (states_giving_up_.empty()) return;
   Links back;
   for (const Arc& step : steps_) {
     if (!step.deed.lingers && !step.deed.loads_old) back.emplace_back(step.to, step.from);
   }
-  std::ranges::sort(back);
-  for (const auto& [goals, states] : states_giving_up_) {
+  for (const auto& [abort, states] : states_giving_up_) {
+    const auto& [thread, goals] = abort;
     std::vector<bool> puts_off(sets.size());
     for (const auto& [step, goal] : servings_) {
-      if (set_of[step.from] == set_of[step.to] && is_among(goal, goals)) puts_off[set_of[step.from]] = true;
+      const uint32_t set = set_of[step.from];
+      if (sets[set] && set == set_of[step.to] && is_among(goal, goals)) puts_off[set] = true;
+    }
+    for (uint32_t chore = 0; chore < program.chores.size(); ++chore) {
+      if (program.chores[chore].thread == thread) drop_shunning(chore, set_of, puts_off);
     }
     const std::vector<bool> can_give_up = reached_from(states, back, set_of.size());
     for (uint32_t state = 0; state < set_of.size(); ++state) {
@@ -112,7 +154,8 @@ void HangGraph::drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<
   }
 }
 
-std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const {
+std::vector<bool> HangGraph::fair_sets(const Program& program, const std::vector<uint32_t>& set_of,
+                                       uint32_t sets) const {
   std::vector<bool> is_quiet(set_of.size(), true);
   std::set<uint32_t> threads;
   for (const Arc& step : steps_) {
@@ -132,7 +175,7 @@ std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint
   for (const uint32_t thread : threads) {
     drop_starving(thread, set_of, is_quiet, fair);
   }
-  drop_giving_up(set_of, fair);
+  drop_giving_up(program, set_of, fair);
   return fair;
 }
 
@@ -159,7 +202,7 @@ bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const
       drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
     }
   }
-  drop_giving_up(set_of, is_endless);
+  drop_giving_up(program, set_of, is_endless);
   return std::ranges::count(is_endless, true) != 0;
 }
 
@@ -176,7 +219,7 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) 
   }
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
-  const std::vector<bool> is_hang = fair_sets(set_of, sets);
+  const std::vector<bool> is_hang = fair_sets(program, set_of, sets);
 
   Links links;
   for (const Arc& step : steps_) {

@@ -9,7 +9,8 @@
 // such ends, any set that no step leaves is a hang.
 //
 // An `abort` that has goals of its own is put off only while they are served. So if a hang can reach one, it
-// also has a step that serves one of those goals. That too stays true as a set grows.
+// also has a step that serves one of those goals. And for each Chore of that thread, it has a step that does
+// it, or a state where it is not due. That too stays true as a set grows.
 //
 // A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
 // for loading old values.
@@ -41,7 +42,8 @@ class HangGraph {
     bool operator==(const Deed&) const = default;
   };
 
-  void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served);
+  void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served,
+                std::span<const ChoreMark> marks);
   // The thread's step ends the run. An `abort` has its Instruction::own_goals.
   void add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals);
   bool has_cuts() const { return !cuts_.empty(); }
@@ -62,6 +64,7 @@ class HangGraph {
     uint32_t from = 0;
     uint32_t to = 0;
     Deed deed;
+    uint32_t marks = 0;  // One of `mark_lists_`.
     bool operator==(const Arc&) const = default;
   };
 
@@ -77,14 +80,20 @@ class HangGraph {
   // Takes out of `sets` those in which the thread never moves, though it can in each state that `counts`.
   void drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of, const std::vector<bool>& counts,
                      std::vector<bool>& sets) const;
-  // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them.
-  void drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
-  std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
+  // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them or shun a chore.
+  void drop_giving_up(const Program& program, const std::vector<uint32_t>& set_of,
+                      std::vector<bool>& sets) const;
+  // Takes out of `sets` those that never do the chore, though it is due in each state.
+  void drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
+  std::vector<bool> fair_sets(const Program& program, const std::vector<uint32_t>& set_of,
+                              uint32_t sets) const;
 
   std::vector<Arc> steps_;
   std::vector<std::pair<uint32_t, uint32_t>> cuts_;
   std::vector<Serving> servings_;
-  std::map<std::vector<uint32_t>, std::vector<uint32_t>> states_giving_up_;  // By the goals of the `abort`.
+  std::vector<std::vector<ChoreMark>> mark_lists_{1};  // Each once. The code allows only a few.
+  // By the thread and the goals of the `abort`.
+  std::map<std::pair<uint32_t, std::vector<uint32_t>>, std::vector<uint32_t>> states_giving_up_;
 };
 
 }  // namespace ringcheck

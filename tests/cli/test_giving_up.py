@@ -155,6 +155,7 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
     ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error on standby came from the protocol"]),
     ("abort-on-what-another-thread-saw", ["BROKEN=true", "NAMES=true"], ["neighbour aborts", "on standby"]),
     ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
+    ("progress-of-a-lane-that-another-thread-drops", ["ARM=RETRIES"], ["While both has", "`abort for NAME;`"]),
     ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
     ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
 def test_a_message_names_who_is_to_blame(file, defines, words):

@@ -37,6 +37,9 @@ TEST(Errors, SayWhatNamesAGoal) {
   EXPECT_THAT(refusal("service s on h { progress(); }"), HasSubstr("the name of one goal"));
   EXPECT_THAT(refusal("service s on h { progress(1); }"), HasSubstr("the name of one goal"));
   EXPECT_THAT(refusal("service s[i in 2] on h { progress(i); }"), HasSubstr("`progress(ring[i]);`"));
+  EXPECT_THAT(refusal("service s on h { progress(a); abort for 1; }"), HasSubstr("`abort for ring;`"));
+  EXPECT_THAT(refusal("service s on h { progress(a); abort for b; }"), HasSubstr("has `progress(b);`"));
+  EXPECT_EQ(refusal("service s on h { progress(a); if (false) { abort for b; } }"), "accepted");
   EXPECT_NE(refusal("service s on h { var n: 0..1; progress(lane[n]); }"), "accepted");
   EXPECT_EQ(refusal("fn progress(n: 0..1) { } process p on h { progress(1); }"), "accepted");
 }

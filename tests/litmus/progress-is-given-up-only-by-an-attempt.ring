@@ -1,11 +1,12 @@
-// Beside a live lane, an abort behind a failed poll counts if an OK would have let the other lane go on, and the
-// poll cannot fail for ever. The values of the thread's variables decide both, so the same code can go either way.
+// Beside a live lane, a fair run goes on with the other lane's attempts, so a count of errors comes to its limit.
+// It need never probe, even if that would bring the lane back. So a probe's abort must say what it gives up.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
-// expect with LIMIT=2: safe
-// expect with LIMIT=2 fabric.cpu=arm: safe
+// expect with LIMIT=2: violation stuck
+// expect with LIMIT=2 SAYS=true: safe
+// expect with LIMIT=2 SAYS=true fabric.cpu=arm: safe
 // expect with ARM=POLLS_LATER: violation stuck
-// expect with ARM=POLLS_LATER LIMIT=2: safe
+// expect with ARM=POLLS_LATER LIMIT=2 SAYS=true: safe
 // expect with ARM=POLLS_LATER SHARES=true: violation stuck
 // expect with ARM=STORES: violation stuck
 // expect with ARM=COUNTS_ERRORS: violation stuck
@@ -17,6 +18,7 @@ param ARM: Arm = PROBES;
 param LIMIT = 3;  // The count never comes to 3.
 param FORGETS = false;
 param SHARES = false;
+param SAYS = false;
 
 fabric { link_failures = 1; }
 host tx { mem seen: bool; }
@@ -38,7 +40,7 @@ service both on tx {
       }
       when (ARM == PROBES || probing) {
         if (ARM == PROBES) { flush(weak); }
-        if (poll(weak) != OK) { abort; }
+        if (poll(weak) != OK) { if (SAYS) { abort for second; } abort; }
         probing = false;
         n = (n + 1) % 3;
         if (n == LIMIT) { dead[1] = false; }

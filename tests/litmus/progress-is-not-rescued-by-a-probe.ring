@@ -1,6 +1,6 @@
 // A thread has two lanes, and drops one for good once it fails. An arm that it need never take probes a queue pair
-// and aborts. That is no way out, even if the lane or the live arm names the same queue pair. A retry that would
-// bring the lane back is one, and so is a look at `failed` on the lane's own way to its `progress`.
+// and aborts. That is no way out, even if the lane or the live arm names the same queue pair. A retry that says
+// that it gives up the lane is one, and so is a look at `failed` on the lane's own way to its `progress`.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with ARM=PROBES_ANOTHER: violation stuck
@@ -32,7 +32,7 @@ service both on tx {
       when (ARM == PROBES) { flush(weak); if (poll(weak) != OK) { abort; } }
       when (ARM == PROBES_ANOTHER) { flush(control); if (poll(control) != OK) { abort; } }
       when (ARM == WATCHES) { if (failed(weak)) { abort; } }
-      when (ARM == RETRIES && dead) { flush(weak); if (poll(weak) != OK) { abort; } dead = false; }
+      when (ARM == RETRIES && dead) { flush(weak); if (poll(weak) != OK) { abort for second; } dead = false; }
     }
   }
 }

@@ -222,7 +222,10 @@ std::string event_loop(Dice& dice) {
            {"abort;", "gone = true;", "gone = true;", "if (gone) { abort; } gone = true; busy[i] = false;"}),
        mark(),
        dice.maybe(50, "when (true) { } ") +
-           dice.one_of({"", "when (gone) { abort; }", "when (failed(q[1])) { abort; }"}),
+           dice.one_of({"", "when (gone) { abort; }", "when (failed(q[1])) { abort; }",
+                        "when (gone && !busy[0]) { flush(q[1]); if (poll(q[1]) != OK) { abort; } }",
+                        "when (gone && n[0] == 0) { flush(q[1]); n[0] = 1; }",
+                        "when (!gone) { progress(spare); } when (gone) { abort for spare; }"}),
        dice.one_of({"",
                     "service reader on b { loop { await (tail[1] == 1); progress; await (tail[1] == 0); } }",
                     "service beat on b { loop { mfence; progress(ring); } }",

@@ -294,6 +294,11 @@ void ThreadWriter::for_picked(Pc pc, const std::function<void(uint32_t)>& write_
   for (size_t i = 0; i < at.pick.ids.size(); ++i) {
     code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
       write_one(at.pick.ids[i]);
+      for (const ChoreMark mark : chore_marks(codegen_.program, id_, at, at.pick.ids[i])) {
+        // Points have no order, so a post is noted only ahead of the action's polls.
+        const Chore& chore = codegen_.program.chores[mark.chore];
+        mark.is_done ? code_.reach(chore.done) : code_.reach_before(chore.posted, chore.done);
+      }
       if (enables(at.code, of(Condition::kCompletion))) {
         check_for_overrun(codegen_);
       }

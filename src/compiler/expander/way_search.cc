@@ -16,6 +16,7 @@ constexpr size_t kFirstSlots = 64;
 constexpr size_t kMostSlotsPerState = 4;
 constexpr uint64_t kLookUpWork = 50;
 constexpr size_t kMostStatesPastRaises = 10'000;
+constexpr size_t kAllCutBytes = 4 << 20;
 
 }  // namespace
 
@@ -36,6 +37,7 @@ WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Pl
       program_(plan.program),
       has_cuts_(has_avoidable_end(plan.program)),
       is_hasty_(plan.may_hide_hangs),
+      all_cut_(stepper.words, kAllCutBytes),
       next_(stepper.words) {}
 
 void WaySearch::begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
@@ -57,6 +59,11 @@ void WaySearch::aim(std::span<const uint64_t> root, const Team& team, uint64_t c
   if (is_all_cut_ && team_ == &team && slot_of(root, StateHash(root)) != 0) {
     return;
   }
+  // A search with a smaller limit might have failed, and no answer may depend on what is remembered.
+  if (has_cuts_ && most_states == UINT64_MAX && all_cut_.find(question_of(root, team))) {
+    way_ = Way::kProgress;
+    return;
+  }
   team_ = &team;
   ceiling_ = ceiling;
   most_states_ = std::min(
@@ -64,6 +71,11 @@ void WaySearch::aim(std::span<const uint64_t> root, const Team& team, uint64_t c
   old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
   raises_ = Raises::kNotMet;
   start(root);
+}
+
+AnswerCache::Question WaySearch::question_of(std::span<const uint64_t> state, const Team& team) {
+  const uint32_t number = team_numbers_.try_emplace(&team, team_numbers_.size()).first->second;
+  return {state, number, StateHash(state).rest + number};
 }
 
 void WaySearch::start(std::span<const uint64_t> root) {
@@ -85,6 +97,9 @@ Way WaySearch::resume(uint64_t stop_work) {
     }
     if (const Way way = take_next_step(); way != Way::kUnfinished) {
       way_ = conclude(way);
+      for (uint32_t index = 0; is_all_cut_ && index < states_; ++index) {
+        all_cut_.keep(question_of(state_at(index), *team_), 0);
+      }
     }
   }
   return way_;
@@ -192,6 +207,12 @@ HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   for (uint32_t goal = 0; goal < program_.goals.size(); ++goal) {
     if (std::exchange(stepper_.coverage()[program_.goals[goal].point], 0) != 0) served_.push_back(goal);
   }
+  chores_.clear();
+  for (uint32_t id = 0; id < program_.chores.size(); ++id) {
+    const Chore& chore = program_.chores[id];
+    if (std::exchange(stepper_.coverage()[chore.posted], 0) != 0) chores_.push_back({id, false});
+    if (std::exchange(stepper_.coverage()[chore.done], 0) != 0) chores_.push_back({id, true});
+  }
   return deed;
 }
 
@@ -203,7 +224,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   stepper_.count_work(kLookUpWork + 2 * next_.size());
   uint32_t& slot = slot_of(next_, hash);
   if (has_cuts_ && !path_.empty()) {
-    graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed, served_);
+    graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed, served_, chores_);
   }
   if (graph_.bytes() > kMostBytes) {
     return Way::kTooLarge;

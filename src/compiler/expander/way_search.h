@@ -6,9 +6,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <utility>
 #include <vector>
 
+#include "compiler/expander/answer_cache.h"
 #include "compiler/expander/stepper.h"
 #include "merge/hang_graph.h"
 #include "merge/parts.h"
@@ -74,7 +76,7 @@ class WaySearch {
   // stands for a state from which every fair run comes to such an end.
   WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan);
 
-  // Of the threads, only the team moves. It must last until the search ends.
+  // Of the threads, only the team moves. It must last as long as this.
   void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
              uint64_t most_states = UINT64_MAX);
   // Likewise with no ceiling, but it gives kUndecided if each way loads an old value.
@@ -99,6 +101,7 @@ class WaySearch {
 
   void aim(std::span<const uint64_t> root, const Team& team, uint64_t ceiling, uint64_t most_states);
   void start(std::span<const uint64_t> root);
+  AnswerCache::Question question_of(std::span<const uint64_t> state, const Team& team);
   Way conclude(Way way);
   Way take_next_step();
   const std::vector<uint32_t>& goals_given_up(const Action& action) const;
@@ -129,6 +132,8 @@ class WaySearch {
   enum class Raises : uint8_t { kNotMet, kCut, kPassed } raises_ = Raises::kNotMet;
   Way way_short_of_raises_ = Way::kUnfinished;
   bool is_all_cut_ = false;  // It ended in kProgress after it had seen every state.
+  AnswerCache all_cut_;      // The states of earlier such searches, since the goals take turns.
+  std::map<const Team*, uint32_t> team_numbers_;
 
   size_t states_ = 0;
   std::vector<std::vector<uint64_t>> chunks_;  // The states seen.
@@ -136,7 +141,8 @@ class WaySearch {
   std::deque<Frame> path_;
   std::vector<uint32_t> order_;  // The actions of the path's last state.
   std::vector<uint64_t> next_;
-  std::vector<uint32_t> served_;  // The goals that the step to it has served.
+  std::vector<uint32_t> served_;   // The goals that the step to it has served.
+  std::vector<ChoreMark> chores_;  // Likewise.
 };
 
 }  // namespace ringcheck::compiler

@@ -93,6 +93,13 @@ void Lowering::give_up(const Statement& statement) {
     at.named.push_back(end(name, may_change));
     builder_.spend_term(name.where, std::ssize(at.named.back().ids));
   }
+  if (statement.goal) {
+    if (!statement.goal->is_unowned()) {
+      refuse(statement.goal->where,
+             "'for' takes the name of one goal, as in `abort for ring;` or `abort for ring[1];`");
+    }
+    at.text = name_of_goal(*statement.goal);
+  }
   out_.finish(std::move(at));
 }
 
@@ -109,7 +116,10 @@ std::string Lowering::goal_named_by(const Node& call) {
     refuse(call.where,
            "'progress' takes the name of one goal, as in `progress(ring);` or `progress(ring[1]);`");
   }
-  const Node& goal = call.children[0];
+  return name_of_goal(call.children[0]);
+}
+
+std::string Lowering::name_of_goal(const Node& goal) {
   if (const Symbol* symbol = scope_->find(goal.name.text);
       symbol != nullptr && goal.children.empty() &&
       (symbol->kind == Symbol::kVariable || symbol->kind == Symbol::kConstant)) {

@@ -5,8 +5,9 @@
 #include <utility>
 
 #include "language/evaluate.h"
+#include "language/passes/chores.h"
 #include "language/passes/passes.h"
-#include "language/passes/solo_graph.h"
+#include "language/syntax/diagnostics.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
@@ -171,187 +172,88 @@ void find_work_given_up(const Program& program, Thread& thread, const std::vecto
   }
 }
 
-bool is_on_all(const Instruction& at, const std::vector<EndId>& ends) {
-  return std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
-}
-
-bool leads_to(const Thread& thread, Pc from, const auto& is_target, const auto& stops) {
-  bool arrives = false;
-  walk(thread, from, [&](Pc pc) {
-    arrives = arrives || is_target(pc);
-    return !arrives && !stops(thread.code[pc]);
-  });
-  return arrives;
-}
-
-// Each `progress` of the thread that comes round again, but only by way of traffic on those ends.
-std::set<Pc> work_that_needs(const Thread& thread, const std::vector<EndId>& ends) {
-  const auto uses_them = [&](const Instruction& at) {
-    return (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv) &&
-           is_on_all(at, ends);
-  };
-  std::set<Pc> work;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const auto comes_round = [&](const auto& stops) {
-      return leads_to(thread, thread.code[pc].next, [&](Pc other) { return other == pc; }, stops);
+// The elements of variables that decide the way through some instructions.
+class TestedValues {
+ public:
+  TestedValues(const Program& program, const Thread& thread, const std::set<Pc>& code) : program_(program) {
+    const auto add = [&](const Expr& part) {
+      if (part.op == Op::kVar) tested_.emplace(part.value, part.a);
     };
-    if (thread.code[pc].code == Code::kProgress && comes_round([](const Instruction&) { return false; }) &&
-        !comes_round(uses_them))
-      work.insert(pc);
-  }
-  return work;
-}
-
-struct Fork {
-  Pc if_ok = kNone;
-  Pc otherwise = kNone;
-};
-
-// The first branch after a `poll` or a `failed`, if it asks about the status and nothing else.
-std::optional<Fork> test_of_status(const Program& program, const Thread& thread, const Instruction& poll) {
-  std::map<uint32_t, std::optional<int64_t>> if_ok = {{poll.variable, 0}};
-  const auto value_if_ok = [&](ExprId id) {
-    bool is_status = true;
-    for_each_part(program, id, [&](const Expr& part) {
-      is_status = is_status && (part.op != Op::kVar || if_ok[part.value]);
-    });
-    return is_status ? known_value(program, id, [&](uint32_t variable) { return if_ok[variable]; })
-                     : std::nullopt;
-  };
-  const Instruction* at = &thread.code[poll.next];
-  for (; at->code != Code::kBranch; at = &thread.code[at->next]) {
-    if (at->next == kNone || may_be_kept(program, *at)) return std::nullopt;
-    if_ok[at->variable] =
-        at->code == Code::kAssign && at->index == kNone ? value_if_ok(at->value) : std::nullopt;
-  }
-  const std::optional<int64_t> holds = value_if_ok(at->value);
-  if (!holds) return std::nullopt;
-  return *holds != 0 ? Fork{at->next, at->other} : Fork{at->other, at->next};
-}
-
-// A `poll` or `failed` whose status is tested at once, and the work that needs its ends.
-struct Attempt {
-  Pc look = kNone;
-  Fork fork;
-  std::set<Pc> work;
-
-  bool succeeds(const SoloGraph::Edge& edge) const { return edge.pc == look && !edge.fails; }
-  std::vector<bool> can_work(const SoloGraph& graph, const SoloGraph::EdgeTest& is_barred) const {
-    return graph.can_reach([&](const auto& edge) { return work.contains(edge.pc); }, is_barred);
-  }
-};
-
-// Whether an `OK` leaves each goal of the work within reach, whatever the thread's variables hold there.
-bool success_would_serve(const Thread& thread, const SoloGraph& graph, const Attempt& attempt) {
-  return std::ranges::all_of(attempt.work, [&](Pc done) {
-    const auto serves = [&](const SoloGraph::Edge& edge) {
-      return attempt.work.contains(edge.pc) && thread.code[edge.pc].number == thread.code[done].number;
-    };
-    const std::vector<bool> can_serve = graph.can_reach(serves, [](const auto&) { return false; });
-    return std::ranges::all_of(
-        graph.edges(), [&](const auto& edge) { return !attempt.succeeds(edge) || can_serve[edge.to]; });
-  });
-}
-
-// If it can, an `abort` behind its failure is still a choice.
-bool can_fail_for_ever(const SoloGraph& graph, const Attempt& attempt) {
-  std::set<uint32_t> after_failure;
-  for (const SoloGraph::Edge& edge : graph.edges()) {
-    if (edge.pc == attempt.look && edge.fails) after_failure.insert(edge.to);
-  }
-  while (!after_failure.empty()) {
-    const std::vector<bool> fails_again = graph.can_reach(
-        [&](const auto& edge) { return edge.pc == attempt.look && after_failure.contains(edge.to); },
-        [&](const auto& edge) { return attempt.succeeds(edge); });
-    if (std::erase_if(after_failure, [&](uint32_t state) { return !fails_again[state]; }) == 0) return true;
-  }
-  return false;
-}
-
-// Whether the work follows in the same turn, or the request that is polled can be the work's own.
-bool is_part_of_work(const Thread& thread, const Attempt& attempt) {
-  const Instruction& look = thread.code[attempt.look];
-  const auto chooses = [](const Instruction& at) { return at.code == Code::kChoose; };
-  const auto posts = [&](const Instruction& at) {
-    return at.code == Code::kPost && is_on_all(at, look.pick.ids);
-  };
-  return leads_to(
-             thread, attempt.fork.if_ok, [&](Pc pc) { return attempt.work.contains(pc); }, chooses) ||
-         (look.code == Code::kPoll && std::ranges::any_of(attempt.work, [&](Pc done) {
-            return leads_to(thread, done, [&](Pc pc) { return pc == attempt.look; }, posts);
-          }));
-}
-
-// Whether, at some turn, the thread could go on with other work, but needs one of `probes` to succeed for
-// this.
-bool revives_work(const Thread& thread, const SoloGraph& graph, const Attempt& attempt,
-                  const std::vector<Attempt>& probes) {
-  const auto probe_succeeds = [&](const SoloGraph::Edge& edge) {
-    return std::ranges::any_of(
-        probes, [&](const Attempt& probe) { return probe.succeeds(edge) && probe.work == attempt.work; });
-  };
-  const std::vector<bool> with = attempt.can_work(graph, [](const auto&) { return false; });
-  const std::vector<bool> without = attempt.can_work(graph, probe_succeeds);
-  const std::vector<bool> goes_on = graph.can_reach(
-      [&](const auto& edge) { return thread.code[edge.pc].code == Code::kProgress; }, probe_succeeds);
-  return std::ranges::any_of(graph.edges(), [&](const auto& edge) {
-    return thread.code[edge.pc].code == Code::kChoose && goes_on[edge.from] && with[edge.from] &&
-           !without[edge.from];
-  });
-}
-
-// The looks that decide between some work and giving it up.
-std::map<Pc, Fork> decisive_attempts(const Program& program, const Thread& thread) {
-  std::vector<Attempt> attempts;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const Instruction& at = thread.code[pc];
-    if (at.code != Code::kPoll && at.code != Code::kFailed) continue;
-    if (const auto fork = test_of_status(program, thread, at))
-      attempts.push_back({.look = pc, .fork = *fork, .work = work_that_needs(thread, at.pick.ids)});
-  }
-  std::erase_if(attempts, [](const Attempt& attempt) { return attempt.work.empty(); });
-  if (attempts.empty()) return {};
-  const SoloGraph graph(program, thread);
-  std::map<Pc, Fork> decisive;
-  std::vector<Attempt> probes;
-  for (const Attempt& attempt : attempts) {
-    if (!success_would_serve(thread, graph, attempt)) continue;
-    if (!winds_down(program, thread, attempt.fork.otherwise) && can_fail_for_ever(graph, attempt)) continue;
-    if (is_part_of_work(thread, attempt)) {
-      decisive[attempt.look] = attempt.fork;
-    } else if (thread.code[attempt.look].code == Code::kPoll) {
-      probes.push_back(attempt);
+    for (size_t known = SIZE_MAX; std::exchange(known, tested_.size()) != tested_.size();) {
+      for (const Pc pc : code) {
+        if (const Instruction& at = thread.code[pc]; at.code == Code::kBranch || are_set_by(at))
+          for_each_operand(at, [&](ExprId operand) { for_each_part(program, operand, add); });
+      }
     }
   }
-  for (const Attempt& probe : probes) {
-    if (revives_work(thread, graph, probe, probes)) decisive[probe.look] = probe.fork;
-  }
-  return decisive;
-}
 
-// By instruction: the thread can come to it, other than by giving up straight after such an attempt.
-std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
-  const std::map<Pc, Fork> attempts = decisive_attempts(program, thread);
-  std::vector<bool> reached(thread.code.size());
-  for (std::vector<Pc> starts = {0}; !starts.empty();) {
-    const Pc start = starts.back();
-    starts.pop_back();
-    walk(thread, start, [&](Pc pc) {
-      if (reached[pc]) return false;
-      reached[pc] = true;
-      const auto attempt = attempts.find(pc);
-      if (attempt == attempts.end()) return true;
-      starts.push_back(attempt->second.if_ok);
-      walk(thread, attempt->second.otherwise, [&](Pc later) {
-        if (thread.code[later].code != Code::kProgress && thread.code[later].code != Code::kChoose &&
-            !may_be_kept(program, thread.code[later]))
-          return true;
-        if (!winds_down(program, thread, later)) starts.push_back(later);
-        return false;
-      });
-      return false;
+  bool are_set_by(const Instruction& at) const {
+    return std::ranges::any_of(tested_, [&](const auto& element) {
+      return (element.first == at.variable && !differ(element.second, at.index)) ||
+             element.first == at.id_variable || element.first == at.which_variable;
     });
   }
+
+ private:
+  bool differ(ExprId one, ExprId other) const {
+    const auto is_constant = [&](ExprId id) { return id != kNone && program_.exprs[id].op == Op::kConst; };
+    return is_constant(one) && is_constant(other) && program_.exprs[one].value != program_.exprs[other].value;
+  }
+
+  const Program& program_;
+  std::set<std::pair<uint32_t, ExprId>> tested_;  // Each variable, and its index.
+};
+
+// The code that only an error of the look leads to, as far as the first wait, choice or `progress`. It is
+// empty unless the number of errors alone decides the way through it: nothing between two of them sets what
+// it tests.
+std::set<Pc> counter_of_errors(const Program& program, const Thread& thread, Pc look, Pc failure) {
+  const auto add_reached = [&](std::set<Pc>& found, Pc start, bool passes_look) {
+    walk_past_errors(
+        program, thread, start,
+        [&](Pc pc) {
+          found.insert(pc);
+          return passes_look || pc != look;
+        },
+        [&](Pc each, Pc) { return each == look; });
+  };
+  std::set<Pc> common;
+  add_reached(common, 0, true);
+  std::set<Pc> handler;
+  std::set<Pc> between;
+  walk(thread, failure, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    if (!common.contains(pc) && at.code != Code::kProgress && at.code != Code::kChoose &&
+        (!may_be_kept(program, at) || winds_down(program, thread, pc)))
+      return handler.insert(pc).second;
+    // An `OK` of another end can come between.
+    add_reached(between, pc, thread.code[look].pick.ids.size() > 1);
+    return false;
+  });
+  std::erase_if(handler, [&](Pc pc) { return between.contains(pc); });
+  for (Pc pc = look; thread.code[pc].code != Code::kBranch; pc = thread.code[pc].next) between.insert(pc);
+  const TestedValues tested(program, thread, handler);
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    if (tested.are_set_by(at) && (between.contains(pc) || (handler.contains(pc) && at.code != Code::kAssign)))
+      return {};
+  }
+  return handler;
+}
+
+// By instruction: the thread can come to it, other than by errors that no fair run shuns and that force it
+// there.
+std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
+  std::vector<bool> reached(thread.code.size());
+  std::set<Pc> forced;
+  const auto is_last = [&](Pc look, Pc failure) {
+    if (!cannot_be_shunned(program, thread, thread.code[look])) return false;
+    if (winds_down(program, thread, failure)) return true;
+    forced.merge(counter_of_errors(program, thread, look, failure));
+    return false;
+  };
+  walk_past_errors(program, thread, 0, [&](Pc pc) { return reached[pc] = true; }, is_last);
+  for (const Pc pc : forced) reached[pc] = false;
   return reached;
 }
 
@@ -362,19 +264,41 @@ bool has_one_question(const Program& program) {
 }
 
 // Two sorts of `abort` with goals cannot be put off, and so need no search for fair runs. To serve the only
-// goal is itself a way out. And an attempt at some work is within reach just as well if it ends in `abort`
-// as if it ends in `progress`, however busy its thread is with other work.
+// goal is itself a way out. And no fair run shuns an attempt, so none shuns an `abort` that its failure
+// forces.
 void find_avoidable_aborts(Program& program, uint32_t id) {
   Thread& thread = program.threads[id];
   const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
   if (thread.is_service || !goals.empty()) find_work_given_up(program, thread, goals);
-  if (goals.empty()) return;
+  for (Instruction& at : thread.code) {
+    if (at.code == Code::kAbort && at.is_avoidable && !at.text.empty()) at.own_goals = {at.number};
+  }
+  const auto has_goals = [](const Instruction& at) { return !at.own_goals.empty(); };
+  if (std::ranges::none_of(thread.code, has_goals)) return;
+  find_attempts(program, thread);
   const std::vector<bool> is_choice = reached_unless_work_fails(program, thread);
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
-    if (!at.own_goals.empty() && (has_one_question(program) || !is_choice[pc])) {
+    if (has_goals(at) && (has_one_question(program) || !is_choice[pc])) {
       at.is_avoidable = false;
       at.own_goals.clear();
+    }
+  }
+  if (std::ranges::any_of(thread.code, has_goals)) add_chores(program, id);
+}
+
+void number_goals_given_up(Program& program) {
+  for (Thread& thread : program.threads) {
+    if (!thread_has(thread, Code::kAbort)) continue;
+    const std::vector<bool> is_on = switched_on(program, thread);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      Instruction& at = thread.code[pc];
+      if (at.code != Code::kAbort || at.text.empty()) continue;
+      at.number = std::ranges::find(program.goals, at.text, &ProgressGoal::name) - program.goals.begin();
+      if (at.number < program.goals.size()) continue;
+      if (is_on[pc])
+        refuse(at.where, "this 'abort' gives up the goal '{0}', but no thread has `progress({0});`", at.text);
+      at.text.clear();
     }
   }
 }
@@ -405,6 +329,7 @@ void find_progress_goals(Program& program) {
       if (threads.empty() || threads.back() != id) threads.push_back(id);
     }
   }
+  number_goals_given_up(program);
 }
 
 void exempt_endless_processes(Program& program) {

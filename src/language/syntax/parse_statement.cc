@@ -137,6 +137,7 @@ void Parser::simple_statement(Statement& statement) {
       } while (accept(","));
       expect(")");
     }
+    if (accept("for")) statement.goal = std::make_unique<Node>(expression());
   } else if (accept("mfence")) {
     statement.kind = Statement::kFence;
   } else if (at(";", 1) && accept("load_fence")) {

@@ -102,6 +102,7 @@ struct Statement {
   Op op = Op::kConst;
   bool is_fair = false;  // Of `progress`, with or without a goal.
   std::vector<Node> operands;
+  std::unique_ptr<Node> goal;  // That an `abort` is `for`.
   std::vector<Arm> arms;
   std::unique_ptr<Binding> binding;
   std::unique_ptr<Routine> routine;

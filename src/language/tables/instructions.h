@@ -49,8 +49,8 @@ enum class Code : uint8_t {
   kBeginRevoke,   // Changes the key of region `number`.
   kFinishRevoke,  // Waits for the words that had been accepted for it by then.
   kDeliver,       // Message `value`.
-  kAbort,
-  kCut,  // The assumption `number` was false, so the run ends.
+  kAbort,         // With a `text`, it gives up the goal of that name, which is `number`.
+  kCut,           // The assumption `number` was false, so the run ends.
   kFence,
   kAwaitStores,  // As kFence, but it orders no loads. No statement says this.
   kLoadFence,

@@ -126,6 +126,8 @@ class ThreadRun {
     const uint32_t id =
         at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, {StepKind::kThread, index_, which});
     if (is_on_end(at.code)) note_call(move_, at, id);
+    for (const ChoreMark mark : chore_marks(move_.program, index_, at, id))
+      move_.outcome.chores.push_back(mark);
     // clang-format off
     switch (at.code) {
       case Code::kAssign: assign(at); break;

@@ -46,7 +46,7 @@ struct LiteralClosure {
         if (is_new) {
           parents.emplace_back(node, transition.steps[0]);
         }
-        graph.add_step(node, index, deed_of(transition), transition.outcome.goals);
+        graph.add_step(node, index, deed_of(transition), transition.outcome.goals, transition.outcome.chores);
         bytes += 2 * sizeof(index) + (is_new ? next.size() + kBytesPerState : 0);
       };
       if (any_progress(literal, state, goal, add, std::bind_front(&HangGraph::add_cut, &graph, node))) {

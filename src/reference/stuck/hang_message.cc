@@ -115,6 +115,24 @@ std::string HangMessage::how_to_share_goal() const {
       program.threads[program.goals[goal_].threads[0]].name);
 }
 
+// For a thread that goes on after a fault, and has an `abort` that its other work can put off.
+std::string HangMessage::how_to_give_up(const State& rest) const {
+  const Program& program = fabric_.program();
+  for (uint32_t thread = 0; rest.fault_fired && thread < threads_.size(); ++thread) {
+    if (!threads_[thread].moves || threads_[thread].only_polls) continue;
+    for (const Instruction& at : program.threads[thread].code) {
+      if (at.own_goals.empty() || !at.text.empty() ||
+          (fabric_.owes_nothing(rest) && stands_for(goal_, at.own_goals)))
+        continue;
+      return fmt::format(
+          ". While {} has other work, it can put off the `abort` at {}. If that gives up a dead lane, write "
+          "`abort for NAME;` there, and `progress(NAME);` for that lane alone",
+          program.threads[thread].name, file_and_line(program.variant, at.where));
+    }
+  }
+  return "";
+}
+
 Violation HangMessage::violation(const State& rest) const {
   const Program& program = fabric_.program();
   Violation violation{.kind = ViolationKind::kStuck, .awaits_stores = awaits_stores_, .goal = goal_};
@@ -161,8 +179,8 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  violation.message =
-      fmt::format("{}: {}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_share_goal());
+  violation.message = fmt::format("{}: {}{}{}", lost_progress(rest), fmt::join(clauses, "; "),
+                                  how_to_share_goal(), how_to_give_up(rest));
   return violation;
 }
 

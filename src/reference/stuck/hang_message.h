@@ -31,6 +31,7 @@ class HangMessage {
   std::string about_thread(const State& rest, uint32_t thread) const;
   std::string lost_progress(const State& rest) const;
   std::string how_to_share_goal() const;
+  std::string how_to_give_up(const State& rest) const;
 
   const Fabric& fabric_;
   uint32_t goal_;

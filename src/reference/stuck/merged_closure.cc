@@ -38,7 +38,7 @@ class MergedClosure {
       if (observer != nullptr) merged_->expand(state, observer, [](const Transition&) {});
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
-        if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals);
+        if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals, step.outcome.chores);
       };
       if (any_progress(*merged_, state, goal, follow, std::bind_front(&HangGraph::add_cut, &graph, node))) {
         return std::nullopt;

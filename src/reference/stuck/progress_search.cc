@@ -27,7 +27,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
   std::string key;
   bool possible = false;
   HangGraph graph;
-  const auto push = [&](const State& state, const HangGraph::Deed& deed, std::span<const uint32_t> served) {
+  const auto push = [&](const State& state, const HangGraph::Deed& deed, const Outcome& outcome) {
     semantics_.key(state, key);
     possible = possible || hopeful.contains(key);
     if (possible || seen.size() > max_states) {
@@ -39,7 +39,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
       parents.push_back(node);
     }
     if (node != kNone && has_cuts_) {
-      graph.add_step(node, index, deed, served);
+      graph.add_step(node, index, deed, outcome.goals, outcome.chores);
     }
   };
   State state = without_faults(semantics_.fabric().program(), start);
@@ -50,7 +50,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
     const size_t before = stack.size();
     possible = any_progress(
                    semantics_, state, goal,
-                   [&](const Transition& step) { push(step.state, deed_of(step), step.outcome.goals); },
+                   [&](const Transition& step) { push(step.state, deed_of(step), step.outcome); },
                    std::bind_front(&HangGraph::add_cut, &graph, node)) ||
                possible;
     if (!possible && seen.size() > max_states) {
