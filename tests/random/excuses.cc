@@ -117,14 +117,16 @@ std::string unseen_mistakes(Dice& dice) {
     switch (kind) {
       case kResets:
         return dice.one_of({"reset(q[0]);", "reset(q[0]); send(q[0], 0);", "send(q[0], 0);", "close(q[0]);",
-                            "send(q[0], 0); poll(q[0]);", on_a ? "fetch_add(q[0], b.x, 1, got);" : ""});
+                            "send(q[0], 0); poll(q[0]);", "if (failed(q[0])) { reset(q[0]); abort(q[0]); }",
+                            on_a ? "fetch_add(q[0], b.x, 1, got);" : ""});
       case kCloses:
-        return dice.one_of({"close(q[1]);", "close(q[1]);", "close(q[k]); send(q[1], 0);", "send(q[k], 0);",
-                            "if (failed(q[1])) { k = 1; }"});
+        return dice.one_of({"close(q[1]);", "close(q[1]);", "close(q[k]);", "send(q[1], 0);",
+                            "send(q[1 - k], 0);", "send(q[k], 0);"});
       case kKeys:
-        return !on_a ? dice.one_of({"", "revoke(window);"})
+        return !on_a ? "revoke(window);"
                      : fill("write(q[0], b.y, 1, key = $1); $2",
-                            {dice.one_of({"0", "0", "1"}), dice.one_of({"", "close(q[0]);", "poll(q[0]);"})});
+                            {dice.chance(85) ? "0" : "1",
+                             dice.one_of({"", "close(q[0]);", "close(q[0]);", "poll(q[0]);"})});
       default:
         return on_a ? dice.one_of(
                           {"send(q[0], 0);", "send(q[0], 0); close(q[0]);", "send(q[0], 0); poll(q[0]);"})
@@ -153,8 +155,11 @@ std::string unseen_mistakes(Dice& dice) {
              "  $1\n  hit = true; send(alarm, 0);\n  $2\n  $3\n}\n"
              "service neighbour on a { var k: 0..1; await (hit); $4 }\n"
              "service peer on b { var k: 0..1; recv(alarm); $5 $6 }\n",
-             {dice.maybe(50, deed(true)), dice.maybe(60, some(true)),
-              dice.one_of({"abort;", "abort;", "abort;", "if (failed(q[k])) { abort(q[k]); }",
+             {kind == kCloses ? "if (failed(q[1])) { k = 1; } close(q[k]);"
+                              : dice.maybe(kind == kKeys ? 90 : 50, deed(true)),
+              dice.maybe(kind == kKeys ? 20 : 60, some(true)),
+              dice.one_of({"abort;", "if (hit) { abort; }", "if (failed(probe)) { abort; }",
+                           "if (failed(q[1])) { abort(q[0]); }", "if (failed(q[k])) { abort(q[k]); }",
                            "if (failed(q[1])) { abort(probe, q[1]); }"}),
               dice.maybe(kind == kCloses ? 80 : 30, deed(true)), some(false),
               dice.maybe(20,

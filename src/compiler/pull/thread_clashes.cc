@@ -30,7 +30,7 @@ void Puller::list_failures(EndId end) {
 // The time-outs that can be of a connection that the peer has not joined. No other mistake is an event.
 void Puller::list_mistakes() {
   for (const EndId end : table_.used_ends) {
-    if (table_.program.queue_pair_of(end).notes_mistakes && table_.plan.usage.resets_either_end(end) &&
+    if (table_.program.queue_pair_of(end).notes_mistakes && table_.plan.usage.ends[end].resets() &&
         events_.lanes(end).can_time_out(ActionKind::kTimeOut)) {
       list_time_out(end);
     }
