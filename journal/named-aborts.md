@@ -37,6 +37,28 @@ The paper design had foreseen 16 files. Each of the 38 has a routine refusal, a 
 
 No example changed, so none needs names.
 
+## The reductions
+
+A fault can be put off, since that excuses less. A mistake cannot. [The argument](../docs/design/pulling.md#aborts) leaves four conditions. Each has a planted bug that gives a false `safe`, and that a test catches:
+
+| condition | caught by |
+|---|---|
+| An `abort` pulls the time-out of a connection that the peer has not joined. | `--excuses`, and `abort-before-an-unseen-mistake.ring` |
+| A post that can be a mistake is not eager if another thread closes its end. | The same. |
+| A late packet with an old key is kept where its denial matters. | The same. |
+| An `abort` joins its part with the queue pairs that can take its excuse. | `Parts.*` |
+
+At first any post on an end in error that no fault had struck was to be a mistake. That does not commute with a time-out, so no post of a failover loop could have been eager. A bit that only `close` sets commutes with all faults.
+
+Three conditions turned out not to be needed. An `srd` refusal sets its bit as it completes, so its completion can still be dead. A post behind a buffered store can be put off, since another thread's `abort` can wait for it.
+And only an end that itself resets can time out unjoined: the planted bug for its peer survived. The first random variants missed two other planted bugs, and were aimed again.
+
+| states | before | after |
+|---|---|---|
+| `nccl-port-failover` | 40,985 | 40,985 |
+| `cursor-rewind` | 2,350 | 2,350 |
+| the same with an adapter's death and 3 messages | 104,558 | 83,941 |
+
 ## What it leaves
 
 - A plain `abort` may give up after one fault. So it excuses a standby where nobody answers, or that is closed after the fault, behind its requests or by another thread. With both names each is a violation (`abort-names-what-it-gives-up-for.ring`).
