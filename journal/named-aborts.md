@@ -24,7 +24,7 @@ The design on paper had one bit for the whole run, which any mistake set, and an
 |---|---|---|
 | The bit is a queue pair's, and a later fault there clears it. | The run without that fault is searched too. If it aborts, it is a violation. | An EFA sender that retries refusals, and gives up on a time-out. |
 | A `close` or `reset` after a fault is no mistake. | One that does not answer the fault also runs without it. It strikes nothing, so names still catch it. | A teardown of every queue pair. |
-| A post behind its own thread's `close` is a mistake, unless it runs once, in a process that can no longer end. | That process gives up whatever becomes of the post. | A last drain behind a marker. |
+| A post behind its own thread's `close` is a mistake, unless its process can no longer end or [work on](bugs/verdicts-new-endless-failover-is-taken-for-a-drain.md). | That process gives up whatever becomes of the post. | A last drain behind a marker. |
 
 Our first test of such a post was that its end is in error and not struck. That does not commute with a time-out, so no post of a failover loop could have been eager. The bit `retired` does.
 
@@ -63,5 +63,6 @@ And only an end that itself resets can time out unjoined: the planted bug for it
 
 - A plain `abort` may give up after one fault. So it excuses a standby where nobody answers, or that is closed after the fault, behind its requests or by another thread. With both names each is a violation (`abort-names-what-it-gives-up-for.ring`).
 - A timer can fire while a healthy standby is only slow. With both names that is a violation, and a real run.
-- Under `srd`, a routine refusal behind a time-out on the same queue pair takes the excuse away, and no name helps. It has the events of a retry that is refused, so we err towards the violation. An `assume` can end that run.
+- Under `srd`, a routine refusal behind a time-out on the same queue pair takes the excuse away, and no name helps. It has the events of a retry that is refused, so we err towards the violation. An `assume` can end that run (`abort-on-a-time-out-ahead-of-a-refusal.ring`).
+  To excuse whoever last polled a time-out would be a false `safe`: that thread can have retried since, and given up by a timer. A sound rule needs a bit for each request, which says that it was posted before the strike. We did not build it.
 - A report shows the protocol's error, but proposes no names: the struck queue pairs are just those that would excuse a broken failover.

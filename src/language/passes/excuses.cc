@@ -30,24 +30,25 @@ bool can_follow(const Thread& thread, const Instruction& first, const auto& is_w
   return follows;
 }
 
-// A process that cannot end behind its `close` has given up whatever becomes of a last post, such as the
-// marker of a drain.
-bool is_last_post(const Thread& thread, const Instruction& close, const Instruction& post) {
-  return !thread.is_service &&
-         !can_follow(thread, close, [](const Instruction& at) { return at.code == Code::kEnd; }) &&
-         !can_follow(thread, post, [&](const Instruction& at) { return &at == &post; });
+// A process that can neither end nor work on behind its `close` has given up whatever becomes of a last post,
+// such as the marker of a drain.
+bool has_given_up(const Thread& thread, const Instruction& close) {
+  return !thread.is_service && !can_follow(thread, close, [&](const Instruction& at) {
+    return at.code == Code::kEnd || at.code == Code::kProgress ||
+           (at.code == Code::kPost &&
+            can_follow(thread, at, [&](const Instruction& next) { return &next == &at; }));
+  });
 }
 
 void mark_reuses(Program& program, Thread& thread) {
   for (const Instruction& close : thread.code) {
-    if (close.code != Code::kClose) continue;
+    if (close.code != Code::kClose || has_given_up(thread, close)) continue;
     walk(thread, close.next, [&](Pc pc) {
       Instruction& at = thread.code[pc];
       if (!is_on_end(at.code) || std::ranges::find_first_of(at.pick.ids, close.pick.ids) == at.pick.ids.end())
         return true;
-      const bool is_work = at.code == Code::kPost && !is_last_post(thread, close, at);
       for (const EndId end : at.pick.ids) {
-        if (QueuePair& pair = program.queue_pairs[end / 2]; is_work && pair.notes_mistakes)
+        if (QueuePair& pair = program.queue_pairs[end / 2]; at.code == Code::kPost && pair.notes_mistakes)
           at.reuses = pair.notes_closes = pair.notes_strikes = true;
       }
       return at.code != Code::kReset || at.pick.ids.size() > 1 || close.pick.ids.size() > 1;
