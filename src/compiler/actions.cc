@@ -57,6 +57,9 @@ std::vector<Action> list_actions(const Plan& plan, const Layout& layout) {
       add_ruled_actions({plan, layout, end}, is_wanted, actions);
     }
   }
+  for (uint32_t host = 0; host < program.hosts.size(); ++host) {
+    add_ruled_actions({plan, layout, host}, is_of_host, actions);
+  }
   return actions;
 }
 

@@ -38,6 +38,7 @@ class KernelWriter {
     code_.define("start", [&] {
       code_.note(kSpillNote, 0);
       for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
+        if (program_.threads[thread].recovers) continue;
         leave_unless_taken(code_.call(threads_[thread], entry_to_start(layout_.threads[thread])));
       }
       finish_step(code_.call(take_eager_steps_, kEveryone));
@@ -147,7 +148,7 @@ class KernelWriter {
   }
 
   void write_fabric_step(const Action& action, Value choice) {
-    if (is_fault(action.kind) && can_excuse_aborts(program_)) {
+    if (is_fault(action.kind) && action.kind != ActionKind::kWriteBack && can_excuse_aborts(program_)) {
       layout_.fault_fired.set(code_, 1);
     }
     native_rule_of(action.kind).fire({codegen_, directions_, action}, choice);

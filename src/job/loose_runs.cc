@@ -120,7 +120,7 @@ class LooseRuns {
       case kReset: loose_.reset(end()); break;
       case kBeginRevoke: loose_.revoke(at.number); break;
       case kJump: case kReach: case kEnterLoop: case kRound: case kAwait: case kRetry: case kDate:
-      case kBeginSettle: case kFinishSettle: case kFinishRevoke:
+      case kBeginSettle: case kFinishSettle: case kFinishRevoke: case kPersist:
       case kFence: case kAwaitStores: case kLoadFence: case kStoreFence: break;  // These only lead on, or wait.
     }
     // clang-format on

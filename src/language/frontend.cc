@@ -46,9 +46,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
   return program;
 }
 
-}  // namespace
-
-Program build_loose_program(const Variant& variant) {
+Program analysed(const Variant& variant) {
   if (variant.files.empty()) {
     throw InputError("the variant has no files");
   }
@@ -72,6 +70,7 @@ Program build_loose_program(const Variant& variant) {
   find_avoidable_ends(program);
   find_excuses(program);
   find_strays(program);
+  find_excused_streams(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);
     let_tests_pass_loads(program);
@@ -85,10 +84,18 @@ Program build_loose_program(const Variant& variant) {
   return program;
 }
 
+}  // namespace
+
+Program build_loose_program(const Variant& variant) {
+  Program program = analysed(variant);
+  add_ends_for_crashes(program);
+  return program;
+}
+
 }  // namespace language
 
 Program build_program(const Variant& variant) {
-  Program program = language::build_loose_program(variant);
+  Program program = language::analysed(variant);
   // The second round sees only the code that the first found reachable.
   for (int round = 0; round < 2; ++round) {
     language::infer_ranges(program);
@@ -99,6 +106,7 @@ Program build_program(const Variant& variant) {
     language::simplify_flow(program, thread);
   }
   language::find_private_stores(program);
+  language::add_ends_for_crashes(program);
   try {
     if (has_any_length(program)) {
       language::mark_sequences(program);

@@ -105,6 +105,8 @@ struct Array {
   bool is_lock = false;  // It is what `atomic` blocks take: a `lock`, or else it has the name kHostsLock.
   // Nobody declared it, if this names a pool: a store to it adds a receive there as it reaches memory.
   uint32_t doorbell_of = kNone;
+  bool persistent = false;     // What has been written back survives a crash. False if its host cannot crash.
+  bool is_crash_mark = false;  // Nobody declared it. It is 1 once its host has crashed.
 };
 
 // The values of settings are in the order of their rows' choices, in tables/settings.h.
@@ -177,6 +179,8 @@ struct QueuePair {
   // Under `ownership`, for each end: a thread can store to words that its requests lend to the adapter.
   bool lends[2] = {false, false};
   Strays strays[2];
+  // For each end that posts persistent flushes: the bit that stands for it among the writers of a word.
+  int64_t flush_bits[2] = {0, 0};
   // Only these bits count of the number by which a `reset` names its connection.
   static constexpr int64_t kConnectionMask = (1 << 24) - 1;
 
@@ -227,6 +231,7 @@ struct Stream {
   bool ordered = true;
   uint32_t sequence = kNone;  // As in Type. If it is set, they say how many messages there are.
   int32_t excess = 0;
+  std::vector<uint32_t> excused_by;  // Crash marks. If it has any, no message is owed once all are set.
 };
 
 // A class of cells that count towards a length of `any`.
@@ -274,6 +279,7 @@ struct Post {
   uint32_t region = kNone;  // That one; or the one that a `send` revokes.
   bool strict = false;
   uint32_t notation = kNone;  // Of `notice`, as in Type.
+  uint32_t persists = 0;  // A persistent flush covers so many words from `remote`, or else from address 0.
 };
 
 using Pc = uint32_t;  // Index in Thread::code.
@@ -328,6 +334,7 @@ struct Thread {
   std::string name;  // With its index: "producer[1]".
   uint32_t host = 0;
   bool is_service = false;
+  bool recovers = false;  // It counts as ended until its host crashes, and each crash starts it anew.
   std::vector<Variable> variables;
   std::vector<uint32_t> dates;    // The size of each.
   uint32_t answer_dates = 0;      // So many of the first are those of old answers.
@@ -468,6 +475,7 @@ struct Program {
   uint32_t loss = 0;
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
+  uint32_t crashes = 0;
   Cpu cpu = Cpu::kTso;
   uint32_t stores = 0;
   bool states_stores = false;  // It is not left to the default.
@@ -650,7 +658,8 @@ inline uint32_t separate_goals(const Program& program) {
 
 // Whether some `abort` can come after a fault, so that a state must tell if one has fired.
 inline bool can_excuse_aborts(const Program& program) {
-  return program.loss + program.link_failures + program.nic_failures > 0 && has_step(program, Code::kAbort);
+  return program.loss + program.link_failures + program.nic_failures + program.crashes > 0 &&
+         has_step(program, Code::kAbort);
 }
 
 inline bool has_avoidable(const Program& program, Code end) {

@@ -11,8 +11,8 @@
 namespace ringcheck {
 
 // A kind of step that is_action(). An action is its literal step and the eager steps that follow. Its actor
-// is a thread, the requester's end, or the first end of an adapter. Its choice is Step::which, except for
-// these:
+// is a thread, a host, the requester's end, or the first end of an adapter. Its choice is Step::which, except
+// for these:
 //
 //   kThread       `any`'s value less its lowest; else the arm, plus kPerAge times the age of the value that a
 //                 load gives, or the end that a `poll` picks.

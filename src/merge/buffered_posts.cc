@@ -65,6 +65,8 @@ class Sharing {
     const Post& post = at.post;
     if (is_undeclared(at.code)) {
       touches_.insert({0, program_.words, kNone, true});
+    } else if (at.word.array != kNone && program_.arrays[at.word.array].is_crash_mark) {
+      touches_.insert(touch(at.word, 1, kNone, true));
     } else if (at.word.array != kNone) {
       touches_.insert(
           touch(at.word, 1, pool_rung_by(program_, at) == kNone ? thread : kNone, writes_word(at.code)));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "language/crashes.h"
 #include "language/traverse.h"
 
 namespace ringcheck {
@@ -28,6 +29,10 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
     return false;
   }
   if (reads_word(code) && usage.arrays[instruction.word.array].changes_under(thread)) {
+    return false;
+  }
+  // A crash can come just before a delivery, and undoes none.
+  if (is_on_stream(code) && can_crash(program, program.threads[thread].host)) {
     return false;
   }
   // A receive that is given back early can no longer be missed. With a pool, `recv` gives none back.

@@ -1,5 +1,7 @@
 #include "merge/failing_ends.h"
 
+#include "language/crashes.h"
+
 namespace ringcheck {
 
 std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) {
@@ -12,7 +14,7 @@ std::vector<bool> find_failing_ends(const Program& program, const Usage& usage) 
     }
     const bool times_out = program.loss + program.link_failures > 0 && awaits_replies(end);
     return !usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
-           usage.ends[peer_of(end)].posts_keys() ||
+           usage.ends[peer_of(end)].posts_keys() || can_crash(program, program.host_of(end)) ||
            (!program.queue_pair_of(end).reliable && (program.nic_failures > 0 || times_out));
   };
   std::vector<bool> can_fail(program.ends());

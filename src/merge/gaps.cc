@@ -38,6 +38,9 @@ const char* why_not_pulled(const Plan& plan, EndId end) {
   if (can_overrun(program, program.completion_queue_of(end))) {
     return "its shared completion queue can overrun";
   }
+  if (program.queue_pair_of(end).flush_bits[end % 2] != 0) {
+    return "it has persistent flushes";
+  }
   if (usage.posts_revocations() ||
       (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations))) {
     return "a send can revoke a key";
@@ -68,6 +71,13 @@ Gaps of_strays(const Plan& plan) {
     }
   }
   return {};
+}
+
+// A thread that has ended counts as one that will read nothing more.
+Gaps of_strays_and_restarts(const Plan& plan) {
+  return plan.program.crashes > 0 && std::ranges::any_of(plan.program.threads, &Thread::recovers)
+             ? Gaps{{"a crash can start a `recover` block"}}
+             : of_strays(plan);
 }
 
 Gaps of_dead_values(const Plan& plan) {
@@ -114,6 +124,9 @@ Gaps of_deferred_polls(const Plan& plan) {
 
 Gaps of_outrun_values(const Plan& plan) {
   const auto has_atomics = [](const EndUsage& end) { return end.posts_any(is_atomic); };
+  if (plan.program.crashes > 0 && std::ranges::any_of(plan.usage.ends, has_atomics)) {
+    return {{"a crash can set a counter back"}};
+  }
   return !plan.program.sequences.empty() && std::ranges::any_of(plan.usage.ends, has_atomics)
              ? Gaps{{kAnyLength}}
              : Gaps();

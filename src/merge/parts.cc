@@ -141,6 +141,7 @@ bool is_understood(const Instruction& at) {
 }
 
 bool may_split(const Program& program) {
+  if (program.crashes > 0) return false;  // One crash ends the threads of several parts.
   const bool resets = has_step(program, Code::kReset);
   // While a queue pair is disconnected it times out for free, so a part could not always fail a path itself.
   const bool hides_failed_paths = resets && program.link_failures > 0;

@@ -83,6 +83,7 @@ namespace gaps {
 
 Gaps of_pauses(const Plan& plan);  // By thread.
 Gaps of_strays(const Plan& plan);
+Gaps of_strays_and_restarts(const Plan& plan);
 Gaps of_dead_values(const Plan& plan);
 Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
 Gaps of_deferred_polls(const Plan& plan);  // By thread.
@@ -96,7 +97,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
   constexpr uint8_t kVerdicts = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth;
   switch (reduction) {
     case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts};
-    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles, .why_not = gaps::of_strays, .shortfalls = gaps::of_dead_values};
+    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles, .why_not = gaps::of_strays_and_restarts, .shortfalls = gaps::of_dead_values};
     case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};

@@ -32,7 +32,7 @@ StaleWords::StaleWords(const Program& program)
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const uint32_t array = thread.code[pc].word.array;
       if (thread.code[pc].code != Code::kLoad || !usage.arrays[array].changes_under(id) ||
-          is_guarded[array]) {
+          is_guarded[array] || program.arrays[array].is_crash_mark) {
         continue;
       }
       if (!uses_[id].contains(array)) {

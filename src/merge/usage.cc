@@ -223,7 +223,10 @@ Usage find_usage(const Program& program) {
     }
   }
   for (uint32_t array = 0; array < program.arrays.size(); ++array) {
-    usage.arrays[array].read |= program.arrays[array].doorbell_of != kNone;
+    const Array& declared = program.arrays[array];
+    usage.arrays[array].read |= declared.doorbell_of != kNone || declared.persistent ||
+                                (declared.is_crash_mark && program.crashes > 0);
+    usage.arrays[array].fabric_writes |= declared.is_crash_mark;
   }
   find_pauses(program, usage);
   return usage;

@@ -48,7 +48,7 @@ struct EndUsage {
 
 struct ArrayUsage {
   ThreadSet storers;
-  bool fabric_writes = false;  // By a placement, a result or an undeclared step.
+  bool fabric_writes = false;  // By a placement, a result or an undeclared step; or it is a crash mark.
   bool read = false;           // By a load, the fabric or a property.
 
   bool changes_under(uint32_t thread) const { return fabric_writes || has_other(storers, thread); }

@@ -54,7 +54,7 @@ json settings_json(const auto& rows, const auto& owner) {
   json settings;
   for (const auto& row : rows) {
     const int64_t value = row.field.get(owner);
-    if (!row.reported) continue;
+    if (!row.reported || (value == 0 && !row.reported_if_zero)) continue;
     settings[row.name] = row.kind == row.kChoice ? json(row.choices[value])
                          : row.kind == row.kFlag ? json(value != 0)
                                                  : json(value);
@@ -191,8 +191,8 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
   json coverage = {{"complete", complete},
                    {"statements", program.points.statements.size()},
                    {"unreached_statements", unreached_statements(program, reached)},
-                   {"fault_fired",
-                    reached[Points::kLoss] || reached[Points::kLinkFailure] || reached[Points::kNicFailure]},
+                   {"fault_fired", reached[Points::kLoss] || reached[Points::kLinkFailure] ||
+                                       reached[Points::kNicFailure] || program.crashes > 0},
                    {"unfired_faults", unfired},
                    {"remote_targets", remote_targets(program, complete)},
                    {"drained_true", tests_drained ? json(reached[Points::kDrainedTrue]) : json()},

@@ -166,8 +166,16 @@ class ModelLimits {
 
   void add_faults() {
     const std::string reliable = pairs(&QueuePair::reliable);
-    add_if(!reliable.empty(), fmt::format("with `reliable`, no fault ever touches {}", reliable));
-    add_if(!program_.queue_pairs.empty(), "no host crashes");
+    add_if(!reliable.empty(), fmt::format("with `reliable`, no fault {}ever touches {}",
+                                          program_.crashes > 0 ? "but a crash " : "", reliable));
+    add_if(!program_.queue_pairs.empty() && program_.crashes == 0, "no host crashes");
+    const auto suspects = [&](const Instruction& at) {
+      return at.code == Code::kLoad && program_.arrays[at.word.array].is_crash_mark;
+    };
+    add_if(
+        std::ranges::any_of(program_.threads,
+                            [&](const Thread& thread) { return std::ranges::any_of(thread.code, suspects); }),
+        "`suspects` is never true of a host that has not crashed");
   }
 
   // The verbs promise none of these. See journal/failed-requests.md.

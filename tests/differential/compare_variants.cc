@@ -6,6 +6,7 @@
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --strays, for copies and old answers that outlive a reset;
+// --crashes, for hosts that crash and words that persist;
 // --handshakes, for resets that name their connections;
 // --doorbells, for news of a receive that can outrun it;
 // --calls, for polls, receives and posts behind buffered stores;
@@ -26,6 +27,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
+#include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/event_loops.h"
 #include "random/excuses.h"
@@ -147,6 +149,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--dates"       ? ringcheck::dates_file
                           : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
+                          : arguments.back() == "--crashes"     ? ringcheck::random_crashes
                           : arguments.back() == "--strays"      ? ringcheck::random_strays
                           : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells

@@ -7,6 +7,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
+#include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/excuses.h"
 #include "random/failures.h"
@@ -146,6 +147,16 @@ TEST_P(RandomVariants, EnginesAgreeOnHandshakes) {
   constexpr int kSeeds = 3;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_handshakes(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << "seed " << seed << "\n"
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnCrashes) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_crashes(seed);
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << "seed " << seed << "\n"
         << variant.files[0].text;

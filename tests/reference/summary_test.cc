@@ -20,6 +20,15 @@ TEST(Summary, NamesADeathThatFailsNoRequest) {
               HasSubstr("rx adapter 0 died, which put its end of q in error."));
 }
 
+TEST(Summary, TellsWhatACrashKeptAndLost) {
+  EXPECT_THAT(
+      told(two_hosts("crashes = 1; cpu = sc;", "", R"(
+    host disk crashes { mem entry: bool persistent; mem used: bool persistent; }
+    process p on disk { entry = 1; used = 1; }
+    recover on disk { assert(used <= entry); })")),
+      HasSubstr("disk crashed. disk.used = 1 was durable. disk.entry = 1 was visible but not durable."));
+}
+
 TEST(Summary, TellsWhatBecameOfADatagram) {
   const auto with = [](const std::string& faults, const std::string& receiver) {
     return told(

@@ -50,6 +50,18 @@ bool names_array(const Fabric& fabric, const Usage& usage, const State& state, S
     return (kInstructions[at.code].words.*column & Access::kOperand) != 0 && at.word.array == array;
   }
   const int roles = kSteps[step.kind].words.*column;
+  // No role names these words, so the reductions leave persistent ones alone and know of a crash.
+  const Array& declared = fabric.program().arrays[array];
+  if (step.kind == StepKind::kCrash) {
+    return declared.host == step.actor;
+  }
+  const bool persists =
+      step.kind == StepKind::kWriteBack ||
+      (step.kind == StepKind::kSample && is_flush(state.ends[step.actor].requests[step.request].verb) &&
+       state.ends[step.actor].requests[step.request].operand != 0);
+  if (persists) {
+    return column == &Access::reads && declared.persistent;
+  }
   if (step.kind == StepKind::kDrain ||
       (fabric.program().arrays[array].device && column == &Access::writes && is_of_end(step.kind))) {
     return roles != 0 &&

@@ -9,20 +9,21 @@ syntax keyword ringConditional if else choose when await
 syntax keyword ringRepeat while loop for in
 syntax keyword ringStatement break continue return abort mfence cover
 syntax keyword ringType bool mod
-syntax match ringType '\v\S\s+\zsdevice\ze\s*[;=]'
+syntax match ringType '\v\S\s+\zs(device|persistent)\ze\s*[;=]'
 syntax keyword ringConstant true false OK RETRY_EXC FLUSHED RNR_EXC ACCESS
 
 " These words are free for use as names, so they are matched only where they have their meaning.
 syntax match ringStatement '\v(^|[;{}])\s*\zs((fair\s+)?progress|load_fence|store_fence)\ze\s*;'
 syntax match ringStatement '\v(^|[;{}])\s*\zsatomic\ze\s*(\([^;{]*\)\s*)?\{'
-syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|post_recv|close|reset|revoke|settle)\ze\s*\('
-syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|quiet|deliver|assert|assume|any|min|max)\ze\s*\('
-syntax match ringSetting '\v<(loss|link_failures|nic_failures|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
-syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|words)\ze\s*\=\=@!'
+syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|post_recv|close|reset|revoke|settle|persist)\ze\s*\('
+syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|suspects|crashed|quiet|deliver|assert|assume|any|min|max)\ze\s*\('
+syntax match ringSetting '\v<(loss|link_failures|nic_failures|crashes|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|type|words)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(frees|unplaced|notices|stale|atomics|landing|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|rc|srd|ud|fresh|same)\ze\s*;'
 syntax match ringDeclaration '\v<(completions|receives|region|lock)\ze\s+\w+(\[.*\])?\s+on>'
+syntax match ringDeclaration '\v<(crashes\ze\s*\{|recover\ze>[^;{]*<on>)'
 syntax match ringDeclaration '\v<struct\ze\s+\w+\s*\{'
 syntax match ringRepeat '\v<(forall|exists)\ze\s*\(\s*\w+\s+in>'
 syntax match ringType '\v:\s*\zs(completions|receives|region|lock)\ze\s*[,)]'

@@ -1,4 +1,5 @@
 // The fabric's steps on one direction, from reading a source to returning a result.
+#include "compiler/code/crash_code.h"
 #include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
 
@@ -297,6 +298,7 @@ void DirectionCode::place_item(Value index) {
     const Value value = item(index, Part::kValue);
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
     remote_memory().write(array, word, fitted, item(index, Part::kStrict));
+    note_unflushed(codegen_, end_, array, word);
     code_.for_range(
         0, target.device && plan_.reads_device ? state_.accepted.get(code_) : 0, [&](Value request) {
           code_.when(index < due(request, Part::kAhead), [&] { remote_memory().note_queue(request); });
@@ -320,7 +322,10 @@ void DirectionCode::sample(Value choice) {
     code_.leave_if(has_wrong_key(state_.requests, index), kTryNextChoice);
     clear_grant(state_.requests, index);
     code_.leave_if(due(index, Part::kDeviceAhead), kTryNextChoice);
-    code_.when(due_is(index, Due::kFlush), [&] { finish_serving(index); });
+    code_.when(due_is(index, Due::kFlush), [&] {
+      flush_to_media(codegen_, end_, index);
+      finish_serving(index);
+    });
     code_.when(due_is(index, Due::kSample), [&] {
       see_doorbells(codegen_, peer_of(end_));
       state_.requests.set(code_, index, Part::kValue,

@@ -18,7 +18,7 @@ const NativeRule& native_rule_of(ActionKind kind) {
     for (const std::span<const NativeRule> file :
          {kStoreBufferRules, kDeviceRules, kRequestRules, kArrivalRules, kExecuteRules, kLandingRules,
           kReceiveRules, kErrorRules, kFailedRules, kResetRules, kStrayRules, kRegionRules, kSrdRules,
-          kUdRules}) {
+          kUdRules, kCrashRules}) {
       for (const NativeRule& rule : file) {
         ensure(rules[static_cast<size_t>(rule.kind)] == nullptr, "no action has two native rules");
         rules[static_cast<size_t>(rule.kind)] = &rule;

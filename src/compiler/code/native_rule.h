@@ -64,6 +64,6 @@ const NativeRule& native_rule_of(ActionKind kind);
 
 extern const std::span<const NativeRule> kStoreBufferRules, kDeviceRules, kRequestRules, kArrivalRules,
     kExecuteRules, kLandingRules, kReceiveRules, kErrorRules, kFailedRules, kResetRules, kStrayRules,
-    kRegionRules, kSrdRules, kUdRules;
+    kRegionRules, kSrdRules, kUdRules, kCrashRules;
 
 }  // namespace ringcheck::compiler

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "compiler/code/crash_code.h"
 #include "compiler/code/kernel.h"
 #include "compiler/code/native_rule.h"
 #include "compiler/code/wide_code.h"
@@ -32,7 +33,7 @@ Value is_done(const Codegen& codegen) {
   const Program& program = codegen.program;
   Value done = processes_ended(codegen) == std::ranges::count(program.threads, false, &Thread::is_service);
   for (uint32_t stream = 0; stream < program.streams.size(); ++stream) {
-    done = done && is_delivered(codegen, stream);
+    done = done && (is_delivered(codegen, stream) || is_excused(codegen, program.streams[stream]));
   }
   return done;
 }

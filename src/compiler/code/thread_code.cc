@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/code/buffered_calls.h"
+#include "compiler/code/crash_code.h"
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/thread_writer.h"
@@ -281,6 +282,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kStoreFence: buffer_.fence(); break;
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
     case Code::kAcquire: write_acquire(at); break;
+    case Code::kPersist: write_back(codegen_, at.word.array, value(at.word.index)); break;
     case Code::kDate: write_date(at); break;
     case Code::kOutdated: case Code::kRenew: set(at.variable, DateCode(codegen_, id_).check_old_answer(at, value(at.index))); break;
     case Code::kAny: write_any(at); break;

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "compiler/compile.h"
+#include "language/crashes.h"
 #include "language/doorbells.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
@@ -90,6 +91,11 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   }
   if (plan.directions[end].late_errors) {
     layout.due_kinds.add(Due::kNothing);
+  }
+  if (post.persists != 0) {
+    layout.requests.range(Part::kExpected)
+        .include(0, post.remote.array == kNone ? 0 : addresses_of(program, post.remote, 1).second);
+    layout.requests.range(Part::kPlaces).include(0, post.persists);
   }
   if (due == Due::kSample) {
     layout.sampled.add(program, post.remote.array);
@@ -370,6 +376,17 @@ void lay_out_devices(const Plan& plan, Layout& layout, Packer& packer) {
   }
 }
 
+void lay_out_durable(const Program& program, const Array& array, DurableLayout& layout, Packer& packer,
+                     size_t component) {
+  int64_t writers = 0;
+  for (EndId end = 0; end < program.ends(); ++end) {
+    writers |=
+        program.host_of(peer_of(end)) == array.host ? program.queue_pair_of(end).flush_bits[end % 2] : 0;
+  }
+  packer.add(layout.values = Column(range_of(array.type), array.size), component);
+  packer.add(layout.writers = Column(Range(0, writers), array.size), component);
+}
+
 bool can_rest(const Plan& plan, uint32_t thread, Pc pc) {
   const Code code = plan.program.threads[thread].code[pc].code;
   if (plan.eager[thread][pc] && kInstructions[code].waits_for == 0) {
@@ -597,6 +614,9 @@ Layout::Layout(const Plan& plan)
         Column(plan.usage.arrays[index].read ? range_of(array.type) : Range(array.initial, array.initial),
                array.size);
     packer.add(memory[index], component(program.hosts[array.host] + "." + array.name));
+    if (array.persistent) {
+      lay_out_durable(program, array, durable[index], packer, index);
+    }
   }
   for (uint32_t thread = 0; thread < threads.size(); ++thread) {
     lay_out_thread(plan, thread, threads[thread], packer, component(program.threads[thread].name));
@@ -637,6 +657,7 @@ Layout::Layout(const Plan& plan)
   place_counter(loss, program.loss, packer, faults);
   place_counter(link_failures, program.link_failures, packer, faults);
   place_counter(nic_failures, program.nic_failures, packer, faults);
+  place_counter(crashes, program.crashes, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
   erred.resize(program.queue_pairs.size());
   for (size_t pair = 0; pair < erred.size(); ++pair) {
@@ -680,6 +701,15 @@ std::vector<uint64_t> Layout::blank_state(const Program& program) const {
   loss.initialise(state, program.loss);
   link_failures.initialise(state, program.link_failures);
   nic_failures.initialise(state, program.nic_failures);
+  crashes.initialise(state, program.crashes);
+  for (const auto& [array, copy] : durable) {
+    copy.values.initialise(state, program.arrays[array].initial);
+  }
+  for (size_t id = 0; id < threads.size(); ++id) {
+    if (const Thread& thread = program.threads[id]; thread.recovers) {
+      threads[id].position.initialise(state, threads[id].position_of(end_of(thread)));
+    }
+  }
   return state;
 }
 

@@ -69,11 +69,11 @@ inline constexpr std::array kPartsOfPacket = {Part::kKind,   Part::kAddress, Par
 // What an unacknowledged request still needs besides being accepted. A read has one of these for each word.
 enum class Due : uint8_t {
   kNothing,
-  kReply,        // Nothing, but a fence may be waiting for its acknowledgement.
-  kFlush,        // To be sampled, once kAhead is 0.
-  kSample,       // Likewise: kAddress, for kLocal.
-  kResult,       // kValue, once accepted, to be returned to kLocal.
-  kExecute,      // To run, and then it is a kResult for kLocal.
+  kReply,    // Nothing, but a fence may be waiting for its acknowledgement.
+  kFlush,    // To be sampled, once kAhead is 0. A persistent one covers kPlaces words from address kExpected.
+  kSample,   // Likewise: kAddress, for kLocal.
+  kResult,   // kValue, once accepted, to be returned to kLocal.
+  kExecute,  // To run, and then it is a kResult for kLocal.
   kExecuteOnly,  // To run; its result is dead.
 };
 constexpr bool has_local(Due due) {
@@ -212,6 +212,12 @@ struct DeviceLayout {
   AddressSpace words;
 };
 
+// One persistent array, as in the reference checker's DurableWord. It is blank once no crash can come.
+struct DurableLayout {
+  Column values;
+  Column writers;
+};
+
 struct StreamLayout {
   Column delivered;
   Column seen;
@@ -226,16 +232,18 @@ struct Layout {
   std::vector<ThreadLayout> threads;
   std::vector<DirectionLayout> directions;  // For each end.
   std::vector<StreamLayout> streams;
-  std::map<EndId, DeviceLayout> devices;  // By the first end of each adapter that writes device memory.
-  std::vector<Column> keys;               // Of each region.
-  std::vector<Column> receives;           // For each pool.
-  std::vector<Column> unseen_receives;    // For each doorbell, as in the reference checker's State.
-  std::vector<Column> lengths;            // For each class of sequences; -1 before any thread has run.
+  std::map<uint32_t, DurableLayout> durable;  // By array.
+  std::map<EndId, DeviceLayout> devices;      // By the first end of each adapter that writes device memory.
+  std::vector<Column> keys;                   // Of each region.
+  std::vector<Column> receives;               // For each pool.
+  std::vector<Column> unseen_receives;        // For each doorbell, as in the reference checker's State.
+  std::vector<Column> lengths;                // For each class of sequences; -1 before any thread has run.
   std::vector<Column> turns;  // Likewise: the state also stands for what any number of turns make of it.
   Column blanks;              // The guesses of blanking.h are in use.
   Column loss;
   Column link_failures;
   Column nic_failures;
+  Column crashes;
   Column fault_fired;         // Only where that can excuse an `abort`.
   std::vector<Column> erred;  // By queue pair.
   Column failed_paths;

@@ -40,7 +40,7 @@ bool is_own(const Plan& plan, uint32_t thread, const WordRef& word) {
       return false;
     }
   }
-  return !program.arrays[word.array].device;
+  return !program.arrays[word.array].device && !program.arrays[word.array].is_crash_mark;
 }
 
 // Whether no other thread resets one of the ends, or waits for, tests or takes away one of those conditions

@@ -9,6 +9,7 @@
 #include "compiler/pull/loop_heads.h"
 #include "compiler/pull/shape_keys.h"
 #include "compiler/pull/shapes.h"
+#include "language/crashes.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -203,8 +204,8 @@ void PullTable::sort_actions() {
     const Action& action = table.actions[index];
     const auto name = [&](Choices& choices) { (action.choice == 0 ? choices.first : choices.later) = index; };
     const auto add_to = [&](ActionSet& set) { set[index / 64] |= uint64_t{1} << index % 64; };
-    const bool is_of_death =
-        action.kind == ActionKind::kKillAdapter || action.kind == ActionKind::kFallSilent;
+    const bool is_of_death = action.kind == ActionKind::kKillAdapter ||
+                             action.kind == ActionKind::kFallSilent || is_of_host(action.kind);
     if (action.kind != ActionKind::kThread && !is_of_death) {
       add_to(of_fabric);
     }
@@ -232,7 +233,8 @@ void PullTable::sort_actions() {
       add_to(deaths);
       killed[index] = action.kind == ActionKind::kKillAdapter
                           ? unreliable_ends_of_adapter(program, action.actor)
-                          : std::vector<EndId>();
+                      : action.kind == ActionKind::kCrash ? ends_of_host(program, action.actor)
+                                                          : std::vector<EndId>();
     } else {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
     }
@@ -257,8 +259,10 @@ void PullTable::describe_arrays(std::span<const uint8_t> coverage) {
             : 0);
     // A thread that only acquires can tell whether any of its unlocks is still buffered.
     const bool is_acquired = program.arrays[array].is_lock && has_step(program, Code::kAcquire);
-    is_watched.push_back(
-        program.arrays[array].doorbell_of != kNone || plan.stale.is_dated(array) || is_acquired ? 1 : 0);
+    is_watched.push_back(program.arrays[array].doorbell_of != kNone || plan.stale.is_dated(array) ||
+                                 is_acquired || program.arrays[array].persistent
+                             ? 1
+                             : 0);
     has_device_memory = has_device_memory || program.arrays[array].device;
   }
   for (const std::vector<Property>* properties : {&program.invariants, &program.covers}) {

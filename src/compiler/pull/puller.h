@@ -85,8 +85,10 @@ class Puller final : private Histories::Listener {
   Pull list_for_drained(EndId end, State state);
   Pull list_for_settle(uint32_t thread, EndId end, State state);
   void list_time_out(EndId end);
+  void list_faulty_time_out(EndId end);  // Only if it would spend a fault.
   void list_failures(EndId end);
   void list_for_death(EndId end);
+  void list_for_crash(EndId end);
   void list_mistakes();
   void list_commits(uint32_t thread);
 

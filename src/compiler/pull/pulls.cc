@@ -188,8 +188,12 @@ void Puller::pull_for_death(uint32_t action, State state) {
   };
   take(state, 0);
   const std::vector<EndId>& ends = table_.killed.at(action);
-  std::ranges::for_each(ends, [&](EndId end) { list_for_death(end); });
+  const bool is_crash = table_.table.actions[action].kind == ActionKind::kCrash;
+  std::ranges::for_each(ends, [&](EndId end) { is_crash ? list_for_crash(end) : list_for_death(end); });
   std::ranges::for_each(ends, [&](EndId end) { list_time_out(end); });
+  if (is_crash) {
+    std::ranges::for_each(ends, [&](EndId end) { list_faulty_time_out(peer_of(end)); });
+  }
   histories_.choose(0, state, take);
 }
 

@@ -17,6 +17,13 @@ void Puller::list_time_out(EndId end) {
   }
 }
 
+void Puller::list_faulty_time_out(EndId end) {
+  if (const Lanes& lanes = events_.lanes(end); lanes.can_time_out(ActionKind::kTimeOutByLinkFailure) ||
+                                               lanes.can_time_out(ActionKind::kTimeOutByLoss)) {
+    list_time_out(end);
+  }
+}
+
 // The time-outs that leave the end an error completion. In error, any request can be the first to get a
 // completion, if unsignaled ones before it can succeed.
 void Puller::list_failures(EndId end) {
@@ -48,6 +55,12 @@ void Puller::list_for_death(EndId end) {
   events_.list_pending(arriving.places, list);
   std::ranges::copy(events_.updates(peer_of(end)), std::back_inserter(list));
   events_.list_pending(arriving.raises, list);
+}
+
+// It wipes out all that has only its own host to tell of it: placed words, results, notices and completions.
+void Puller::list_for_crash(EndId end) {
+  events_.list_pending(events_.lanes(end).fetches, histories_.list);
+  events_.list_service(peer_of(end), histories_.list);
 }
 
 Puller::Pull Puller::list_for_drained(EndId end, State state) {
@@ -107,11 +120,7 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
       }
       events_.list_cut_off(operand, table_.plan.directions[operand].late_successes, list);
       list_time_out(operand);
-      if (const Lanes& peer = events_.lanes(peer_of(operand));
-          peer.can_time_out(ActionKind::kTimeOutByLinkFailure) ||
-          peer.can_time_out(ActionKind::kTimeOutByLoss)) {
-        list_time_out(peer_of(operand));
-      }
+      list_faulty_time_out(peer_of(operand));
       return Pull::kEachChoice;
     case Code::kReset:
       events_.list_pending(events_.lanes(operand).fetches, list);

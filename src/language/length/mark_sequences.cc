@@ -148,6 +148,7 @@ class Marking {
       case Code::kAwait:
       case Code::kRetry:
       case Code::kEnd:
+      case Code::kPersist:
       case Code::kPostRecv:
       case Code::kHasCompletion:
       case Code::kHasNotice:

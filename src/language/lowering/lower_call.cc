@@ -32,8 +32,8 @@ std::vector<std::string> builtin_names() {
       names.emplace_back(kInstructions[code].name);
     }
   }
-  names.insert(names.end(),
-               {"revoke", "post_recv", "deliver", "assert", "assume", "quiet", "cover", "any", "min", "max"});
+  names.insert(names.end(), {"revoke", "persist", "crashed", "suspects", "post_recv", "deliver", "assert",
+                             "assume", "quiet", "cover", "any", "min", "max"});
   return names;
 }
 
@@ -101,6 +101,9 @@ void Lowering::call_statement(const Node& call) {
     out_.emit({.code = Code::kPostRecv,
                .where = call.where,
                .number = named_pool(builder_, *scope_, call.children[0], thread_.host)});
+  } else if (name == "persist") {
+    expect_arguments(call, 1, 1);
+    persist(call);
   } else if (name == "assert") {
     assertion(call);
   } else if (name == "assume") {
@@ -127,6 +130,10 @@ ExprId Lowering::call_value(const Node& call) {
   if (const Record* record = record_made_by(call, *scope_)) {
     return make_record(*record, call);
   }
+  if (name == "crashed" && routine_of(call) == nullptr) {
+    expect_arguments(call, 1, 1);
+    return crashed(call);
+  }
   if (is_property()) {
     refuse(call.where, "a property reads only words and constants, so it cannot call '{}'", name);
   }
@@ -143,6 +150,10 @@ ExprId Lowering::call_value(const Node& call) {
   }
   if (names_cpu_atomic(name)) {
     return cpu_atomic(call);
+  }
+  if (name == "suspects") {
+    expect_arguments(call, 1, 1);
+    return suspects(call);
   }
   if (name == "quiet") {
     expect_arguments(call, 0, 0);

@@ -8,6 +8,7 @@
 #include "language/lowering/settings.h"
 #include "language/lowering/transport.h"
 
+#include "language/lowering/lower_crashes.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -81,6 +82,7 @@ class Declarations {
         return expand(declaration, Symbol::kStream, program_.streams, limits::kStreams);
       case Declaration::kProcess:
       case Declaration::kService:
+      case Declaration::kRecover:
         return expand(declaration, Symbol::kThread, program_.threads, limits::kThreads);
       case Declaration::kRoutine:
         return builder_.declare_routine(*declaration.routine, globals_);
@@ -110,6 +112,7 @@ class Declarations {
              "use an invariant or an assert");
     }
     connect_shared_queues(program_);
+    check_crashes(builder_, budget_of_crashes_);
     drop_needless_lock_fences(program_);
     for (QueuePair& pair : program_.queue_pairs) {
       check_transport(program_, pair, globals_.find(pair.name.substr(0, pair.name.find('[')))->where);
@@ -170,6 +173,8 @@ class Declarations {
     has_fabric_ = true;
     const std::vector<Setting>& block = declaration.settings;
     check_setting_names(block, kFabricSettings, kQueuePairSettings);
+    const Setting* crashes = find_setting(block, "crashes");
+    budget_of_crashes_ = crashes != nullptr ? crashes->key.where : declaration.where;
     if (const Setting* late = find_setting(block, "signaled"); late && !program_.threads.empty()) {
       refuse(late->key.where,
              "a fabric block that sets 'signaled' must come before every process and service");
@@ -197,6 +202,9 @@ class Declarations {
       program_.words += array.size;
       program_.arrays.push_back(std::move(array));
     }
+    if (declaration.crashes) {
+      add_crash_mark(program_, id);
+    }
   }
 
   Array memory(const Binding& binding, uint32_t host, const Scope& scope) {
@@ -216,6 +224,7 @@ class Declarations {
     }
     array.initial = *initial;
     array.device = binding.device;
+    array.persistent = binding.persistent;
     return array;
   }
 
@@ -261,6 +270,10 @@ class Declarations {
   void fill(const Declaration& declaration, const Scope& scope, Thread& thread) {
     thread.host = builder_.element(declaration.hosts[0], scope, Symbol::kHost);
     thread.is_service = declaration.kind == Declaration::kService;
+    thread.recovers = declaration.recovers;
+    if (thread.recovers) {
+      needed_crash_mark(program_, thread.host, declaration.hosts[0].where);
+    }
     Lowering::lower_thread(builder_, declaration, scope, thread);
   }
 
@@ -273,6 +286,7 @@ class Declarations {
   Program& program_;
   Scope& globals_;
   bool has_fabric_ = false;
+  Location budget_of_crashes_;
   // The fabric block may come after a queue pair, whose settings are then worked out again.
   GivenSettings for_all_pairs_ = GivenSettings(kQueuePairSettings.size());
   std::vector<GivenSettings> for_each_pair_;

@@ -33,6 +33,9 @@ std::vector<std::string> options_of(Verb verb) {
   if (kVerbs[verb].takes("remote")) {
     names.emplace_back("key");
   }
+  if (is_flush(verb)) {
+    names.insert(names.end(), {"type", "words"});
+  }
   if (is_send(verb)) {
     names.emplace_back("revoke");
   }
@@ -43,7 +46,9 @@ void check_arguments(const Node& call, Verb verb) {
   const std::string_view operands = kVerbs[verb].operands;
   const auto is_option = [](const Node& node) { return node.kind == Node::kOption; };
   const auto first_option = std::ranges::find_if(call.children, is_option);
-  if (first_option - call.children.begin() != 1 + std::ssize(operands_of(verb)) ||
+  const auto given = first_option - call.children.begin();
+  const bool has_range = is_flush(verb) && given == 2;
+  if ((given != 1 + std::ssize(operands_of(verb)) && !has_range) ||
       !std::all_of(first_option, call.children.end(), is_option)) {
     refuse(call.where, "expected {}(q{}{}), with any options after these and by name", name_of(verb),
            operands.empty() ? "" : ", ", operands);
@@ -109,6 +114,10 @@ bool Lowering::post(const Node& call) {
   }
   post.region = post.remote.array == kNone ? kNone : builder_.program.arrays[post.remote.array].region;
   post.key = post.region == kNone ? kNone : out_.constant(0, call.where);
+  if (is_flush(*verb)) {
+    flush_range(call, builder_.program.host_of(peer_of(pick.ids[0])), post, may_change);
+    next += post.remote.array == kNone ? 0 : 1;
+  }
   const ExprId words = options(call, next, builder_.program.host_of(peer_of(pick.ids[0])), post, may_change);
   post.signaled =
       post.signaled != kNone ? post.signaled : default_signaled(pick, 0, pick.ids.size(), call.where);
@@ -231,6 +240,9 @@ ExprId Lowering::options(const Node& call, size_t first, uint32_t peer, Post& po
     const std::string& name = option.name.text;
     if (name == "words") {
       words = is_constant(option.children[0]) ? kNone : out_.keep(value(option.children[0]), may_change);
+      continue;
+    }
+    if (name == "type") {
       continue;
     }
     if (name == "revoke") {

@@ -174,6 +174,11 @@ class Lowering {
   Pick completions(const Node& node, bool may_change);  // An end, or a completion queue.
   ExprId step_on_end(Code code, const Node& call);
   ExprId cpu_atomic(const Node& call);
+  // lower_crashes.cc
+  ExprId crashed(const Node& call);
+  ExprId suspects(const Node& call);
+  void persist(const Node& call);
+  void flush_range(const Node& call, uint32_t peer, Post& post, bool may_change);
   void assertion(const Node& call);
   void assumption(const Node& call);
   void deliver(const Node& call);

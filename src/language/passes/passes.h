@@ -98,4 +98,11 @@ std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 
+// Sets Stream::excused_by. The flow must be simplified.
+void find_excused_streams(Program& program);
+
+// Gives a kEnd to each endless thread that a crash can end or start. No code leads there, so it comes last.
+// A `recover` block also gets a first step that does nothing, so that a crash itself runs none of its code.
+void add_ends_for_crashes(Program& program);
+
 }  // namespace ringcheck::language

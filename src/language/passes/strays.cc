@@ -25,7 +25,7 @@ bool is_long_post(const Instruction& at) { return at.code == Code::kPost && at.p
 
 // Until it does, its discards stand in for the old acknowledgements that a peer can take after a reset.
 bool can_fail(const Program& program, EndId end) {
-  return program.nic_failures > 0 || !program.regions.empty() ||
+  return program.nic_failures + program.crashes > 0 || !program.regions.empty() ||
          any_step_on(program, end,
                      [](const Instruction& at) { return at.code == Code::kClose || at.code == Code::kPost; });
 }

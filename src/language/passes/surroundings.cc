@@ -28,7 +28,7 @@ Surroundings::Surroundings(const Program& program, const Thread& self)
   }
   const std::vector<bool> is_guarded = guarded_arrays(program, self);
   for (uint32_t array = 0; array < changes_.size(); ++array) {
-    changes_[array] = changes_[array] && !is_guarded[array];
+    changes_[array] = (changes_[array] && !is_guarded[array]) || program.arrays[array].is_crash_mark;
   }
   // Both look no further than the next fence for loads, or the next step that `stops`.
   const auto is_passing = [&](const Instruction& at, auto stops) {

@@ -8,10 +8,10 @@ namespace {
 
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
-  static const std::vector<std::string> kWords = {"import",   "param",       "const",     "enum",   "require",
-                                                  "fabric",   "host",        "qp",        "stream", "process",
-                                                  "service",  "fn",          "invariant", "final",  "cover",
-                                                  "receives", "completions", "region",    "struct", "lock"};
+  static const std::vector<std::string> kWords = {
+      "import", "param",    "const",       "enum",    "require", "fabric",    "host",
+      "qp",     "stream",   "process",     "service", "fn",      "invariant", "final",
+      "cover",  "receives", "completions", "region",  "struct",  "lock",      "recover"};
   return kWords;
 }
 
@@ -64,6 +64,11 @@ Declaration Parser::declaration() {
     case Declaration::kQueuePair:
       queue_pair(result);
       return result;
+    case Declaration::kRecover:
+      result.recovers = true;
+      result.kind = accept("service") ? Declaration::kService : Declaration::kProcess;
+      result.name = {"recover", keyword.where};
+      [[fallthrough]];
     case Declaration::kProcess:
     case Declaration::kService:
       thread(result);
@@ -136,6 +141,7 @@ void Parser::members(Declaration& declaration) {
 
 void Parser::host(Declaration& declaration) {
   array_head(declaration);
+  declaration.crashes = accept("crashes");
   expect("{");
   while (!accept("}")) {
     if (!accept("mem")) {
@@ -184,7 +190,9 @@ void Parser::owned_head(Declaration& declaration) {
 }
 
 void Parser::array_head(Declaration& declaration) {
-  declaration.name = name();
+  if (!declaration.recovers || (!at("on") && !at("["))) {
+    declaration.name = name();
+  }
   if (!accept("[")) {
     return;
   }

@@ -213,10 +213,16 @@ Binding Parser::storage(bool is_word) {
   }
   expect(":");
   binding.type = type();
-  binding.device = is_word && accept("device");
+  const auto memory_kind = [&] {
+    if (is_word && !binding.device && !binding.persistent) {
+      binding.device = accept("device");
+      binding.persistent = !binding.device && accept("persistent");
+    }
+  };
+  memory_kind();
   if (accept("=")) {
     binding.value = expression();
-    binding.device = binding.device || (is_word && accept("device"));
+    memory_kind();
   }
   return binding;
 }

@@ -56,6 +56,7 @@ struct Binding {
   std::optional<TypeSyntax> type;
   std::optional<Node> value;
   bool device = false;
+  bool persistent = false;
 };
 
 struct Statement;
@@ -135,6 +136,7 @@ struct Declaration {
     kRegion,       // name, index, count, hosts, members
     kRecord,       // name, bindings
     kLock,         // name, index, count, hosts
+    kRecover,      // Only a keyword: it gives a kProcess or a kService.
   };
   Kind kind = kImport;
   Location where;
@@ -144,6 +146,8 @@ struct Declaration {
   std::optional<Node> value;
   std::optional<Node> posted;
   bool unordered = false;
+  bool crashes = false;   // Of a host.
+  bool recovers = false;  // Of a thread.
   std::vector<Node> hosts;
   std::vector<Name> members;
   std::vector<Binding> bindings;

@@ -60,8 +60,9 @@ enum class Code : uint8_t {
   // On a lock under `arm`, which is held while its lowest bit is set. variable = `word`, or 1 while the store
   // buffer holds an unlock. If that is even, `word` |= `value`. See language/locks.h.
   kAcquire,
-  kAny,     // variable = any of `value`..`last`, which is not empty.
-  kChoose,  // To any one of `arms`, each the start of a guard.
+  kPersist,  // Makes `word` durable, as it stands in memory. It lies between two kFence.
+  kAny,      // variable = any of `value`..`last`, which is not empty.
+  kChoose,   // To any one of `arms`, each the start of a guard.
 };
 
 struct InstructionRow {
@@ -173,6 +174,8 @@ constexpr InstructionRow instruction_row(Code code) {
     case kCpuCompareSwap: return cpu_atomic_row("cpu_compare_swap", "runs a cpu_compare_swap, which finds");
     case kAcquire: return {.name = "acquire", .gives = kWord, .words = {Access::kOperand, Access::kOperand},
         .enables = of(), .disables = of(), .commutes = kUnlessTheyClash};
+    case kPersist: return {.name = "persist", .words = {Access::kOperand, 0},
+        .enables = of(), .disables = of(), .commutes = kUnlessTheyClash, .told = "persists"};
     case kAny: return own("any", kChoice, "picks any value");
     case kChoose: return own("choose", kNothing, "tries a guard");
   }

@@ -68,6 +68,7 @@ struct SettingRow {
   int64_t high = INT64_MAX;
   std::array<std::string_view, 4> choices;  // By value.
   bool reported = true;                     // A verdict rests on it.
+  bool reported_if_zero = true;
   Weaker weaker;
   bool Owner::* stated = nullptr;  // Set to whether the variant gives a value.
 };
@@ -108,6 +109,7 @@ inline constexpr std::array kFabricSettings = {
     Fabric{.name = "loss", .field = kField<&Program::loss>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "link_failures", .field = kField<&Program::link_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
     Fabric{.name = "nic_failures", .field = kField<&Program::nic_failures>, .low = 0, .high = limits::kFaults, .weaker = {Weaker::kFaults}},
+    Fabric{.name = "crashes", .field = kField<&Program::crashes>, .low = 0, .high = limits::kFaults, .reported_if_zero = false},
     Fabric{.name = "dead_adapter", .field = kField<&Program::dead_adapters_flush>, .kind = Fabric::kChoice, .first_fallback = kAlways<1>, .changed_after = 2, .choices = {"silent", "flushes"}, .reported = false, .weaker = {Weaker::kDeaths, "silent",
            "with `dead_adapter = flushes`, an adapter that has died still gives every completion"}},
     Fabric{.name = "cpu", .field = kField<&Program::cpu>, .kind = Fabric::kChoice, .choices = {"tso", "sc", "arm"}, .weaker = {Weaker::kLoadsOrStores, "arm"}},

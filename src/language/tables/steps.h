@@ -59,11 +59,14 @@ enum class StepKind : uint8_t {
   kNoReceiveByFault,    // As kNoReceive, but a copy of all that was in flight stays there.
   kAcceptCopy,          // A responder that has reset takes a packet again.
   kOldAcknowledgement,  // One from before the requester's reset completes its oldest request.
+  kCrash,
+  kWriteBack,  // Step::which counts the host's persistent words. It costs nothing, but only a crash can show
+               // it.
 };
 
 struct StepRow {
   // What Step::actor numbers. kPeer is an end too, but the step happens at the other end.
-  enum Actor : uint8_t { kAThread, kEnd, kPeer, kAdapter };
+  enum Actor : uint8_t { kAThread, kEnd, kPeer, kAdapter, kHost };
   // What it works on: one of the actor's requests, packets or items; with kNoRequest, only what its rule
   // says. Step::request is only for kAnyRequest.
   enum Subject : uint8_t {
@@ -261,6 +264,9 @@ constexpr StepRow step_row(StepKind kind) {
     case kRaise: return {.name = "raise", .words = kNoWords,
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
+    case kCrash: return {.name = "crash", .actor = kHost, .is_fault = true, .told = "is lost in a crash"};
+    case kWriteBack: return {.name = "write_back", .actor = kHost, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .enables = of(), .disables = of(), .told_of_word = "happens to make {word}| = {value} durable"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
     case kDatagramOutruns: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
@@ -277,11 +283,14 @@ constexpr bool is_fault(StepKind kind) { return kSteps[kind].is_fault; }
 // Whether an error that the step makes is a fault's doing. That of kTimeOut has the cause of the peer's.
 constexpr bool fails_by_fault(StepKind kind) {
   return kind == StepKind::kTimeOutByLoss || kind == StepKind::kTimeOutByLinkFailure ||
-         kind == StepKind::kTimeOutOnFailedPath || kind == StepKind::kKillAdapter;
+         kind == StepKind::kTimeOutOnFailedPath || kind == StepKind::kKillAdapter || kind == StepKind::kCrash;
 }
 constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRow::kAThread; }
 constexpr bool is_of_adapter(StepKind kind) { return kSteps[kind].actor == StepRow::kAdapter; }
-constexpr bool is_of_end(StepKind kind) { return !is_of_thread(kind) && !is_of_adapter(kind); }
+constexpr bool is_of_host(StepKind kind) { return kSteps[kind].actor == StepRow::kHost; }
+constexpr bool is_of_end(StepKind kind) {
+  return !is_of_thread(kind) && !is_of_adapter(kind) && !is_of_host(kind);
+}
 constexpr bool is_literal(StepKind kind) { return kSteps[kind].grain != StepRow::kOnlyAction; }
 constexpr bool is_action(StepKind kind) { return kSteps[kind].grain != StepRow::kOnlyLiteral; }
 // In what they enable and disable, the rows name some rare steps by the usual one that they resemble.

@@ -21,8 +21,9 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
   const Program& program = plan.program;
   std::vector<bool> arrays(program.arrays.size());
   for (uint32_t id = 0; id < program.arrays.size(); ++id) {
-    arrays[id] = plan.usage.arrays[id].read && !program.arrays[id].device &&
-                 program.arrays[id].size <= DeadValues::kMostWords && !plan.stale.is_dated(id);
+    arrays[id] = plan.usage.arrays[id].read && !program.arrays[id].device && !program.arrays[id].persistent &&
+                 !program.arrays[id].is_crash_mark && program.arrays[id].size <= DeadValues::kMostWords &&
+                 !plan.stale.is_dated(id);
   }
   for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
     for (const Property& property : *properties) {

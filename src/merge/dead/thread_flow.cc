@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "language/crashes.h"
 #include "language/evaluate.h"
 #include "language/traverse.h"
 #include "merge/phases.h"
@@ -132,6 +133,10 @@ bool ThreadFlow::follow(const Variables& variables, size_t budget) {
   }
   points_ = {Point{}};
   indices_ = {{0, 0}};
+  if (const Pc end = end_of(thread_); can_crash(program_, thread_.host) && end != 0) {
+    indices_[uint64_t{end} << 32U] = points_.size();
+    points_.push_back({end, 0});
+  }
   next_ = {.firsts = {0}};
   for (uint32_t point = 0; point < points_.size() && next_.ends.size() <= budget; ++point) {
     go_on(point);

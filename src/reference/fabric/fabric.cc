@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "language/crashes.h"
 #include "language/length/length.h"
 #include "language/traverse.h"
 #include "reference/fabric/names.h"
@@ -83,11 +84,22 @@ Fabric::Fabric(const Program& program, FabricOptions options)
   }
 }
 
+ThreadState Fabric::blank_thread(uint32_t id) const {
+  const Thread& thread = program_.threads[id];
+  ThreadState blank;
+  for (const Variable& variable : thread.variables) {
+    blank.variables.insert(blank.variables.end(), variable.size, variable.type.low);
+  }
+  blank.dates.resize(stale_.dates(id).cells);
+  return blank;
+}
+
 Outcome Fabric::start(State& state, Observer* observer) const {
   state = {.ends = std::vector<EndState>(program_.ends()),
            .loss = program_.loss,
            .link_failures = program_.link_failures,
            .nic_failures = program_.nic_failures,
+           .crashes = program_.crashes,
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
   state.keys.resize(program_.regions.size());
   state.completion_orders.resize(program_.old.fewer_orders ? program_.completion_queues.size() : 0);
@@ -96,20 +108,21 @@ Outcome Fabric::start(State& state, Observer* observer) const {
   state.unseen_receives.resize(program_.doorbells.size());
   for (const uint32_t array : array_of_) {
     state.memory.push_back(program_.arrays[array].initial);
+    if (state.crashes > 0) state.durable.push_back({state.memory.back()});
   }
   for (const Stream& stream : program_.streams) {
     state.streams.push_back({.seen = std::vector<uint8_t>(stream.ordered ? 0 : stream.messages)});
   }
-  for (const Thread& thread : program_.threads) {
-    std::vector<int64_t>& variables = state.threads.emplace_back().variables;
-    for (const Variable& variable : thread.variables) {
-      variables.insert(variables.end(), variable.size, variable.type.low);
-    }
-    state.threads.back().dates.resize(stale_.dates(state.threads.size() - 1).cells);
+  for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+    state.threads.push_back(blank_thread(thread));
   }
   rules::Move move{*this, program_, state, observer};
   for (uint32_t thread = 0; thread < program_.threads.size() && move.outcome.ok(); ++thread) {
-    rules::run_locals(move, thread);
+    if (program_.threads[thread].recovers) {
+      state.threads[thread].pc = end_of(program_.threads[thread]);
+    } else {
+      rules::run_locals(move, thread);
+    }
   }
   return std::move(move.outcome);
 }
@@ -120,6 +133,9 @@ uint32_t Fabric::actors(StepKind kind) const {
   }
   if (is_of_thread(kind)) {
     return program_.threads.size();
+  }
+  if (is_of_host(kind)) {
+    return program_.crashes > 0 ? program_.hosts.size() : 0;
   }
   return is_of_end(kind) ? program_.ends() : adapters_.size();
 }
@@ -137,7 +153,8 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   const StepKind kind = step.kind;
   rules::Move move{*this, program_, state, observer};
   // A loss that is repaired shows to nobody, so it excuses nothing.
-  if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
+  if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement &&
+      kind != StepKind::kWriteBack) {
     state.fault_fired = notes_faults_;
   }
   rules::see_earlier_doorbells(move, step);

@@ -36,6 +36,7 @@ class Fabric {
 
   // Makes the initial state, running each thread up to its first step, which can meet a violation.
   Outcome start(State& state, Observer* observer = nullptr) const;
+  ThreadState blank_thread(uint32_t id) const;  // Before it has run.
 
   // Appends the enabled steps of one kind and actor, by ascending `request` and `which`.
   void list(const State& state, StepKind kind, uint32_t actor, std::vector<Step>& steps) const;

@@ -158,6 +158,20 @@ uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter)
   return 1 + silent_ways;
 }
 
+void cut_off(Move& move, EndId id) {
+  State& state = move.state;
+  EndState& end = state.ends[id];
+  note_strike(move, id);
+  go_into_error(move, id, Status::kFlushed);
+  stop_failed_requests(end);
+  drop_atomics(state, peer_of(id));
+  end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
+  end.revocations.clear();
+  for (; !end.placement.empty(); end.placement.pop_back()) {
+    note_departure(state, id, end.placement.size() - 1);
+  }
+}
+
 void kill(Move& move, uint32_t adapter, uint32_t way) {
   State& state = move.state;
   --state.nic_failures;
@@ -176,15 +190,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
-    note_strike(move, id);
-    go_into_error(move, id, Status::kFlushed);
-    stop_failed_requests(end);
-    drop_atomics(state, peer_of(id));
-    end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
-    end.revocations.clear();
-    for (; !end.placement.empty(); end.placement.pop_back()) {
-      note_departure(state, id, end.placement.size() - 1);
-    }
+    cut_off(move, id);
   }
 }
 

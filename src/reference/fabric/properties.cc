@@ -92,7 +92,10 @@ bool Fabric::owes_nothing(const State& state) const {
       return false;
     }
   }
-  return std::ranges::equal(state.streams, program_.streams, {}, &StreamState::delivered, &Stream::messages);
+  return std::ranges::equal(
+      state.streams, program_.streams, [&](const StreamState& sofar, const Stream& stream) {
+        return sofar.delivered == stream.messages || rules::is_excused(program_, state, stream);
+      });
 }
 
 bool Fabric::quiet(const State& state) const {

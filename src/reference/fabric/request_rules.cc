@@ -406,6 +406,7 @@ void place(Move& move, EndId end, uint32_t item) {
   } else if (const auto fitted = move.fitted(pending.address, pending.value, "a write_from")) {
     const uint32_t array = move.fabric.array_of(pending.address);
     adapter_writes(move, end, pending.address, *fitted, pending.strict);
+    note_unflushed(move, peer_of(end), pending.address);
     for (Request& request : move.state.ends[peer_of(end)].requests) {
       if (move.program.arrays[array].device && item < request.ahead) {
         note_device_queue(move, end, request);
@@ -448,6 +449,8 @@ void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
   if (is_read(request.verb)) {
     see_doorbells(move, peer_of(requester));
+  } else {
+    flush_to_media(move, requester, request);
   }
   request.data[word] = {
       Datum::kHeld, is_read(request.verb)

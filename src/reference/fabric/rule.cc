@@ -74,7 +74,7 @@ const Rule& rule_of(StepKind kind) {
     std::array<const Rule*, kSteps.kSize> rules{};
     for (const std::span<const Rule> file :
          {kThreadRules, kRequestRules, kNoticeRules, kReceiveRules, kFaultRules, kFailedRules, kResetRules,
-          kStrayRules, kRegionRules, kDeviceRules, kSrdRules, kUdRules}) {
+          kStrayRules, kRegionRules, kDeviceRules, kSrdRules, kUdRules, kCrashRules}) {
       for (const Rule& rule : file) {
         ensure(rules[static_cast<size_t>(rule.kind)] == nullptr, "no step has two literal rules");
         rules[static_cast<size_t>(rule.kind)] = &rule;

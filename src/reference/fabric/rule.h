@@ -57,6 +57,6 @@ struct Rule {
 const Rule& rule_of(StepKind kind);
 
 extern const std::span<const Rule> kThreadRules, kRequestRules, kNoticeRules, kReceiveRules, kFaultRules,
-    kFailedRules, kResetRules, kStrayRules, kRegionRules, kDeviceRules, kSrdRules, kUdRules;
+    kFailedRules, kResetRules, kStrayRules, kRegionRules, kDeviceRules, kSrdRules, kUdRules, kCrashRules;
 
 }  // namespace ringcheck::rules

@@ -249,6 +249,7 @@ void repair_loss(Move& move, EndId end, StepKind kind);
 // In how many ways the adapter can die now.
 uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter);
 void kill(Move& move, uint32_t adapter, uint32_t way);
+void cut_off(Move& move, EndId id);  // From its adapter: it fails, and loses what it has accepted.
 // The end that a kFallSilent names, if it can; else kNone.
 EndId end_to_fall_silent(const Fabric& fabric, const State& state, Step step);
 void fall_silent(EndState& end);
@@ -264,6 +265,12 @@ void stop_failed_requests(EndState& end);  // They neither send nor land any mor
 bool can_complete_in_error(const EndState& end);
 void complete_in_error(Move& move, EndId id);
 void vanish(EndState& end);
+
+// Persistent words, in crash_rules.cc. Each does nothing for any other word, or once no crash can come.
+void note_unflushed(const Move& move, EndId requester, uint32_t address);  // Its word has just been placed.
+void flush_to_media(const Move& move, EndId requester, const Request& flush);
+void write_back(const Move& move, uint32_t address);
+bool is_excused(const Program& program, const State& state, const Stream& stream);
 
 // buffered_call_rules.cc
 

@@ -42,7 +42,7 @@ struct Request {
   int64_t id = 0;
   uint32_t remote = 0;  // Addresses; 0 where the verb has none.
   uint32_t local = 0;
-  int64_t operand = 0;   // An atomic's last operand.
+  int64_t operand = 0;   // An atomic's last operand, or a flush's Post::persists.
   int64_t expected = 0;  // The one before that, if it has two.
   std::optional<int64_t> notice;
   std::vector<Datum> data;   // One a word. An atomic and a flush have one, and a send has none.
@@ -286,6 +286,13 @@ struct DeviceWord {
   bool operator==(const DeviceWord&) const = default;
 };
 
+// What a crash would leave of a persistent word.
+struct DurableWord {
+  int64_t value = 0;
+  int64_t writers = 0;  // The QueuePair::flush_bits of the ends that have written the word since.
+  bool operator==(const DurableWord&) const = default;
+};
+
 enum PathHealth : uint8_t {
   kPathWorks,
   kPathFailed,
@@ -299,6 +306,7 @@ struct State {
   uint32_t loss = 0;  // What is left of each budget.
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
+  uint32_t crashes = 0;
   bool fault_fired = false;           // Only where that can excuse an `abort`.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.
   std::vector<StreamState> streams;
@@ -309,6 +317,7 @@ struct State {
   std::vector<uint32_t> receives;                      // Posted, in each pool.
   // For each of Program::doorbells: so many of the newest receives may have yet to reach their adapter.
   std::vector<uint32_t> unseen_receives;
+  std::vector<DurableWord> durable;  // By address. Empty unless a crash can still come.
   bool operator==(const State&) const = default;
 };
 

@@ -161,6 +161,7 @@ class ThreadRun {
       case Code::kStoreFence: fence_stores(); break;
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAcquire: acquire(at); break;
+      case Code::kPersist: write_back(move_, address(at.word)); break;
       case Code::kDate: date(at); break;
       case Code::kOutdated: case Code::kRenew: set(at.variable, check_old_answer(move_, index_, value(at.index))); break;
       case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
@@ -396,6 +397,7 @@ class ThreadRun {
                     .id = value(post.id),
                     .remote = address(post.remote),
                     .local = address(post.local),
+                    .operand = post.persists,
                     .strict = post.strict};
     request.grant = {post.region, post.key == kNone ? 0 : value(post.key)};
     if (post.notice != kNone) {

@@ -54,6 +54,7 @@ class MergedSteps {
     static const auto of_threads = in_listed_order(is_of_thread);
     static const auto of_ends = in_listed_order(is_of_end);
     static const auto of_adapters = in_listed_order(is_of_adapter);
+    static const auto of_hosts = in_listed_order(is_of_host);
     for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
       std::ranges::for_each(of_threads, [&](ActionKind kind) { list(kind, thread); });
     }
@@ -64,6 +65,9 @@ class MergedSteps {
     }
     for (uint32_t adapter = 0; adapter < fabric_.adapters().size(); ++adapter) {
       std::ranges::for_each(of_adapters, [&](ActionKind kind) { list(kind, adapter); });
+    }
+    for (uint32_t host = 0; host < fabric_.actors(ActionKind::kCrash); ++host) {
+      std::ranges::for_each(of_hosts, [&](ActionKind kind) { list(kind, host); });
     }
   }
 

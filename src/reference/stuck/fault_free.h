@@ -17,7 +17,8 @@ namespace ringcheck {
 // faults and the crossings of those paths, and so does each state after it. A quiet state has no request or
 // packet on a failed path, so it is enough that responders hear nothing new.
 inline State without_faults(const Program& program, State state) {
-  state.loss = state.link_failures = state.nic_failures = 0;
+  state.loss = state.link_failures = state.nic_failures = state.crashes = 0;
+  state.durable.clear();
   for (EndState& end : state.ends) {
     end.fading = false;
   }

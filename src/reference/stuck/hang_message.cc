@@ -174,7 +174,8 @@ Violation HangMessage::violation(const State& rest) const {
     add_if(placement_blocked_[end], "placement", "unplaced", pair.unplaced);
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {
-    if (rest.streams[stream].delivered < program.streams[stream].messages) {
+    if (rest.streams[stream].delivered < program.streams[stream].messages &&
+        !rules::is_excused(program, rest, program.streams[stream])) {
       clauses.push_back(fmt::format("stream {} has delivered {} of {}", program.streams[stream].name,
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }

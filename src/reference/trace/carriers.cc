@@ -44,6 +44,10 @@ void Carriers::watch(const State& before, const Event& event, uint32_t index, in
     std::vector<uint32_t>& stores = threads_[thread].stores;
     written = stores[event.step.which];
     stores.erase(stores.begin() + event.step.which);
+  } else if (event.step.kind == StepKind::kCrash) {
+    for (uint32_t each = 0; each < threads_.size(); ++each) {
+      if (fabric_.program().threads[each].host == event.step.actor) threads_[each] = {};
+    }
   } else if (event.step.kind == StepKind::kThread) {
     const Instruction& at = fabric_.instruction(before, thread);
     Held& held = threads_[thread];

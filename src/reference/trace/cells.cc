@@ -239,6 +239,7 @@ std::vector<Cell> Cells::show_rest(const State& state) const {
   add("loss", state.loss, program.loss);
   add("link_failures", state.link_failures, program.link_failures);
   add("nic_failures", state.nic_failures, program.nic_failures);
+  add("crashes", state.crashes, program.crashes);
   return cells;
 }
 

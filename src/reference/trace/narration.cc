@@ -119,6 +119,11 @@ class Narrator {
         event.where = history_.story(event.request).where;
         event.to_lane = memory_lane(fabric_.adapters()[step.actor].host);
       }
+    } else if (is_of_host(step.kind)) {
+      event.lane = memory_lane(step.actor);
+      for (uint32_t thread = 0; step.kind == StepKind::kCrash && thread < program_.threads.size(); ++thread) {
+        if (program_.threads[thread].host == step.actor) buffered_stores_[thread].clear();
+      }
     } else if (is_of_thread(step.kind)) {
       locate_thread(event);
     } else {

@@ -36,7 +36,11 @@ class Dropper {
     if (!dropped_[index]) keep(index);
     return dropped_[index];
   }
-  void keep(size_t index) { kept_lanes_.emplace(steps_[index].kind, steps_[index].actor); }
+  void keep(size_t index) {
+    if (steps_[index].kind == StepKind::kCrash)
+      kept_lanes_.clear();  // No step follows from one that it undid.
+    kept_lanes_.emplace(steps_[index].kind, steps_[index].actor);
+  }
 
  private:
   // The message of the failing last step, or of the invariant that the last state breaks.

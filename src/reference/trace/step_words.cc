@@ -44,6 +44,18 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (at.code == Code::kAny && !at.text.empty()) {
     return {at.text, result != 0 ? ": yes" : ": no"};
   }
+  if (at.code == Code::kFence && !at.text.empty()) {
+    return {at.text};
+  }
+  if (at.code == Code::kLoad && program.arrays[at.word.array].is_crash_mark) {
+    return {fmt::format("tests suspects({})", program.hosts[program.arrays[at.word.array].host]),
+            result != 0 ? ": true" : ": false"};
+  }
+  if (at.code == Code::kPersist) {
+    const uint32_t address = fabric.address(before, thread, at.word);
+    return {fmt::format("{} {}", row.told, word_name(fabric, address)),
+            fmt::format(" = {}", word_value(fabric, address, before.memory[address]))};
+  }
   if (at.code == Code::kStore && !at.text.empty()) {
     return {at.text, ", whose store waits in its store buffer"};
   }
@@ -122,6 +134,11 @@ PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thre
   if (has_source(post.verb) || is_read(post.verb)) {
     arguments += ", " + word_name(fabric, fabric.address(state, thread, post.local));
     arguments += post.words > 1 ? fmt::format(", words = {}", post.words) : "";
+  }
+  if (post.persists != 0) {
+    arguments +=
+        post.persists > 1 && post.remote.array != kNone ? fmt::format(", words = {}", post.persists) : "";
+    arguments += ", type = persistent";
   }
   if (post.notice != kNone) {
     arguments += fmt::format(", {}{}", is_send(post.verb) ? "" : "imm = ",

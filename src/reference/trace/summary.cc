@@ -211,6 +211,9 @@ std::string Summary::why_failed(uint32_t number) const {
   if (step.kind == StepKind::kKillAdapter) {
     return adapter_name(fabric_, step.actor) + " died";
   }
+  if (step.kind == StepKind::kCrash) {
+    return fabric_.program().hosts[step.actor] + " crashed";
+  }
   if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial) {
     return queue_pair + " went into error over a wrong key";
   }

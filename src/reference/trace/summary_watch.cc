@@ -33,6 +33,9 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   remember(event, index);
   carriers_.watch(before, event, index, effects.result);
   watch_errors(before, event, index);
+  if (step.kind == StepKind::kCrash) {
+    return watch_crash(before, event, index);
+  }
   if (step.kind == StepKind::kThread) {
     watch_thread(before, event, index, effects.result);
   } else if (step.kind == StepKind::kCommitStore && step.which > 0 &&
@@ -82,7 +85,8 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
                       "packets.",
                       named(event.request), passed == event.request ? "an earlier one" : named(passed))};
     }
-  } else if (step.kind == StepKind::kAnswer) {
+  } else if (step.kind == StepKind::kAnswer &&
+             std::ranges::any_of(before.ends[step.actor].requests, has_result, &Request::verb)) {
     found_[Hazard::kFenceLifted] = {index,
                                     fmt::format("A fence on {} let its request go before the earlier results "
                                                 "were in memory: only a completion shows that they are.",

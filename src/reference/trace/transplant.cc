@@ -47,6 +47,9 @@ std::string actor_name(const Fabric& fabric, Step step) {
   if (is_of_thread(step.kind)) {
     return program.threads[step.actor].name;
   }
+  if (is_of_host(step.kind)) {
+    return program.hosts[step.actor] + "'s memory";
+  }
   if (!is_of_end(step.kind)) {
     return adapter_name(fabric, step.actor);
   }
