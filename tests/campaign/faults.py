@@ -174,9 +174,8 @@ def lose_power(strike):
 def replace_again_and_again(strike):
     """As spot machines are, with or without notice. Only the last has a name that was there before."""
     [node] = strike.nodes
-    alias = f"spot-{strike.number}"
-    strike.begin(alias=alias)
-    for name in [alias, node.name] * strike.dice.randint(1, 2):
+    strike.begin()
+    for name in [f"spot-{strike.number}", node.name] * strike.dice.randint(1, 2):
         kill([node], strike.dice.choice((signal.SIGTERM, signal.SIGKILL)))
         damage.empty(node.data, strike.dice)
         node.start(name=name)
