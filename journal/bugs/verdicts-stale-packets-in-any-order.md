@@ -29,12 +29,23 @@ Traces of fabrics 1 to 4 keep the old rule.
 
 **Cost.** Four bits for each place for a stale packet, only under `reuse = same`. The effect on large searches was not measured.
 
-**What is left.** Without the numbers, the rule allows whatever some numbers could. A trace may need numbers that contradict each other, in these ways:
+**What that left.** Without the numbers, the rule allows whatever some numbers could. A trace may need numbers that contradict each other, in these ways:
 
 - After a new packet was accepted in its place, the stale packet that was next can still come, though the responder has not reset.
 - Copies of stale packets between which the responder took another packet have no order.
 
-And copies, unlike stale packets, skip nothing after a mere reset, which assumes that the first number does not fall among them. `reuse = fresh` has none of this.
+Both are impossible. The stale packet that was next has the expected number, so a new packet that is accepted in its place has that number too, and makes it a duplicate. And what a responder took between two resets has rising numbers, which its copies keep.
+
+**Second fix.** A trace is judged as a whole (`reference/trace/numbering.cc`). If no numbers allow it, the reference checker searches up to 200,000 states with the constraints in its keys, and the job goes on to follow strays if it met any.
+If neither gives a real trace, the job is `incomplete`. No step of the fabric changed, so this cannot give a false `safe`. It costs one more replay of a trace that takes a stale packet or a copy.
+
+An exact rule was not built. Accepting a new packet would disable a stale one, so each reduction would need its argument again.
+
+Of the 157 expectations in files that reset, one changed: `RESETS_BETWEEN=1` in `stale-packets-never-go-back` was itself a false violation of the first kind. It now sends another write first, which makes it real.
+Tidying a trace could also drop a packet that only used up a number, so such a trace now stays as it was found.
+
+**What is left.** Those variants are `incomplete` where `safe` is right, and a real violation beyond that search is not found. Traces under `arrival = any` are not judged, nor are the numbers of old acknowledgements or of an `imm` apart from its word.
+Copies, unlike stale packets, skip nothing after a mere reset, which assumes that the first number does not fall among them. `reuse = fresh` has none of this.
 
 **Tests.** The litmus tests `stale-packets-skip-no-number`, `stale-packets-never-go-back` and `copies-of-stale-packets-keep-their-order`, in which seven cases failed before.
-`test_a_stale_packet_whose_number_was_used_is_a_duplicate` in tests/known_issues is expected to fail.
+tests/cli/test_sequence_numbers.py has the second fix. `test_a_stale_packet_whose_number_was_used_is_a_duplicate` in tests/known_issues is expected to fail.

@@ -14,3 +14,4 @@ Read by a second reader (a model).
   - An end that resets alone: the old acknowledgement has the new write's number, and the peer, in error, drops the write.
 
   They asked only for some violation. The first five now also ask that the job had to follow strays to find it.
+- `stale-packets-never-go-back.ring` with `RESETS_BETWEEN=1` expected a violation that [no sequence numbers allow](../bugs/verdicts-stale-packets-in-any-order.md). It now sends another write first, and expects the same. `test_sequence_numbers.py` has the old shape.

@@ -9,6 +9,7 @@
 #include "job/round.h"
 #include "language/frontend.h"
 #include "reference/checker/cycle_search.h"
+#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -59,6 +60,8 @@ Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program
 }
 
 CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Trace& trace) {
+  if (const std::string why = why_misnumbered(searched, trace); !why.empty())
+    return cycles_left_open(Cause::kLeftOutRuns, fmt::format("it found one, but {}", why));
   CyclesJudged judged;
   judged.found.trace = write_trace(trace);
   if (judged.found.trace.size() > kMaxTraceBytes) {

@@ -14,6 +14,7 @@
 #include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "reference/checker/checker.h"
+#include "reference/trace/numbering.h"
 #include "report/result.h"
 #include "report/words.h"
 
@@ -220,8 +221,10 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
 JobPlan::Step JobPlan::after_search(const ReferenceResult& found) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
   if (Progress next = progress_; next.room.follow_strays(due_, verdict)) return go_on(next);
-  bool may_be_false = std::ranges::any_of(
-      found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
+  bool may_be_false = std::ranges::any_of(found.traces, [&](const Trace& trace) {
+    return !needs_of_trace(*job_, *due_.program, trace).empty() ||
+           !why_misnumbered(*due_.program, trace).empty();
+  });
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
@@ -279,6 +282,8 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     next.kept = {outcome, next.room.raised, next.every_step, next.states_for_hangs};
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
+  if (replayed.cause == Cause::kLeftOutRuns)
+    return after_misnumbered(outcome, replayed.obstacle, std::move(next), errands);
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
@@ -298,6 +303,21 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return kept;
   }
   return undecided(cut_short(outcome), replayed.needs.waiting);
+}
+
+// No sequence numbers allow the violation that ended the search. Copies may still give a real one.
+JobPlan::Step JobPlan::after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle,
+                                         Progress next, const Errands& errands) const {
+  if (next.kept) {
+    JobVerdict kept = replay_kept(*next.kept, errands);
+    cast_doubt(kept, Violated::kNotSearchedFor);
+    return kept;
+  }
+  JobVerdict verdict = without_trace(outcome, Cause::kLeftOutRuns, obstacle);
+  if (next.phase == Phase::kLastResort || !next.room.follow_strays(due_, verdict)) return verdict;
+  next.round.clear();
+  next.open = {};
+  return go_on(next);
 }
 
 // The job has a violation, and all that is left is to find the shortest. `kept` is its verdict, if the search
@@ -443,6 +463,7 @@ JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std:
   const FoundViolation& found = outcome.violation.value();
   std::string reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
                                    name_of(found.kind), found.depth, obstacle);
+  if (cause == Cause::kLeftOutRuns) outcome.violation.reset();  // It has replayed, and is none.
   JobVerdict verdict = cut_short(std::move(outcome));
   verdict.withhold(cause, std::move(reason));
   return verdict;

@@ -116,6 +116,8 @@ class JobPlan {
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
+  Step after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle, Progress next,
+                         const Errands& errands) const;
   Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
                  const Errands& errands) const;
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;

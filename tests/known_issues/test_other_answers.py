@@ -73,4 +73,4 @@ def test_a_stale_packet_whose_number_was_used_is_a_duplicate(tmp_path):
     text = """fabric { cpu = sc; } host tx { } host rx { mem x: 0..2; } qp q: tx <-> rx;
         process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
         process receiver on rx { if (x == 2) { assert(x == 2); } }"""
-    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
+    expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")

@@ -4,7 +4,7 @@
 // The words of one write are still placed in any order.
 // expect with ONE_WRITE=1: violation assertion
 // expect with ONE_WRITE=1 fabric.placement=word: safe
-// Those of two connections have no order.
+// Those of two connections have no order, if the older one is not the very next.
 // expect with RESETS_BETWEEN=1: violation assertion
 param PEER_RESETS = 0;
 param ONE_WRITE = 0;
@@ -21,6 +21,7 @@ process sender on tx {
   if (ONE_WRITE) {
     write(q, rx.cell[0], {1, 1});
   } else {
+    if (RESETS_BETWEEN) { write(q, rx.other, 1); }
     write(q, rx.cell[0], 1);
     if (RESETS_BETWEEN) { reset(q); }
     write(q, rx.cell[1], 1);

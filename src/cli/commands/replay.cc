@@ -13,6 +13,7 @@
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "reference/checker/search_on.h"
+#include "reference/trace/numbering.h"
 #include "report/result.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
@@ -76,7 +77,7 @@ TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Pr
     Needs needs;
     if (const std::optional<Trace>& broken = attempt.tried.trace) {
       needs = needs_of_trace(changed, other, *broken);
-      attempt.decided = needs.empty();
+      attempt.decided = needs.empty() && why_misnumbered(other, *broken).empty();
       if (attempt.decided) return attempt;
       attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
     } else if (found.saw_all) {

@@ -10,6 +10,7 @@
 #include "base/memory_limit.h"
 #include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
+#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -28,7 +29,9 @@ class BreadthFirstSearch {
         progress_(semantics) {}
 
   ReferenceResult run() {
-    semantics_.start(&coverage_, [&](const Transition& start) { take(kNone, start); });
+    State initial;
+    if (options_.numbered) fabric_.start(initial);
+    semantics_.start(&coverage_, [&](const Transition& start) { take(kNone, initial, start); });
     close_level();
     while (!frontier_.empty() && (options_.all_kinds || findings_.empty())) {
       if (result_.states > options_.max_states) {
@@ -68,12 +71,24 @@ class BreadthFirstSearch {
     Origin origin;
   };
 
-  void take(uint32_t parent, const Transition& transition) {
+  Numbering numbering_after(uint32_t parent, State state, const Transition& transition) const {
+    Numbering numbering =
+        parent == kNone ? Numbering(fabric_) : numberings_[parent - (result_.states - frontier_.size())];
+    for (const Step step : transition.steps) numbering.apply(state, step);
+    return numbering;
+  }
+
+  void take(uint32_t parent, const State& from, const Transition& transition) {
+    std::optional<Numbering> numbering;
+    if (options_.numbered) numbering = numbering_after(parent, from, transition);
+    if (numbering && numbering->contradicted() != nullptr) return;
     if (transition.outcome.kind == Outcome::kViolation) {
       note(transition.outcome.violation.kind, result_.levels.size(), {parent, transition.id});
     } else if (transition.outcome.ok()) {
       semantics_.key(transition.state, bytes_);
+      if (numbering) numbering->put_key(bytes_);
       if (visited_.insert(bytes_).is_new) {
+        if (numbering) next_numberings_.push_back(*std::move(numbering));
         next_digest_ += StateSet::hash(bytes_);
         origins_.push_back({parent, transition.id});
         encode(transition.state, bytes_);
@@ -91,6 +106,7 @@ class BreadthFirstSearch {
 
   void close_level() {
     frontier_ = std::exchange(next_, {});
+    numberings_ = std::exchange(next_numberings_, {});
     result_.depth = result_.levels.size();
     result_.levels.push_back(frontier_.size());
     result_.states += frontier_.size();
@@ -126,7 +142,7 @@ class BreadthFirstSearch {
     uint32_t index = result_.states - frontier_.size();
     const TransitionVisitor visit = [&](const Transition& transition) {
       ++result_.transitions;
-      take(index, transition);
+      take(index, state, transition);
     };
     std::optional<InputError> limit;  // The rest of the level is still judged.
     for (const std::string& bytes : frontier_) {
@@ -209,6 +225,8 @@ class BreadthFirstSearch {
   std::vector<Origin> origins_;        // By index in visited_.
   std::vector<std::string> frontier_;  // Whole states, in the order of visited_.
   std::vector<std::string> next_;
+  std::vector<Numbering> numberings_;  // Beside those two, if the search is `numbered`.
+  std::vector<Numbering> next_numberings_;
   uint64_t next_digest_ = 0;
   std::string bytes_;
   std::map<ViolationKind, Found> findings_;  // The first of each kind at its least depth.

@@ -40,6 +40,9 @@ struct ReferenceOptions {
   std::function<void(const ReferenceResult&)> on_level;  // Told the counts so far.
   // Asked before each level is expanded. An answer that is not empty ends the search, and is its reason.
   std::function<std::string(const ReferenceResult&)> why_stop;
+  // Follow only runs that sequence numbers allow. Merged steps need not keep them all, so kSafe proves
+  // nothing.
+  bool numbered = false;
 };
 
 // Every trace in the result has been replayed.

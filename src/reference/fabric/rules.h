@@ -170,6 +170,8 @@ void leave_copy(Move& move, EndId id, uint32_t overtaking = kNone);
 void leave_gap(EndState& end);  // The next packet does not follow the newest copy.
 void strays_meet_requesters_reset(Move& move, EndId id);
 void strays_meet_responders_reset(Move& move, EndId id);
+// Taking that copy takes the live words of its write from here up to it. kNone if it is not their turn.
+uint32_t first_copy_taken(const EndState& end, uint32_t index);
 Wait copy_wait(const Fabric& fabric, const State& state, EndId id, uint32_t index);
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);

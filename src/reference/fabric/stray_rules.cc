@@ -35,23 +35,6 @@ void use_numbers_up_to(std::vector<Copy>& copies, uint32_t index) {
   }
 }
 
-// Taking that copy takes the live words of its write from here up to it. kNone if it is not their turn.
-uint32_t first_copy_taken(const EndState& end, uint32_t index) {
-  const std::vector<Copy>& copies = end.copies;
-  if (index >= copies.size() || !copies[index].is_live) {
-    return kNone;
-  }
-  const auto [begins, ends] = series_of(copies, index);
-  uint32_t first = index;
-  while (first > begins && copies[first - 1].is_live && !copies[first - 1].packet.last) --first;
-  const bool is_next =
-      first == begins ? copies[first].precursor == Precursor::kNothing : !copies[first - 1].is_live;
-  const bool others_used_numbers = end.has_more_copies ||
-                                   !std::ranges::all_of(std::span(copies).first(begins), &Copy::is_live) ||
-                                   !std::ranges::all_of(std::span(copies).subspan(ends), &Copy::is_live);
-  return is_next || others_used_numbers ? first : kNone;
-}
-
 bool is_denied(const State& state, const Copy& copy) {
   return has_wrong_key(state, copy.packet.verb, copy.packet.grant);
 }
@@ -122,6 +105,22 @@ void expire(EndState& end) {
 }
 
 }  // namespace
+
+uint32_t first_copy_taken(const EndState& end, uint32_t index) {
+  const std::vector<Copy>& copies = end.copies;
+  if (index >= copies.size() || !copies[index].is_live) {
+    return kNone;
+  }
+  const auto [begins, ends] = series_of(copies, index);
+  uint32_t first = index;
+  while (first > begins && copies[first - 1].is_live && !copies[first - 1].packet.last) --first;
+  const bool is_next =
+      first == begins ? copies[first].precursor == Precursor::kNothing : !copies[first - 1].is_live;
+  const bool others_used_numbers = end.has_more_copies ||
+                                   !std::ranges::all_of(std::span(copies).first(begins), &Copy::is_live) ||
+                                   !std::ranges::all_of(std::span(copies).subspan(ends), &Copy::is_live);
+  return is_next || others_used_numbers ? first : kNone;
+}
 
 void note_post(Move& move, EndId id) {
   const Strays& strays = move.program.strays(id);

@@ -10,6 +10,7 @@
 #include "reference/starved/cycle.h"
 #include "reference/stuck/hang.h"
 #include "reference/trace/needless.h"
+#include "reference/trace/numbering.h"
 #include "reference/trace/step_text.h"
 
 namespace ringcheck {
@@ -156,8 +157,12 @@ void prefer_lost_acknowledgements(const Fabric& fabric, Trace& trace) {
 Trace finish_trace(const Fabric& fabric, Trace trace, ViolationKind kind) {
   trace.variant = fabric.program().variant;
   if (trace.packed.empty()) {
-    prefer_lost_acknowledgements(fabric, trace);
-    drop_needless_steps(fabric, trace, kind);
+    Trace tidy = trace;
+    prefer_lost_acknowledgements(fabric, tidy);
+    drop_needless_steps(fabric, tidy, kind);
+    tidy.violation = replay_to(fabric, tidy, kind, &tidy.continuation.emplace());
+    // A packet may have been there only to use up a sequence number.
+    if (why_misnumbered(fabric.program(), tidy).empty()) return tidy;
   }
   trace.violation = replay_to(fabric, trace, kind, &trace.continuation.emplace());
   return trace;
