@@ -17,13 +17,15 @@ CASES = {
         "write(q, rx.x, 1); reset(q); write(q, rx.x, 2);",
         "if (x == 2) { if (REAL) { reset(q); } assert(x == 2); }"),
     "a stale packet of a later connection has used it": (
-        "if (REAL) { write(q, rx.pad, 1); } write(q, rx.x, 1); reset(q); write(q, rx.x, 2); reset(q);", STAYS),
+        "if (REAL) { write(q, rx.pad, 1); } write(q, rx.x, 1); reset(q); write(q, rx.x, 2); reset(q);",
+        STAYS),
     "an atomic uses only one number": (
         "write(q, rx.y, 1); write(q, rx.y, 1); write(q, rx.z, 1); reset(q); "
         "if (REAL) { write(q, rx.pad, 1); } else { fetch_add(q, rx.pad, 1, got); }",
         "if (z == 1) { assert(y == 1); }"),
     "copies swap around another packet": (
-        "write(q, rx.y, 1); write(q, rx.pad, 1); write(q, rx.z, 1); reset(q); write(q, rx.x, 1); send(side, 0);",
+        "write(q, rx.y, 1); write(q, rx.pad, 1); write(q, rx.z, 1); reset(q); "
+        "write(q, rx.x, 1); send(side, 0);",
         "recv(side); if (y == 1 && x == 1 && z == 1) { z = 0; reset(q); "
         "if (z == 1) { y = 0; if (REAL) { x = 0; reset(q); assert(x == 0); } assert(y == 0); } }"),
     "a real violation is deeper than a false one": (
