@@ -34,9 +34,7 @@ struct Preserved {
     // It adds no run, and drops no state for the order of the search. So a violation is real, and the first
     // level that has one gives a shortest trace. A search that can only prove `safe` does without.
     kLeastDepth = 8,
-    // It keeps each state in which a thread can try a guard, and each step of the fabric. `starved` needs
-    // that.
-    kFairCycles = 16,
+    kFairCycles = 16,  // If a fair run starves a goal, one that is kept does too.
   };
 };
 
@@ -77,6 +75,8 @@ struct ReductionRow {
   Gaps (*why_not)(const Plan&) = nullptr;
   // Where it applies, but does less than it could. It may read all of the plan.
   Gaps (*shortfalls)(const Plan&) = nullptr;
+  // The variants in which it does not preserve kFairCycles after all.
+  bool (*loses_cycles)(const Program&) = nullptr;
 };
 
 namespace gaps {
@@ -88,6 +88,7 @@ Gaps of_dead_values(const Plan& plan);
 Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
 Gaps of_deferred_polls(const Plan& plan);  // By thread.
 Gaps of_outrun_values(const Plan& plan);
+bool has_contested_queue(const Program& program);
 
 }  // namespace gaps
 
@@ -96,8 +97,8 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
   using enum Reduction;
   constexpr uint8_t kVerdicts = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth;
   switch (reduction) {
-    case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts};
     case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles, .why_not = gaps::of_strays_and_restarts, .shortfalls = gaps::of_dead_values};
+    case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts | Preserved::kFairCycles, .loses_cycles = gaps::has_contested_queue};
     case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
@@ -108,6 +109,9 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
 // clang-format on
 
 inline constexpr Table<Reduction, reduction_row> kReductions;
+
+// `asked`, without the rows that could lose a fair cycle of this program.
+Reductions keeping_fair_cycles(const Program& program, Reductions asked);
 
 // What the user is told.
 struct ReductionOff {

@@ -69,6 +69,37 @@ std::string random_competition(uint64_t seed) {
   return text;
 }
 
+// A pipeline that is never empty, and a third thread that watches it or takes from it. Aimed at eager steps.
+std::string random_pipeline(uint64_t seed) {
+  Dice dice(seed);
+  const bool sends = dice.chance(50);
+  const std::string post = sends ? dice.one_of({"send(q, 1);", "write(q, rx.x, v, imm = 1);"})
+                                 : dice.one_of({"flush(q);", "write(q, rx.x, v);", "write(q, rx.x, v);",
+                                                "fetch_add(q, rx.x, 1, x);", "read(q, rx.x, x);"});
+  const bool on_tx = dice.chance(50);
+  const std::string guard = on_tx ? dice.one_of({"has_completion(q)", "has_completion(q)", "has_room(q)",
+                                                 "!has_completion(q)", "x == 1", "quiet()"})
+                                  : dice.one_of({"has_notice(q)", "has_notice(q)", "x == 1", "x == 0",
+                                                 "!has_notice(q)", "quiet() && x == 1"});
+  const std::string wait = dice.one_of(
+      {"await ($1);", "await ($1);", "choose { when ($1) { } when (y) { } }", "while (y) { } await ($1);"});
+  return fill(R"(fabric { cpu = $1; stores = 1; depth = 3; notices = 3; unplaced = 3; $2}
+host tx { mem x: mod 2; mem y: bool; }
+host rx { mem x: mod 2; mem y: bool; }
+qp q: tx <-> rx;
+service feeder on tx { var v: mod 2 = 1; $3 loop { $4 $5 poll(q); } }
+service taker on rx { loop { $6 } }
+service third on $7 { loop { $8 fair progress; } }
+)",
+              {dice.one_of({"sc", "tso", "tso", "arm"}),
+               dice.maybe(30, dice.one_of({"loss = 1; ", "placement = any; ", "notice = early; ",
+                                           "atomics = ordered; "})),
+               dice.maybe(70, post), dice.one_of({"", "", "v += 1;", "x = v; v += 1;"}), post,
+               sends ? dice.one_of({"recv(q);", "recv(q); x = 0;", "await (has_notice(q)); recv(q);"})
+                     : dice.one_of({"await (y);", "await (x == 1); x = 0;"}),
+               on_tx ? "tx" : "rx", fill(wait, {guard})});
+}
+
 std::vector<Variant> endless_litmus_tests() {
   const std::regex progress(R"(([;{}\n] *)(progress[;(]))");
   std::vector<Variant> variants;
@@ -88,6 +119,7 @@ std::vector<Variant> endless_litmus_tests() {
 
 Variant fair_variant(uint64_t seed) {
   constexpr uint64_t kLitmusShare = 8;
+  if (seed % 4 == 1) return {{{"random.ring", random_pipeline(seed)}}};
   if (seed % kLitmusShare != 0) return {{{"random.ring", random_competition(seed)}}};
   static const std::vector<Variant> endless = endless_litmus_tests();
   return endless[seed / kLitmusShare % endless.size()];

@@ -1,5 +1,5 @@
-// No step is merged, eager or pulled. Fairness asks when a thread tried a guard and found it false, and each
-// of those reductions takes away states in which it could have.
+// Each literal step is searched, and is followed by the eager ones where merge/fair_cycles.cc allows that.
+// Those count for fairness one by one, so a cycle that is fair here is a fair cycle of literal steps.
 //
 // Dead words are blanked. A state and its blanked form allow the same steps for ever after, with the same
 // outcomes, and so have the same duties. No dead word has old values, so they have the same debts too. A
@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "reference/merged/forget.h"
+#include "reference/merged/step_builder.h"
 #include "reference/starved/cycle_graph.h"
 #include "reference/stuck/state_set.h"
 
@@ -20,20 +21,13 @@ namespace {
 constexpr uint64_t kStatesAtFirstLook = 64;
 constexpr uint64_t kMostCycleStates = uint64_t{1} << 31;
 
-Reductions keeping_fair_cycles(Reductions asked) {
-  for (const Reduction reduction : kReductions) {
-    if ((kReductions[reduction].preserves & Preserved::kFairCycles) == 0) asked = asked.without(reduction);
-  }
-  return asked;
-}
-
 class CycleSearch {
  public:
   CycleSearch(const Program& program, Reductions reductions)
-      : program_(program), plan_(program, keeping_fair_cycles(reductions)) {}
+      : program_(program), merges_(!reductions.is_off(Reduction::kEagerSteps)), plan_(program, reductions) {}
 
   CycleOutcome run(uint64_t max_states) {
-    if (State start; fabric_.start(start, &coverage_).ok()) number_of(start);
+    if (Conduct unused; fabric_.start(next_, &coverage_).ok() && take_eager_steps(unused)) number_of(next_);
     CycleOutcome outcome;
     const auto may_go_on = [&] {
       return graph_.closed_states() < states_.size() && states_.size() <= max_states;
@@ -55,6 +49,28 @@ class CycleSearch {
     return states_.insert(bytes_).index;
   }
 
+  std::vector<Step> eager_steps(const State& state, Observer* observer) const {
+    if (!merges_) return {};
+    merged::StepBuilder run{plan_, fabric_, observer, state};
+    run.finish();
+    return std::move(run.steps);
+  }
+
+  // From `next_`. False if one ends the run.
+  bool take_eager_steps(Conduct& conduct) {
+    std::vector<Step> enabled;
+    for (const Step step : eager_steps(next_, &coverage_)) {
+      before_ = next_;
+      enabled.clear();
+      fabric_.list_all(before_, enabled);
+      const Outcome outcome = fabric_.apply(next_, step);
+      if (!outcome.ok()) return false;
+      conduct.add(
+          fairness_.conduct({before_, enabled, step, outcome, next_}, fairness_.duties(before_, enabled)));
+    }
+    return true;
+  }
+
   void expand_next() {
     decode(states_[graph_.closed_states()], state_);
     fabric_.observe(state_, coverage_);
@@ -66,7 +82,7 @@ class CycleSearch {
       const Outcome outcome = fabric_.apply(next_, enabled[position], &coverage_);
       if (!outcome.ok()) continue;
       Conduct conduct = fairness_.conduct({state_, enabled, enabled[position], outcome, next_}, due);
-      graph_.add_step(position, number_of(next_), std::move(conduct));
+      if (take_eager_steps(conduct)) graph_.add_step(position, number_of(next_), std::move(conduct));
     }
     graph_.close_state();
   }
@@ -84,26 +100,34 @@ class CycleSearch {
     State state;
     fabric_.start(state);
     std::vector<Step> steps;
+    const auto finish = [&] {
+      for (const Step step : eager_steps(state, nullptr)) fabric_.apply(state, steps.emplace_back(step));
+    };
     const auto take = [&](uint32_t position) {
       std::vector<Step> enabled;
       fabric_.list_all(state, enabled);
       fabric_.apply(state, steps.emplace_back(enabled.at(position)));
+      finish();
     };
+    finish();
     std::ranges::for_each(lasso.prefix, take);
     StateSet seen;  // Each with its place in the cycle.
+    std::vector<size_t> steps_before;
     std::string bytes;
     for (size_t place = 0;; place = (place + 1) % lasso.cycle.size()) {
       encode(state, bytes);
       put_number(static_cast<int64_t>(place), bytes);
       if (const auto [index, is_new] = seen.insert(bytes); !is_new) {
-        const auto cycle = steps.begin() + lasso.prefix.size() + index;
+        const auto cycle = steps.begin() + steps_before[index];
         return make_trace(program_, {steps.begin(), cycle}, std::vector(cycle, steps.end()));
       }
+      steps_before.push_back(steps.size());
       take(lasso.cycle[place]);
     }
   }
 
   const Program& program_;
+  const bool merges_;
   const Plan plan_;
   const Fabric fabric_{program_};
   const Fairness fairness_{fabric_};
@@ -112,13 +136,15 @@ class CycleSearch {
   CycleGraph graph_;
   State state_;
   State next_;
+  State before_;
   std::string bytes_;
 };
 
 }  // namespace
 
 CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states) {
-  return CycleSearch(program, reductions).run(std::min(max_states, kMostCycleStates));
+  return CycleSearch(program, keeping_fair_cycles(program, reductions))
+      .run(std::min(max_states, kMostCycleStates));
 }
 
 }  // namespace ringcheck

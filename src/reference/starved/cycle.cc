@@ -74,7 +74,6 @@ Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const 
   const Fairness fairness(fabric);
   FairnessAccount account;
   std::vector<Lap> laps(start.threads.size());
-  std::vector<uint32_t> lacking;
   State state = start;
   for (size_t taken = 0; taken < cycle.size(); ++taken) {
     const Step step = cycle[taken];
@@ -89,8 +88,6 @@ Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const 
     const Conduct conduct =
         fairness.conduct({before, enabled, step, outcome, state}, fairness.duties(before, enabled));
     account.add(conduct);
-    if (taken == 0) lacking = conduct.lacks;
-    std::erase_if(lacking, [&](uint32_t goal) { return !is_among(goal, conduct.lacks); });
     if (step.kind != StepKind::kThread) continue;
     Lap& lap = laps[step.actor];
     const Location where = fabric.instruction(before, step.actor).where;
@@ -102,8 +99,8 @@ Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const 
   if (state != start) throw InputError("its cycle does not lead back to the state where it began");
   if (const std::optional<Duty> duty = account.unmet())
     throw InputError(fmt::format("its cycle is not fair: {}", fairness.complaint(*duty)));
-  if (lacking.empty()) throw InputError("its cycle lacks no fair goal");
-  return starvation_of(lacking.front(), fabric, start, laps);
+  if (account.lacking().empty()) throw InputError("its cycle lacks no fair goal");
+  return starvation_of(account.lacking().front(), fabric, start, laps);
 }
 
 }  // namespace ringcheck

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "language/flow_graph.h"
 #include "reference/fabric/names.h"
@@ -174,25 +175,32 @@ std::string Fairness::complaint(Duty duty) const {
                                         : "the fabric");
 }
 
+void Conduct::add(const Conduct& next) {
+  std::erase_if(neglects, [&](Duty duty) { return !has_duty(next.neglects, duty); });
+  for (const Duty debt : next.owes) add_duty(owes, debt);
+  for (const Duty debt : next.pays) add_duty(pays, debt);
+  std::erase_if(lacks, [&](uint32_t goal) { return !is_among(goal, next.lacks); });
+}
+
 void FairnessAccount::add(const Conduct& step) {
-  if (!neglected_) neglected_ = step.neglects;
-  std::erase_if(*neglected_, [&](Duty duty) { return !has_duty(step.neglects, duty); });
-  for (const Duty debt : step.owes) add_duty(owed_, debt);
-  for (const Duty debt : step.pays) add_duty(paid_, debt);
+  if (std::exchange(has_steps_, true)) return sum_.add(step);
+  sum_ = step;
 }
 
 std::optional<Duty> FairnessAccount::unmet() const {
-  if (neglected_ && !neglected_->empty()) return neglected_->front();
-  const auto unpaid = std::ranges::find_if(owed_, [&](Duty debt) { return !has_duty(paid_, debt); });
-  return unpaid == owed_.end() ? std::nullopt : std::optional(*unpaid);
+  if (!sum_.neglects.empty()) return sum_.neglects.front();
+  const auto unpaid = std::ranges::find_if(sum_.owes, [&](Duty debt) { return !has_duty(sum_.pays, debt); });
+  return unpaid == sum_.owes.end() ? std::nullopt : std::optional(*unpaid);
 }
 
-bool FairnessAccount::pays_for(const Conduct& step) const { return std::ranges::includes(paid_, step.owes); }
+bool FairnessAccount::pays_for(const Conduct& step) const {
+  return std::ranges::includes(sum_.pays, step.owes);
+}
 
 bool FairnessAccount::gains_by(const Conduct& step) const {
-  return !neglected_ || !std::ranges::includes(step.neglects, *neglected_) ||
-         std::ranges::any_of(step.pays,
-                             [&](Duty debt) { return has_duty(owed_, debt) && !has_duty(paid_, debt); });
+  const auto is_open = [&](Duty debt) { return has_duty(sum_.owes, debt) && !has_duty(sum_.pays, debt); };
+  return !has_steps_ || !std::ranges::includes(step.neglects, sum_.neglects) ||
+         std::ranges::any_of(step.pays, is_open);
 }
 
 }  // namespace ringcheck

@@ -38,6 +38,8 @@ struct Conduct {
   Duties owes;
   Duties pays;
   std::vector<uint32_t> lacks;  // The fair goals that still have a thread, and that it does not serve.
+
+  void add(const Conduct& next);  // Makes it that of both steps together.
   auto operator<=>(const Conduct&) const = default;
 };
 
@@ -83,15 +85,15 @@ class FairnessAccount {
 
   // What all the steps neglect, or else a debt that none pays.
   std::optional<Duty> unmet() const;
-  bool is_fair() const { return neglected_ && !unmet(); }
-  bool neglects_nothing() const { return neglected_ && neglected_->empty(); }
+  bool is_fair() const { return has_steps_ && !unmet(); }
+  bool neglects_nothing() const { return has_steps_ && sum_.neglects.empty(); }
+  const std::vector<uint32_t>& lacking() const { return sum_.lacks; }
   bool pays_for(const Conduct& step) const;
   bool gains_by(const Conduct& step) const;
 
  private:
-  std::optional<Duties> neglected_;  // Nothing before the first step.
-  Duties owed_;
-  Duties paid_;
+  Conduct sum_;
+  bool has_steps_ = false;
 };
 
 }  // namespace ringcheck
