@@ -6,8 +6,9 @@ from cli_support import ROOT, one_line, run, run_json
 
 FOLDER = ROOT / "tests/starved"
 LOCK = FOLDER / "remote-lock.ring"
-# Its pulled steps have few states, and its literal ones have billions.
+# Its pulled steps have few states, and the literal ones that its watcher calls for have billions.
 MANY_WRITES = """fabric { } host tx { } host rx { mem x[4]: bool; } qp q[6]: tx <-> rx;
+service watcher on tx { await (failed(q[0])); }
 service writer on tx { loop { %s for (i in 0..5) { poll(q[i]); poll(q[i]); } fair progress; } }
 """ % " ".join(f"write(q[{i}], rx.x[0], {{1, 1, 1, 1}}); flush(q[{i}]);" for i in range(6))
 
