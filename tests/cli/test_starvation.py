@@ -62,7 +62,7 @@ def test_larger_bounds_are_not_called_safe():
 def test_a_default_bound_that_a_thread_can_see_decides_nothing(tmp_path):
     (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { } qp q: tx <-> rx;
         service s on tx { for (i in 1..4) { flush(q); } var roomy: bool = has_room(q);
-                          loop { var luck: 0..1 = any(0, 1); if (luck == 1 || !roomy) { fair progress; } } }""")
+          loop { var luck: 0..1 = any(0, 1); if (luck == 1 || !roomy) { fair progress; } } }""")
     assert check(tmp_path / "a.ring", status=3)["cause"] == "default_bound"
     check(tmp_path / "a.ring", "-Dfabric.depth=4", status=0)
     check(tmp_path / "a.ring", "-Dfabric.depth=5", status=1)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "language/frontend.h"
@@ -62,9 +63,8 @@ std::optional<std::vector<PlainStep>> all_steps(const Fabric& fabric, const Fair
 void drop_hopeless(std::vector<PlainStep>& steps, const auto& needs, const auto& gives) {
   std::vector<bool> hopeful(kMostPlainStates + 1);
   for (bool grows = true; std::exchange(grows, false);) {
-    for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
-      if (!hopeful[step->from] && (hopeful[step->to] || gives(step->conduct)))
-        hopeful[step->from] = grows = true;
+    for (const PlainStep& step : std::views::reverse(steps)) {
+      if (!hopeful[step.from] && (hopeful[step.to] || gives(step.conduct))) hopeful[step.from] = grows = true;
     }
   }
   std::erase_if(steps, [&](const PlainStep& step) { return needs(step.conduct) && !hopeful[step.to]; });
