@@ -31,6 +31,7 @@ A native search would be far quicker, but native steps leave out a guard's faile
 |---|---|---|---|---|
 | ticket lock, 3 clients | 5,095 | 454,998 in 10.2 s | 126,184 in 14.7 s | 23,559 in 2.7 s |
 | endless ring, 8 slots | 400 | 434,473 in 5.4 s | | 9,576 in 0.7 s |
+| ticket lock, 4 clients | 254,489 | | | no verdict in 80 s |
 
 The first guess was that eager steps could never be kept. They lose a cycle only if one thread keeps a queue busy that another watches (`watcher-of-a-pipeline.ring`). Pools and resets are left out because the argument was not made for them.
 Of the dead values, only words are blanked: the other rules rest on merged steps.
