@@ -14,10 +14,7 @@ std::vector<bool> find_breakable(const Program& program) {
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       for (const EndId end : is_on_end(at.code) ? at.pick.ids : std::vector<EndId>()) {
-        if (at.code == Code::kClose || at.code == Code::kReset || at.post.key != kNone ||
-            (at.post.notice != kNone && program.queue_pair_of(end).rnr_fails)) {
-          breakable[end / 2] = true;
-        }
+        if (may_break(at, program.queue_pair_of(end))) breakable[end / 2] = true;
       }
     }
   }
@@ -57,6 +54,11 @@ void mark_reuses(Program& program, Thread& thread) {
 }
 
 }  // namespace
+
+bool may_break(const Instruction& at, const QueuePair& pair) {
+  return at.code == Code::kClose || at.code == Code::kReset || at.post.key != kNone ||
+         (at.post.notice != kNone && pair.rnr_fails);
+}
 
 void find_excuses(Program& program) {
   if (!can_excuse_aborts(program) || program.old.any_error_excuses) return;

@@ -241,6 +241,25 @@ std::set<Pc> counter_of_errors(const Program& program, const Thread& thread, Pc 
   return handler;
 }
 
+// Whether the protocol can bring about or clear an error that the look would see. A run may then choose.
+bool errors_can_be_chosen(const Program& program, const Thread& thread, Pc look) {
+  const auto is_watched = [&](EndId end) {
+    return std::ranges::any_of(thread.code[look].pick.ids, [&](EndId own) { return own / 2 == end / 2; });
+  };
+  for (const Thread& user : program.threads) {
+    for (const Instruction& at : user.code) {
+      const auto breaks = [&](EndId end) {
+        return is_watched(end) && may_break(at, program.queue_pair_of(end));
+      };
+      if (!is_on_end(at.code) || std::ranges::none_of(at.pick.ids, breaks)) continue;
+      bool comes_first = &user != &thread;
+      walk(user, at.next, [&](Pc pc) { return !(comes_first |= pc == look); });
+      if (comes_first) return true;
+    }
+  }
+  return false;
+}
+
 // By instruction: the thread can come to it, other than by errors that no fair run shuns and that force it
 // there.
 std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
@@ -248,6 +267,7 @@ std::vector<bool> reached_unless_work_fails(const Program& program, const Thread
   std::set<Pc> forced;
   const auto is_last = [&](Pc look, Pc failure) {
     if (!cannot_be_shunned(program, thread, thread.code[look])) return false;
+    if (errors_can_be_chosen(program, thread, look)) return false;
     if (winds_down(program, thread, failure)) return true;
     forced.merge(counter_of_errors(program, thread, look, failure));
     return false;
