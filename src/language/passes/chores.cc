@@ -1,5 +1,5 @@
 // An attempt is known by the text alone: unless a request fails, every way on from it comes to a `progress`.
-// No value is guessed, so a step that only may lead to one is none, and a probe cannot pass for one.
+// No value is guessed, so a step that only may lead to one is none.
 #include "language/passes/chores.h"
 
 #include <algorithm>
@@ -16,6 +16,9 @@ bool is_on_all(const Instruction& at, const std::vector<EndId>& ends) {
   return std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
 }
 
+// A poll of a shared queue takes whatever has come, so it asks for traffic on none of its ends.
+bool picks_its_end(const Instruction& at) { return !polls_shared_queue(at) || at.pick.ids.size() == 1; }
+
 bool leads_to(const Thread& thread, Pc from, const auto& is_target, const auto& stops) {
   bool arrives = false;
   walk(thread, from, [&](Pc pc) {
@@ -29,7 +32,7 @@ bool leads_to(const Thread& thread, Pc from, const auto& is_target, const auto& 
 std::set<Pc> work_that_needs(const Thread& thread, const std::vector<EndId>& ends) {
   const auto uses_them = [&](const Instruction& at) {
     return (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv) &&
-           is_on_all(at, ends);
+           picks_its_end(at) && is_on_all(at, ends);
   };
   std::set<Pc> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
@@ -133,7 +136,8 @@ void find_attempts(const Program& program, Thread& thread) {
   std::map<std::vector<EndId>, std::set<Pc>> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
-    if (at.in_guard || (at.code != Code::kPost && at.code != Code::kPoll && at.code != Code::kFailed))
+    if (at.in_guard || !picks_its_end(at) ||
+        (at.code != Code::kPost && at.code != Code::kPoll && at.code != Code::kFailed))
       continue;
     const auto [entry, is_new] = work.try_emplace(at.pick.ids);
     if (is_new) entry->second = work_that_needs(thread, at.pick.ids);
