@@ -15,8 +15,8 @@ std::string step_beside_crash(generator::Dice& dice) {
     return dice.one_of(
         {"write(q, $1.log[0], 1); ", "write(q, $1.log[0], {1, 2}); ", "write(side, $1.log[0], 2); ",
          "write(q, $1.log[1], 1); flush(q, type = persistent); ",
-         "write(q, $1.log[0], 2, signaled = false); flush(q, $1.log[n % 2], type = persistent); r = "
-         "poll(q); ",
+         ("write(q, $1.log[0], 2, signaled = false); flush(q, $1.log[n % 2], type = persistent); r = "
+          "poll(q); "),
          "flush(q, $1.log[0], words = 2, type = persistent); ", "flush(side, type = persistent); ",
          "flush(q); r = poll(q); ", "write(q, $1.log[1], 2, fence = true); ", "log[0] = 2; ",
          "log[1] = 1; persist(log[1]); ", "persist(log[0]); ", "n = log[0]; ",

@@ -173,6 +173,9 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told_of_word = "accepts a retransmitted copy of {request} of {word} on {qp}"};
     case kOldAcknowledgement: return {.name = "old_acknowledgement", .subject = kOldestRequest, .words = kNoWords,
         .told = "takes an old acknowledgement for that of {request} on {qp}|, which has not arrived"};
+    case kCrash: return {.name = "crash", .actor = kHost, .is_fault = true, .told = "is lost in a crash"};
+    case kWriteBack: return {.name = "write_back", .actor = kHost, .has_choices = true, .is_fault = true, .words = kNoWords,
+        .enables = of(), .disables = of(), .told_of_word = "happens to make {word}| = {value} durable"};
     case kCompleteInError: return {.name = "complete_in_error", .subject = kOldestRequest, .words = kNoWords,
         .enables = of(Condition::kCompletion, Condition::kIsDrained), .disables = of(kFetch, kTransmit, kAcknowledge, kVanish),
         .told = "completes {request} on {qp}| with "};
@@ -264,13 +267,10 @@ constexpr StepRow step_row(StepKind kind) {
     case kRaise: return {.name = "raise", .words = kNoWords,
         .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
-    case kCrash: return {.name = "crash", .actor = kHost, .is_fault = true, .told = "is lost in a crash"};
-    case kWriteBack: return {.name = "write_back", .actor = kHost, .has_choices = true, .is_fault = true, .words = kNoWords,
-        .enables = of(), .disables = of(), .told_of_word = "happens to make {word}| = {value} durable"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
     case kDatagramOutruns: return datagram_row(kind);
     case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
-    case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: return aftermath_row(kind);
+    case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: case kCrash: case kWriteBack: return aftermath_row(kind);
   }
   return {};
 }

@@ -116,6 +116,7 @@ class Summary {
   void watch_errors(const State& before, const Event& event, uint32_t index);
   void watch_mistakes(const State& before);
   void watch_crash(const State& before, const Event& event, uint32_t index);
+  void watch_answer(const State& before, EndId end, uint32_t index);
   void watch_denial(const State& before, const Event& event, uint32_t index);
   void watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index);
   void watch_stale(const State& before, const Event& event, uint32_t index);

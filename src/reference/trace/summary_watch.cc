@@ -85,12 +85,8 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
                       "packets.",
                       named(event.request), passed == event.request ? "an earlier one" : named(passed))};
     }
-  } else if (step.kind == StepKind::kAnswer &&
-             std::ranges::any_of(before.ends[step.actor].requests, has_result, &Request::verb)) {
-    found_[Hazard::kFenceLifted] = {index,
-                                    fmt::format("A fence on {} let its request go before the earlier results "
-                                                "were in memory: only a completion shows that they are.",
-                                                fabric_.program().queue_pair_of(step.actor).name)};
+  } else if (step.kind == StepKind::kAnswer) {
+    watch_answer(before, step.actor, index);
   } else if (step.kind == StepKind::kExecute) {
     watch_run(before, before.ends[step.actor].unexecuted[step.which].packet, event.request, index);
   } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
@@ -174,6 +170,15 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
       why_in_error_[fabric_.picked(before, step)].clear();
     }
   }
+}
+
+// A flush has no result that could be late.
+void Summary::watch_answer(const State& before, EndId end, uint32_t index) {
+  if (std::ranges::none_of(before.ends[end].requests, has_result, &Request::verb)) return;
+  found_[Hazard::kFenceLifted] = {index,
+                                  fmt::format("A fence on {} let its request go before the earlier results "
+                                              "were in memory: only a completion shows that they are.",
+                                              fabric_.program().queue_pair_of(end).name)};
 }
 
 void Summary::watch_denial(const State& before, const Event& event, uint32_t index) {
