@@ -30,6 +30,9 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSour
       progress_fields_.push_back(stream.delivered.bit_field());
     }
   }
+  for (const Column& budget : {layout.loss, layout.link_failures, layout.nic_failures, layout.crashes}) {
+    if (budget.total_bits() != 0) fault_fields_.push_back(budget.bit_field());
+  }
 }
 
 std::span<const uint8_t> NativeModel::start() {

@@ -139,6 +139,8 @@ class Model {
   // Counters that no step lowers: the messages delivered on each stream. Their sum is a state's progress.
   // Once every state of a frontier has more progress than some visited state, that state is never met again.
   virtual std::span<const BitField> progress_fields() const = 0;
+  // The budgets of faults, as what is left of each. Only guesses rest on them.
+  virtual std::span<const BitField> fault_fields() const { return {}; }
 
   // A model starts on code that is quick to compile. This compiles code that is quick to run, which takes up
   // to a few seconds, and all expanders switch to it. Any thread may call it, at any time and more than once.

@@ -18,6 +18,7 @@ class NativeModel final : public Model {
   std::span<const uint64_t> initial_state() const override { return initial_state_; }
   std::optional<ViolationKind> initial_violation() const override { return initial_violation_; }
   std::span<const BitField> progress_fields() const override { return progress_fields_; }
+  std::span<const BitField> fault_fields() const override { return fault_fields_; }
   void optimise() const override;
   std::unique_ptr<Expander> expander() const override;
   std::unique_ptr<Expander> small_expander() const override;
@@ -45,6 +46,7 @@ class NativeModel final : public Model {
   std::optional<ViolationKind> initial_violation_;
   std::vector<uint8_t> initial_coverage_;
   std::vector<BitField> progress_fields_;
+  std::vector<BitField> fault_fields_;
 
  public:
   const PullTable pulls;  // It is made last, since the kernel helps.

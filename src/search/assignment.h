@@ -38,6 +38,10 @@ struct SearchTuning {
   double least_losses_per_worker_s = 1e-6;  // A calm fleet is taken to lose each worker every 12 days.
   // The most work that a loss may cost a long search. Any other ends within four times as long.
   uint64_t most_lost_us = 30'000'000;
+
+  uint64_t long_progress = 64;           // A proof goes by stretches if its progress can reach this.
+  uint64_t stretch_us = 1'000'000;       // About the work of a stretch, unless one value of progress is more.
+  uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
 };
 
 // Fixed for a member's life.

@@ -345,7 +345,7 @@ std::vector<uint64_t> Member::level_widths_from(uint32_t level) const {
 
 const std::optional<SearchOutcome>& Member::outcome() const { return parts_->outcome; }
 
-SearchOutcome Member::partial_outcome(std::string reason, Cause cause) const {
+SearchOutcome Member::outcome_so_far(std::string reason, Cause cause) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
   const search::Knowledge& knowledge = parts_->knowledge;
   if (const std::string finding = finding_in(knowledge); !finding.empty()) {

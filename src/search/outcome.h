@@ -20,6 +20,8 @@ struct SearchLimits {
   // Coverage points. The search ends, incomplete, after the first level whose expansion reaches one of them.
   std::vector<uint32_t> stop_points;
   bool stops_at_doubt = false;  // Likewise after one with a state that may or may not be stuck.
+  // It is a proof, of which only `safe` is read. A long one then goes by stretches, and ignores `max_depth`.
+  bool any_order = false;
 };
 
 enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
@@ -49,6 +51,10 @@ struct SearchOutcome {
 
   uint64_t transitions = 0;       // A batch that was refused memory counts twice.
   std::vector<uint8_t> coverage;  // As Expander::coverage(), of the levels that were expanded.
+
+  // Only a proof can be. It did not go by levels to its end, so it has no depth or widths. Unless it is safe,
+  // all else here can depend on timing.
+  bool unordered = false;
 
   uint32_t parts = 1;  // How many independent parts were searched, each alone.
   std::vector<uint32_t>

@@ -1,0 +1,1 @@
+ringcheck_layer(stretch rc_search)
