@@ -259,6 +259,21 @@ uint32_t lay_out_strays(const Plan& plan, EndId end, DirectionLayout& layout, Pa
   return forestalled;
 }
 
+void lay_out_notices_and_settles(const Plan& plan, EndId end, uint32_t notices, uint32_t placeable,
+                                 DirectionLayout& layout, Packer& packer, size_t component) {
+  layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? notices : 0, packer, component);
+  const uint32_t delayed = plan.directions[end].late_notices ? notices : 0;
+  place_counter(layout.delayed, delayed, packer, component);
+  layout.revocations.range(Part::kRegion) = layout.items.range(Part::kRegion);
+  layout.revocations.range(Part::kAhead) = Range(0, delayed);
+  layout.revocations.lay_out(plan.usage.ends[end].posts_revocations() ? delayed : 0, packer, component);
+  for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
+    place_counter(layout.settles[thread], placeable, packer, component);
+    place_counter(layout.settle_atomics[thread], layout.unexecuted.capacity(), packer, component);
+    place_counter(layout.settle_notices[thread], delayed, packer, component);
+  }
+}
+
 void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Packer& packer,
                        size_t component) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
@@ -330,17 +345,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.placing, placeable);
   counter(layout.placing_requests, longest > 1 && counts_requests ? unplaced : 0);
   lay_out_unexecuted(plan, end, placeable, layout, packer, component);
-  layout.notices.lay_out(layout.item_kinds.has(Item::kNotice) ? notices : 0, packer, component);
-  const uint32_t delayed = plan.directions[end].late_notices ? notices : 0;
-  counter(layout.delayed, delayed);
-  layout.revocations.range(Part::kRegion) = layout.items.range(Part::kRegion);
-  layout.revocations.range(Part::kAhead) = Range(0, delayed);
-  layout.revocations.lay_out(usage.posts_revocations() ? delayed : 0, packer, component);
-  for (const uint32_t thread : plan.usage.ends[peer_of(end)].settlers()) {
-    counter(layout.settles[thread], placeable);
-    counter(layout.settle_atomics[thread], layout.unexecuted.capacity());
-    counter(layout.settle_notices[thread], delayed);
-  }
+  lay_out_notices_and_settles(plan, end, notices, placeable, layout, packer, component);
 
   set_request_ranges(plan, end, most_dues, placeable, layout);
   layout.requests.lay_out(depth * most_dues, packer, component);
