@@ -169,7 +169,8 @@ struct QueuePair {
   // tells of them only then. See reference/fabric/blame.h.
   bool notes_strikes = false;
   bool notes_mistakes = false;
-  bool notes_closes = false;  // Some post `reuses` it. Then it notes the other two.
+  bool errs_without_close = false;  // Some mistake that it notes needs no `close`.
+  bool notes_closes = false;        // Some post `reuses` it. Then it notes the other two.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -389,6 +390,7 @@ struct Points {
     kCountRaised,      // In the search for a way from a form, a count was raised for good.
     kHangMayShowLate,  // A state may have no way out, but is not quiet, or can load an old value.
     kAborted,
+    kCloseErred,  // A `close`, or a post behind one, was a mistake that can take an excuse away.
     kLoss,
     kLinkFailure,
     kNicFailure,
@@ -656,10 +658,12 @@ inline uint32_t separate_goals(const Program& program) {
   return program.goals.size() > 1 ? program.goals.size() : 0;
 }
 
-// Whether some `abort` can come after a fault, so that a state must tell if one has fired.
+// Whether some `abort` can come after a fault, so that a state must tell if one has fired. In a part, that
+// `abort` may be another part's.
 inline bool can_excuse_aborts(const Program& program) {
   return program.loss + program.link_failures + program.nic_failures + program.crashes > 0 &&
-         has_step(program, Code::kAbort);
+         (has_step(program, Code::kAbort) ||
+          std::ranges::any_of(program.queue_pairs, &QueuePair::notes_mistakes));
 }
 
 inline bool has_avoidable(const Program& program, Code end) {

@@ -58,7 +58,8 @@ class Groups {
     }
   }
 
-  // Joins each thread with the queue pairs that can take away the excuse of its `abort`.
+  // Joins each thread with the queue pairs that can take away the excuse of its `abort`. A mistaken `close`
+  // shows in the coverage of its own part instead.
   void join_excuses() {
     for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
       for (const Instruction& at : program_.threads[thread].code) {
@@ -66,7 +67,7 @@ class Groups {
           const auto has_pair = [&](const Pick& name) {
             return std::ranges::any_of(name.ids, [&](EndId end) { return end / 2 == pair; });
           };
-          if (at.named.empty() ? program_.queue_pairs[pair].notes_mistakes
+          if (at.named.empty() ? program_.queue_pairs[pair].errs_without_close
                                : std::ranges::any_of(at.named, has_pair))
             join_if_any({kThread, thread}, {kPair, pair});
         }

@@ -153,7 +153,20 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
     process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
     process closer on a { close(link[1]); })");
   ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
-  EXPECT_TRUE(independent_parts(program).programs.empty());
+  EXPECT_FALSE(compare_with_whole(program).proved);
+}
+
+TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartPostsOnWhatItClosed) {
+  constexpr auto kThreads = R"(
+    qp spare: a <-> b;
+    process quitter on a {{ send(link[0], 0); if (poll(link[0]) != OK) {{ abort; }} }}
+    service closer on a {{ await (failed(link[1])); close(spare); {} }}
+    service sender on a {{ write(link[1], b.data[1], 1); }})";
+  const Program posting = two_links("loss = 2", fmt::format(kThreads, "write(spare, b.data[1], 1);").c_str());
+  ASSERT_EQ(independent_parts(posting).programs.size(), 2);
+  ASSERT_EQ(search_on_threads(compile(posting), {}).verdict, Verdict::kViolation);
+  EXPECT_FALSE(compare_with_whole(posting).proved);
+  EXPECT_TRUE(compare_with_whole(two_links("loss = 2", fmt::format(kThreads, "").c_str())).proved);
 }
 
 TEST(Parts, AnAbortThatNamesItsQueuePairIsProvedBesideAnothersMistake) {

@@ -21,8 +21,13 @@ void DirectionCode::note_time_out(ActionKind kind) const {
   note_mistake_if(state_.rejoining.get(code_) || (state_.severed.get(code_) && !peer_is_rejoining()));
 }
 
+void DirectionCode::note_mistaken_close_if(Value is_mistake) const {
+  note_mistake_if(is_mistake);
+  code_.reach_if(is_mistake && has_erred(), Points::kCloseErred);
+}
+
 void DirectionCode::note_close() const {
-  note_mistake_if(!codegen_.layout.fault_fired.get(code_));
+  note_mistaken_close_if(!codegen_.layout.fault_fired.get(code_));
   state_.retired.set(code_, !is_struck());
 }
 
@@ -32,6 +37,6 @@ void DirectionCode::note_reset() const {
   state_.retired.set(code_, 0);
 }
 
-void DirectionCode::note_reuse() const { note_mistake_if(state_.retired.get(code_)); }
+void DirectionCode::note_reuse() const { note_mistaken_close_if(state_.retired.get(code_)); }
 
 }  // namespace ringcheck::compiler

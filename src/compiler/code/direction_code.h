@@ -148,6 +148,7 @@ class DirectionCode {
   // What excuses an `abort` (direction_blame.cc). Each note comes before its step.
   void note_strike() const;
   void note_mistake_if(Value is_mistake) const;
+  void note_mistaken_close_if(Value is_mistake) const;
   void note_mistake() const { note_mistake_if(1); }
   void note_time_out(ActionKind kind) const;
   void note_close() const;

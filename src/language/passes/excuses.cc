@@ -9,12 +9,13 @@ namespace ringcheck::language {
 namespace {
 
 // By queue pair: the protocol can make it fail by itself.
-std::vector<bool> find_breakable(const Program& program) {
+std::vector<bool> find_breakable(const Program& program, bool counts_close) {
   std::vector<bool> breakable(program.queue_pairs.size());
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       for (const EndId end : is_on_end(at.code) ? at.pick.ids : std::vector<EndId>()) {
-        if (may_break(at, program.queue_pair_of(end))) breakable[end / 2] = true;
+        if (may_break(at, program.queue_pair_of(end)) && (counts_close || at.code != Code::kClose))
+          breakable[end / 2] = true;
       }
     }
   }
@@ -71,9 +72,11 @@ void find_excuses(Program& program) {
       }
     }
   }
-  const std::vector<bool> breakable = find_breakable(program);
+  const std::vector<bool> breakable = find_breakable(program, true);
+  const std::vector<bool> breakable_unclosed = find_breakable(program, false);
   for (uint32_t id = 0; QueuePair & pair : program.queue_pairs) {
-    pair.notes_mistakes = breakable[id++] && (has_plain_abort || pair.notes_strikes);
+    pair.notes_mistakes = breakable[id] && (has_plain_abort || pair.notes_strikes);
+    pair.errs_without_close = breakable_unclosed[id++] && pair.notes_mistakes;
   }
   for (Thread& thread : program.threads) mark_reuses(program, thread);
 }

@@ -185,6 +185,7 @@ constexpr StepRow aftermath_row(StepKind kind) {
   }
 }
 
+// NOLINTNEXTLINE(readability-function-size): it is a table.
 constexpr StepRow step_row(StepKind kind) {
   using enum StepKind;
   using enum Condition;

@@ -42,9 +42,12 @@ void note_time_out(const Move& move, EndId end, StepKind kind) {
 }
 
 void note_call(const Move& move, const Instruction& at, EndId end) {
-  if (at.reuses && move.state.ends[end].retired) note_mistake(move, end);
-  if (at.code != Code::kClose && at.code != Code::kReset) return;
-  if (!move.state.fault_fired) note_mistake(move, end);
+  const bool disconnects = at.code == Code::kClose || at.code == Code::kReset;
+  if (disconnects ? !move.state.fault_fired : at.reuses && move.state.ends[end].retired) {
+    note_mistake(move, end);
+    if (at.code != Code::kReset && move.state.ends[end].erred) move.reach(Points::kCloseErred);
+  }
+  if (!disconnects) return;
   EndState& own = move.state.ends[end];
   own.retired = at.code == Code::kClose && !own.struck && move.program.queue_pair_of(end).notes_closes;
   own.struck &= at.code == Code::kClose;
