@@ -16,7 +16,7 @@ Once the path has failed no `OK` comes, so both have the same runs. And what an 
 
 **Fix.** Fairness decides, and the user can say more.
 
-- A run that puts an `abort` off must do its thread's *chores* while they are within reach. One is to poll a completion that needs no new post. The other is an *attempt*: a step from which every branch without an error comes to a `progress` that needs its queue pair.
+- A run that puts an `abort` off must do its thread's *chores* while they are within reach. One is to poll a completion that needs no new post. The other is an *attempt*: a step from which every branch without an error comes to a `progress` that needs its queue pair. It has since been [narrowed](verdicts-new-probe-with-the-text-of-an-attempt.md), and so has the short cut below.
 - `abort for GOAL;` is put off only by serving that goal. A retry, a timer, a heartbeat or a `when (failed(q))` passes so. The last three had no way to pass before.
 
 Steps carry marks for their chores, as they do for goals, and `HangGraph` tests them for both engines and the replay. No state has a new bit. Only sets that can reach an `abort` with goals are dropped, and none of those was a hang in 0.4.0, so old traces need no switch.

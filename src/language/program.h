@@ -369,9 +369,10 @@ struct ProgressGoal {
 struct Chore {
   uint32_t thread = 0;
   EndId end = 0;
-  uint32_t attempt = kNone;  // As in Instruction; kNone for the polls.
-  uint32_t done = 0;         // The point that doing it reaches,
-  uint32_t posted = 0;       // and for the polls, the point of a post.
+  uint32_t attempt = kNone;          // As in Instruction; kNone for the polls.
+  uint32_t done = 0;                 // The point that doing it reaches,
+  uint32_t posted = 0;               // and for the polls, the point of a post.
+  std::vector<uint32_t> no_help_to;  // A run in which one of these goals is the dead one may shun it.
 };
 
 // An `invariant`, a `final`, or a `cover "name": E;`.

@@ -127,7 +127,7 @@ void HangGraph::drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_o
   }
 }
 
-void HangGraph::drop_giving_up(const Program& program, const std::vector<uint32_t>& set_of,
+void HangGraph::drop_giving_up(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
                                std::vector<bool>& sets) const {
   if (states_giving_up_.empty()) return;
   Links back;
@@ -137,12 +137,14 @@ void HangGraph::drop_giving_up(const Program& program, const std::vector<uint32_
   for (const auto& [abort, states] : states_giving_up_) {
     const auto& [thread, goals] = abort;
     std::vector<bool> puts_off(sets.size());
-    for (const auto& [step, goal] : servings_) {
+    for (const auto& [step, served] : servings_) {
       const uint32_t set = set_of[step.from];
-      if (sets[set] && set == set_of[step.to] && is_among(goal, goals)) puts_off[set] = true;
+      if (sets[set] && set == set_of[step.to] && is_among(served, goals)) puts_off[set] = true;
     }
     for (uint32_t chore = 0; chore < program.chores.size(); ++chore) {
-      if (program.chores[chore].thread == thread) drop_shunning(chore, set_of, puts_off);
+      if (program.chores[chore].thread == thread &&
+          std::ranges::count(program.chores[chore].no_help_to, goal) == 0)
+        drop_shunning(chore, set_of, puts_off);
     }
     const std::vector<bool> can_give_up = reached_from(states, back, set_of.size());
     for (uint32_t state = 0; state < set_of.size(); ++state) {
@@ -154,8 +156,8 @@ void HangGraph::drop_giving_up(const Program& program, const std::vector<uint32_
   }
 }
 
-std::vector<bool> HangGraph::fair_sets(const Program& program, const std::vector<uint32_t>& set_of,
-                                       uint32_t sets) const {
+std::vector<bool> HangGraph::fair_sets(const Program& program, uint32_t goal,
+                                       const std::vector<uint32_t>& set_of, uint32_t sets) const {
   std::vector<bool> is_quiet(set_of.size(), true);
   std::set<uint32_t> threads;
   for (const Arc& step : steps_) {
@@ -175,7 +177,7 @@ std::vector<bool> HangGraph::fair_sets(const Program& program, const std::vector
   for (const uint32_t thread : threads) {
     drop_starving(thread, set_of, is_quiet, fair);
   }
-  drop_giving_up(program, set_of, fair);
+  drop_giving_up(program, goal, set_of, fair);
   return fair;
 }
 
@@ -189,7 +191,7 @@ std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
   return set_of;
 }
 
-bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const {
+bool HangGraph::may_hide_fair_run(const Program& program, uint32_t goal, uint32_t states) const {
   const std::vector<uint32_t> set_of = find_sets(states);
   std::vector<bool> is_endless(std::ranges::max(set_of) + 1);
   for (const Arc& step : steps_) {
@@ -202,11 +204,11 @@ bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const
       drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
     }
   }
-  drop_giving_up(program, set_of, is_endless);
+  drop_giving_up(program, goal, set_of, is_endless);
   return std::ranges::count(is_endless, true) != 0;
 }
 
-std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) const {
+std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t goal, uint32_t states) const {
   const bool has_cut_assumptions = has_cuts() && has_avoidable(program, Code::kCut);
   const auto is_unfair = [&](const Arc& step) {
     return step.deed.lingers || (step.deed.loads_old && !has_cut_assumptions);
@@ -215,11 +217,11 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) 
     HangGraph settled = *this;
     std::erase_if(settled.steps_, is_unfair);
     std::erase_if(settled.servings_, [&](const Serving& serving) { return is_unfair(serving.step); });
-    return settled.find_hang(program, states);
+    return settled.find_hang(program, goal, states);
   }
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
-  const std::vector<bool> is_hang = fair_sets(program, set_of, sets);
+  const std::vector<bool> is_hang = fair_sets(program, goal, set_of, sets);
 
   Links links;
   for (const Arc& step : steps_) {

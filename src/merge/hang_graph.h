@@ -9,8 +9,8 @@
 // such ends, any set that no step leaves is a hang.
 //
 // An `abort` that has goals of its own is put off only while they are served. So if a hang can reach one, it
-// also has a step that serves one of those goals. And for each Chore of that thread, it has a step that does
-// it, or a state where it is not due. That too stays true as a set grows.
+// also has a step that serves one of those goals. And for each Chore of that thread that counts for the
+// dead goal, it has a step that does it, or a state where it is not due. That too stays true as a set grows.
 //
 // A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
 // for loading old values.
@@ -52,10 +52,10 @@ class HangGraph {
   }
 
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
-  // comes first. Empty if there is none.
-  std::vector<bool> find_hang(const Program& program, uint32_t states) const;
+  // comes first. Empty if there is none. `goal` is the one that no step serves, or kAnyGoal.
+  std::vector<bool> find_hang(const Program& program, uint32_t goal, uint32_t states) const;
   // Whether some thread can move for ever in a run that eager steps may have made look unfair.
-  bool may_hide_fair_run(const Program& program, uint32_t states) const;
+  bool may_hide_fair_run(const Program& program, uint32_t goal, uint32_t states) const;
 
  private:
   static constexpr size_t kBytesPerStep = 64;  // With what find_hang() takes.
@@ -81,11 +81,11 @@ class HangGraph {
   void drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of, const std::vector<bool>& counts,
                      std::vector<bool>& sets) const;
   // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them or shun a chore.
-  void drop_giving_up(const Program& program, const std::vector<uint32_t>& set_of,
+  void drop_giving_up(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
                       std::vector<bool>& sets) const;
   // Takes out of `sets` those that never do the chore, though it is due in each state.
   void drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
-  std::vector<bool> fair_sets(const Program& program, const std::vector<uint32_t>& set_of,
+  std::vector<bool> fair_sets(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
                               uint32_t sets) const;
 
   std::vector<Arc> steps_;

@@ -181,12 +181,13 @@ const std::vector<uint32_t>& WaySearch::goals_given_up(const Action& action) con
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
 Way WaySearch::way_by_cuts() const {
-  if (!graph_.find_hang(program_, states_).empty()) {
+  const uint32_t goal = end_.before == Kernel::kNothingOwed ? team_->goal : kAnyGoal;
+  if (!graph_.find_hang(program_, goal, states_).empty()) {
     return Way::kNone;
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(program_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, states_));
+                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, goal, states_));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 

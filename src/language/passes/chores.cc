@@ -1,5 +1,3 @@
-// An attempt is known by the text alone: unless a request fails, every way on from it comes to a `progress`.
-// No value is guessed, so a step that only may lead to one is none.
 #include "language/passes/chores.h"
 
 #include <algorithm>
@@ -11,40 +9,6 @@
 
 namespace ringcheck::language {
 namespace {
-
-bool is_on_all(const Instruction& at, const std::vector<EndId>& ends) {
-  return std::ranges::all_of(ends, [&](EndId end) { return std::ranges::count(at.pick.ids, end) != 0; });
-}
-
-// A poll of a shared queue takes whatever has come, so it asks for traffic on none of its ends.
-bool picks_its_end(const Instruction& at) { return !polls_shared_queue(at) || at.pick.ids.size() == 1; }
-
-bool leads_to(const Thread& thread, Pc from, const auto& is_target, const auto& stops) {
-  bool arrives = false;
-  walk(thread, from, [&](Pc pc) {
-    arrives = arrives || is_target(pc);
-    return !arrives && !stops(thread.code[pc]);
-  });
-  return arrives;
-}
-
-// Each `progress` of the thread that comes round again, but only by way of traffic on those ends.
-std::set<Pc> work_that_needs(const Thread& thread, const std::vector<EndId>& ends) {
-  const auto uses_them = [&](const Instruction& at) {
-    return (at.code == Code::kPost || at.code == Code::kPoll || at.code == Code::kRecv) &&
-           picks_its_end(at) && is_on_all(at, ends);
-  };
-  std::set<Pc> work;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    const auto comes_round = [&](const auto& stops) {
-      return leads_to(thread, thread.code[pc].next, [&](Pc other) { return other == pc; }, stops);
-    };
-    if (thread.code[pc].code == Code::kProgress && comes_round([](const Instruction&) { return false; }) &&
-        !comes_round(uses_them))
-      work.insert(pc);
-  }
-  return work;
-}
 
 struct Fork {
   Pc if_ok = kNone;
@@ -74,29 +38,41 @@ std::optional<Fork> test_of_status(const Program& program, const Thread& thread,
   return *holds != 0 ? Fork{at->next, at->other} : Fork{at->other, at->next};
 }
 
-// Whether, with no error, the thread comes to work that needs the step's ends before it chooses again or does
-// other work.
-bool is_bound_for_work(const Program& program, const Thread& thread, Pc step, const std::set<Pc>& work) {
-  bool arrives = false;
-  bool strays = false;
-  const auto goes_on = [&](Pc pc) {
-    if (work.contains(pc)) {
-      arrives = true;
-      return false;
-    }
-    strays = strays || thread.code[pc].code == Code::kChoose || thread.code[pc].code == Code::kProgress;
-    return !strays;
-  };
-  walk_past_errors(program, thread, step, goes_on, [](Pc, Pc) { return true; });
-  return arrives && !strays;
+bool is_always_owed(const Attempts& attempts, const Instruction& at) {
+  return at.attempt != kNone && attempts.at(at.attempt).empty();
 }
 
-// Whether all requests on its ends are attempts of its thread, and no other `poll` can take their
-// completions.
-bool answers_only_attempts(const Program& program, const Thread& thread, const Instruction& poll) {
+// Whether no `progress` comes round without the look, and only an error of it can move it to another end.
+bool is_in_every_round(const Program& program, const Thread& thread, Pc look) {
+  const Instruction& at = thread.code[look];
+  if (at.in_guard || !picks_its_end(at)) return false;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    // The goal that an `abort` names can put it off while this thread idles.
+    if (thread.code[pc].code == Code::kAbort && !thread.code[pc].text.empty()) return false;
+    if (thread.code[pc].code == Code::kProgress &&
+        comes_round(thread, pc, [&](const Instruction& other) { return &other == &at; }))
+      return false;
+  }
+  bool moves = false;
+  const auto goes_on = [&](Pc pc) {
+    for_each_part(program, at.pick.index, [&](const Expr& part) {
+      const Instruction& other = thread.code[pc];
+      for (const uint32_t set : {other.variable, other.id_variable, other.which_variable})
+        moves = moves || (part.op == Op::kVar && part.value == set);
+    });
+    return !moves;
+  };
+  walk_past_errors(program, thread, look, goes_on, [&](Pc each, Pc) { return each == look; });
+  return !moves;
+}
+
+// Whether all requests on its ends are such attempts of its thread as are always owed, and no other `poll`
+// can take their completions.
+bool answers_only_attempts(const Program& program, const Thread& thread, const Attempts& attempts,
+                           const Instruction& poll) {
   for (const Thread& user : program.threads) {
     for (const Instruction& at : user.code) {
-      const bool is_foreign = at.code == Code::kPost ? &user != &thread || at.attempt == kNone
+      const bool is_foreign = at.code == Code::kPost ? &user != &thread || !is_always_owed(attempts, at)
                                                      : at.code == Code::kPoll && &at != &poll;
       if (is_foreign && std::ranges::find_first_of(at.pick.ids, poll.pick.ids) != at.pick.ids.end())
         return false;
@@ -132,24 +108,13 @@ void walk_past_errors(const Program& program, const Thread& thread, Pc start,
   }
 }
 
-void find_attempts(const Program& program, Thread& thread) {
-  std::map<std::vector<EndId>, std::set<Pc>> work;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    Instruction& at = thread.code[pc];
-    if (at.in_guard || !picks_its_end(at) ||
-        (at.code != Code::kPost && at.code != Code::kPoll && at.code != Code::kFailed))
-      continue;
-    const auto [entry, is_new] = work.try_emplace(at.pick.ids);
-    if (is_new) entry->second = work_that_needs(thread, at.pick.ids);
-    if (is_bound_for_work(program, thread, pc, entry->second)) at.attempt = pc;
-  }
+bool cannot_be_shunned(const Program& program, const Thread& thread, const Attempts& attempts, Pc look) {
+  const Instruction& at = thread.code[look];
+  return is_always_owed(attempts, at) || is_in_every_round(program, thread, look) ||
+         (at.code == Code::kPoll && answers_only_attempts(program, thread, attempts, at));
 }
 
-bool cannot_be_shunned(const Program& program, const Thread& thread, const Instruction& look) {
-  return look.attempt != kNone || (look.code == Code::kPoll && answers_only_attempts(program, thread, look));
-}
-
-void add_chores(Program& program, uint32_t thread) {
+void add_chores(Program& program, uint32_t thread, const Attempts& attempts) {
   std::set<std::pair<EndId, uint32_t>> found;
   for (const Instruction& at : program.threads[thread].code) {
     for (const EndId end : at.pick.ids) {
@@ -158,7 +123,8 @@ void add_chores(Program& program, uint32_t thread) {
     }
   }
   for (const auto& [end, attempt] : found) {
-    program.chores.push_back({thread, end, attempt, program.points.count, program.points.count + 1});
+    program.chores.push_back({thread, end, attempt, program.points.count, program.points.count + 1,
+                              attempt == kNone ? std::vector<uint32_t>() : attempts.at(attempt)});
     program.points.count += 2;
   }
 }

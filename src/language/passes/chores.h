@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "language/passes/attempts.h"
 #include "language/program.h"
 
 namespace ringcheck::language {
@@ -13,13 +14,11 @@ void walk_past_errors(const Program& program, const Thread& thread, Pc start,
                       const std::function<bool(Pc)>& goes_on,
                       const std::function<bool(Pc look, Pc failure)>& is_left_out);
 
-// Sets Instruction::attempt.
-void find_attempts(const Program& program, Thread& thread);
-
-// Whether the chores bind a fair run to this `poll` or `failed`. The attempts must have been found.
-bool cannot_be_shunned(const Program& program, const Thread& thread, const Instruction& look);
+// Whether a fair run that serves the thread's goals is bound to this `poll` or `failed`, whichever goal is
+// dead.
+bool cannot_be_shunned(const Program& program, const Thread& thread, const Attempts& attempts, Pc look);
 
 // Adds to Program::chores the thread's attempts, and the completions of each end that it polls.
-void add_chores(Program& program, uint32_t thread);
+void add_chores(Program& program, uint32_t thread, const Attempts& attempts);
 
 }  // namespace ringcheck::language

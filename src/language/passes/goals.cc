@@ -89,12 +89,6 @@ bool always_loops(const Program& program, const Thread& thread) {
   return targets_needed[0] <= 0;
 }
 
-// No other thread can keep it waiting for its own store buffer, but each can win the lock before it.
-bool may_be_kept(const Program& program, const Instruction& at) {
-  if (is_on_lock(program, at)) return at.code != Code::kStore;
-  return may_stay(at) && (!is_step(at.code) || is_on_end(at.code) || at.code == Code::kFinishRevoke);
-}
-
 // The aborts that a thread can still come to at some length, and the work that it can come to at every one.
 struct Ahead {
   Ahead(const Program& program, const Thread& thread, Pc from, const std::set<int64_t>& copies) {
@@ -262,11 +256,12 @@ bool errors_can_be_chosen(const Program& program, const Thread& thread, Pc look)
 
 // By instruction: the thread can come to it, other than by errors that no fair run shuns and that force it
 // there.
-std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread) {
+std::vector<bool> reached_unless_work_fails(const Program& program, const Thread& thread,
+                                            const Attempts& attempts) {
   std::vector<bool> reached(thread.code.size());
   std::set<Pc> forced;
   const auto is_last = [&](Pc look, Pc failure) {
-    if (!cannot_be_shunned(program, thread, thread.code[look])) return false;
+    if (!cannot_be_shunned(program, thread, attempts, look)) return false;
     if (errors_can_be_chosen(program, thread, look)) return false;
     if (winds_down(program, thread, failure)) return true;
     forced.merge(counter_of_errors(program, thread, look, failure));
@@ -295,8 +290,8 @@ void find_avoidable_aborts(Program& program, uint32_t id) {
   }
   const auto has_goals = [](const Instruction& at) { return !at.own_goals.empty(); };
   if (std::ranges::none_of(thread.code, has_goals)) return;
-  find_attempts(program, thread);
-  const std::vector<bool> is_choice = reached_unless_work_fails(program, thread);
+  const Attempts attempts = find_attempts(program, thread, goals);
+  const std::vector<bool> is_choice = reached_unless_work_fails(program, thread, attempts);
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
     if (has_goals(at) && (has_one_question(program) || !is_choice[pc])) {
@@ -304,7 +299,7 @@ void find_avoidable_aborts(Program& program, uint32_t id) {
       at.own_goals.clear();
     }
   }
-  if (std::ranges::any_of(thread.code, has_goals)) add_chores(program, id);
+  if (std::ranges::any_of(thread.code, has_goals)) add_chores(program, id, attempts);
 }
 
 void number_goals_given_up(Program& program) {
@@ -324,6 +319,12 @@ void number_goals_given_up(Program& program) {
 }
 
 }  // namespace
+
+// No other thread can keep it waiting for its own store buffer, but each can win the lock before it.
+bool may_be_kept(const Program& program, const Instruction& at) {
+  if (is_on_lock(program, at)) return at.code != Code::kStore;
+  return may_stay(at) && (!is_step(at.code) || is_on_end(at.code) || at.code == Code::kFinishRevoke);
+}
 
 bool always_fails(const Program& program, const Instruction& at) {
   return at.code == Code::kAssert &&

@@ -18,6 +18,9 @@ std::vector<bool> switched_on(const Program& program, const Thread& thread);
 // Whether it is an assertion that no run passes.
 bool always_fails(const Program& program, const Instruction& at);
 
+// Whether a thread may loop there, or wait for more than its own store buffer.
+bool may_be_kept(const Program& program, const Instruction& at);
+
 // Fills Program::goals, and gives each a point. The flow must not be simplified yet.
 void find_progress_goals(Program& program);
 

@@ -58,7 +58,7 @@ struct LiteralClosure {
 };
 
 std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& closure, uint32_t goal) {
-  const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), closure.states.size());
+  const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), goal, closure.states.size());
   if (hanging.empty()) {
     return std::nullopt;
   }

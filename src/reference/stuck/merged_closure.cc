@@ -44,7 +44,7 @@ class MergedClosure {
         return std::nullopt;
       }
     }
-    if (graph.has_cuts() && graph.find_hang(merged_->fabric().program(), nodes_.size()).empty()) {
+    if (graph.has_cuts() && graph.find_hang(merged_->fabric().program(), goal, nodes_.size()).empty()) {
       return std::nullopt;
     }
     return Hopelessness{steps_back_from(nodes_.size() - 1).size(), graph.has_cuts()};

@@ -61,7 +61,8 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
   for (; possible && node != kNone; node = parents[node]) {
     hopeful.insert(seen[node]);
   }
-  return possible || (graph.has_cuts() && graph.find_hang(semantics_.fabric().program(), seen.size()).empty())
+  return possible || (graph.has_cuts() &&
+                      graph.find_hang(semantics_.fabric().program(), goal, seen.size()).empty())
              ? kPossible
              : kImpossible;
 }
