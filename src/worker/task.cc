@@ -101,7 +101,8 @@ void Task::begin(Compiled compiled) {
                    .disk_bytes = config_.disk_bytes,
                    .tuning = config_.tuning,
                    .final_progress = compiled_.final_progress,
-                   .program_bytes = config_.program_bytes},
+                   .program_bytes = config_.program_bytes,
+                   .domain = config_.domain},
       MemberEnvironment{this, disk_.get(), &host_, host_.scratch(), &yields_memory});
   if (group_ != nullptr) member_->assign(group_->assignment);
   for (const auto& [from, message] : std::exchange(early_, {})) member_->receive(from, message);

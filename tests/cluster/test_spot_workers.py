@@ -1,6 +1,8 @@
 """Workers that are taken away."""
 import os
+import re
 import signal
+import threading
 
 from local_cluster import RINGCHECK, eventually, is_alive
 from worker_support import finish, start_job, start_worker, workers
@@ -29,6 +31,29 @@ def test_a_worker_that_cannot_hand_over_stops_when_its_notice_is_up(start_cluste
     os.kill(other, signal.SIGSTOP)
     worker.terminate()
     assert worker.wait(7) == 0  # The scheduler would give up on the other after 8 s at the soonest.
+
+
+def collect_lines(stream, lines):
+    for line in stream:
+        lines.append(line)
+
+
+def test_a_search_goes_on_from_its_checkpoint_when_a_whole_domain_is_lost(start_cluster, tmp_path):
+    racks = start_cluster(0, port_offset=60)
+    survivor, *rack = [start_worker(racks, RINGCHECK, "--dir", tmp_path / str(number), "--memory", "1G",
+                                    "--lifetime", "1", "--domain", domain)
+                       for number, domain in enumerate("abbbb")]
+    eventually(lambda: len(workers(racks)) == 5)
+    said = []
+    for worker in survivor, *rack:
+        threading.Thread(target=collect_lines, args=(worker.stderr, said), daemon=True).start()
+    job, _ = start_job(racks, 5)
+    eventually(lambda: "has a checkpoint" in "".join(said))
+    for worker in rack:
+        worker.kill()
+    finish(racks, job)
+    starts = re.findall(r"on 1 member.* from level (\d+) ", "".join(said))
+    assert starts and "0" not in starts
 
 
 def test_a_domain_is_printable(cluster, tmp_path):

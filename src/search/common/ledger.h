@@ -101,6 +101,9 @@ struct History {
   uint64_t worked_us = 0;
   uint64_t expanded = 0;
   Fit fit;  // As in MemberStatus.
+
+  // Of one member. A single loss says little: see journal/failure-domains.md.
+  double losses_per_us() const { return losses < 2 ? 0 : losses / static_cast<double>(worked_us + 1); }
 };
 
 // The level whose expansion first reached each coverage point. A rewind leaves it ahead of the search.

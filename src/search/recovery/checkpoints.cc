@@ -66,9 +66,10 @@ bool Checkpoints::is_overdue() const {
   const auto limit_us = static_cast<double>(setup_.config.tuning.most_lost_us);
   const double level_us =
       knowledge_.search_us(std::max(share_.level, 1U) - 1, share_.level, epoch_.plan.members);
+  const double own_us = std::clamp(std::max(cost_.us, 2 * took_us_), limit_us / 3, limit_us * 2 / 3);
   const double at_stake_us = stake_us();
   return statistics_.progress.is_long && at_stake_us >= 2 * cost_.repeated_us &&
-         at_stake_us + 2 * level_us + std::clamp(cost_.us, limit_us / 6, limit_us / 2) >= limit_us;
+         at_stake_us + 2 * level_us + own_us >= limit_us;
 }
 
 // The most that a checkpoint may cost now. Where states are cheap and losses frequent, none pays by that
@@ -77,9 +78,8 @@ double Checkpoints::worth_us() const {
   const History& history = knowledge_.history;
   const uint32_t members = epoch_.plan.members;
   const double redo_us = knowledge_.search_us(level_, share_.level + 1, members);
-  const double own_rate =
-      history.losses < kLossesToInsist ? 0 : history.losses / static_cast<double>(history.worked_us + 1);
-  if (redo_us * own_rate * members >= 0.5 || is_overdue()) {
+  const double own_rate = history.losses_per_us();
+  if ((history.losses >= kLossesToInsist && redo_us * own_rate * members >= 0.5) || is_overdue()) {
     return std::numeric_limits<double>::infinity();
   }
   const double fleet_rate =
@@ -139,6 +139,7 @@ void Checkpoints::add_to(RoundReport& report) {
 void Checkpoints::closed_round(const RoundReport& all) {
   if (pending() && !all.checkpoint_pending) {
     copier_.reset();
+    took_us_ = static_cast<double>(setup_.now_us() - began_us_);
     // A flawed checkpoint may still serve, but so does the last sound one, and the one that the epoch began
     // from. Those of later levels are from before a rewind, and serve again if a lost disk comes back.
     const std::optional<uint32_t> flawed = std::exchange(flawed_level_, std::nullopt);

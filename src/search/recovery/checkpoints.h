@@ -73,6 +73,7 @@ class Checkpoints {
   uint32_t level_;                       // Of the last one that began.
   uint64_t began_us_ = setup_.now_us();  // Or when the epoch did.
   CheckpointCost cost_;                  // The group's, as of the last round in which none was due.
+  double took_us_ = 0;                   // For the last one that ended.
   double late_us_ = 0;
   bool failed_ = false;
   std::optional<CheckpointWriter> writer_;
