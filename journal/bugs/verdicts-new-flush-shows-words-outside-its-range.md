@@ -1,13 +1,16 @@
 # A flush makes words outside its range visible
 
-State: open
+State: fixed
 
 Found by a tester (a model), by reading.
 
-**What is wrong.** `flush(q, remote)` uses its range only for persistence, and waits for every earlier write. So a flush of the wrong word is `safe`, in both engines.
-`ibv_wr_flush` takes an address, a length and a level, `IBV_FLUSH_RANGE` or `IBV_FLUSH_MR`, whichever its type is. The result does list "a flush covers all earlier writes" among its assumptions.
+**What was wrong.** `flush(q, remote)` used its range only for persistence, and waited for every earlier write. So a flush of the wrong word was `safe`, in both engines.
+`ibv_wr_flush` takes an address, a length and a level, `IBV_FLUSH_RANGE` or `IBV_FLUSH_MR`, whichever its type is.
+Under `atomics = any` a flush could also pass an earlier atomic. That was a false violation by the rxe cover letter as [crashes.md](../crashes.md) records it, which is our only source for this.
 
-**Options.** Neither was built. The flush could wait only for the items ahead of it that lie in its range, which changes the literal rule, its native twin and its pulled event.
-To refuse a range with `type = visible` would leave the same gap in a persistent flush.
+**The fix.** A flush with a range or `type = persistent` waits for the words and updates ahead of it in its range, and for its end's earlier atomics in that range. It waits for no notice.
+A plain `flush(q)` may stand for a read, so it keeps its meaning. To refuse a range with `type = visible` would have left the same gap in a persistent flush.
 
-**Test.** `tests/known_issues/test_flush_ranges.py`.
+**Cost.** Such a direction is not eager, its queue pair pulls nothing, and forms do not turn the words that a flush names. That now holds without crashes too. It was not measured: no benchmark has such a flush.
+
+**Tests.** `tests/litmus/flush-shows-only-its-range.ring`, `tests/litmus/flush-covers-earlier-atomics.ring`, and `compare_variants --crashes`.

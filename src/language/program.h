@@ -280,7 +280,10 @@ struct Post {
   uint32_t region = kNone;  // That one; or the one that a `send` revokes.
   bool strict = false;
   uint32_t notation = kNone;  // Of `notice`, as in Type.
-  uint32_t persists = 0;  // A persistent flush covers so many words from `remote`, or else from address 0.
+  // A flush that has a range or is persistent covers so many words from `remote`, or else from address 0.
+  // Any other has 0, and waits as a read does.
+  uint32_t covers = 0;
+  bool persists = false;
 };
 
 using Pc = uint32_t;  // Index in Thread::code.

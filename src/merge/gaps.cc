@@ -38,8 +38,8 @@ const char* why_not_pulled(const Plan& plan, EndId end) {
   if (can_overrun(program, program.completion_queue_of(end))) {
     return "its shared completion queue can overrun";
   }
-  if (program.queue_pair_of(end).flush_bits[end % 2] != 0) {
-    return "it has persistent flushes";
+  if (plan.directions[end].flushes_ranges) {
+    return "a flush on it has a range or is persistent";
   }
   if (usage.posts_revocations() ||
       (usage.posts_keys() && std::ranges::any_of(plan.usage.ends, &EndUsage::posts_revocations))) {

@@ -82,6 +82,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   direction.atomics_pass = relaxes_atomics(plan.program, end) &&
                            a_post([](const Post* post) { return is_atomic(post->verb) && !post->strict; }) &&
                            (requester.posts_any(is_write) || requester.posts_notices());
+  direction.flushes_ranges = a_post([](const Post* post) { return post->covers != 0; });
   // Execute can hold up a flush or a notice that was ready, so neither is then eager.
   const bool flush_can_wait = direction.defers_atomics && requester.posts_any(is_flush);
   direction.word_places = unordered_places(plan.program, end);
@@ -101,8 +102,8 @@ Direction plan_direction(const Plan& plan, EndId end) {
                         is_behind_a_doorbell(plan.program, end) ||
                         plan.program.completion_queue_of(end) != kNone;
   direction.eager =
-      !disturbed && !is_timed && !has_sources && !flush_can_wait && direction.word_places == 0 &&
-      responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
+      !disturbed && !is_timed && !has_sources && !flush_can_wait && !direction.flushes_ranges &&
+      direction.word_places == 0 && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
       !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)));
   const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
   // Where only sends follow a notice, delaying it does no more than free its place in the placement queue.

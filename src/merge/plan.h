@@ -31,6 +31,7 @@ struct Direction {
   uint32_t pool = kNone;         // That its notices draw on.
   bool defers_atomics = false;   // It has atomics, and each runs in a step after its accept.
   bool atomics_pass = false;     // And one can run ahead of a word or a notice.
+  bool flushes_ranges = false;   // It has a flush with Post::covers.
   bool lands_early = false;      // Results land in steps of their own, which acknowledge nothing.
   bool lands_unordered = false;  // And more than one word can be the next to land.
   bool late_notices = false;     // Placing a notice only delays it, and another step raises it.

@@ -160,8 +160,15 @@ class ModelLimits {
              return pair.any_arrival && !pair.has_pieces() && is_atomic(post.verb);
            }),
            "an atomic never arrives ahead of an earlier write");
-    add_if(posts([](const Post& post, const QueuePair&) { return is_flush(post.verb); }),
+    add_if(posts([](const Post& post, const QueuePair&) {
+             return is_flush(post.verb) && post.remote.array == kNone;
+           }),
            fmt::format("a flush covers all earlier writes of its queue pair{}", but_devices_));
+    add_if(
+        posts([](const Post& post, const QueuePair&) { return post.covers != 0; }),
+        fmt::format(
+            "a ranged or persistent flush covers its queue pair's earlier writes and atomics in its range{}",
+            but_devices_));
   }
 
   void add_faults() {

@@ -11,6 +11,16 @@ namespace {
 
 // $1 is the other host.
 std::string step_beside_crash(generator::Dice& dice) {
+  if (dice.chance(20)) {
+    std::string text = dice.one_of({"write(q, $1.log[0], 1, signaled = false); ",
+                                    "write(q, $1.log[0], {1, 2}, imm = 1, signaled = false); ",
+                                    "compare_swap(q, $1.log[0], 0, 1, got, signaled = false); ",
+                                    "compare_swap(q, $1.log[1], 0, 2, got, signaled = false); "});
+    text += dice.one_of({"flush(q, $1.log[0]); ", "flush(q, $1.log[1]); ", "flush(q, $1.x); ",
+                         "flush(q, $1.log[1], type = persistent); ", "flush(q, type = persistent); "});
+    return text +
+           dice.one_of({"r = poll(q); ", "r = poll(q); ", "compare_swap(q, $1.log[1], 0, 1, got); ", ""});
+  }
   if (dice.chance(40)) {
     return dice.one_of(
         {"write(q, $1.log[0], 1); ", "write(q, $1.log[0], {1, 2}); ", "write(side, $1.log[0], 2); ",
@@ -61,7 +71,7 @@ std::string draft_with_crashes(generator::Dice& dice) {
   };
   const bool both_crash = dice.chance(40);
   std::string text = fmt::format(
-      "fabric {{ crashes = {}; {} }}\n", dice.one_of({1, 1, 1, 2}),
+      "fabric {{ crashes = {}; {} }}\n", dice.one_of({0, 1, 1, 1, 1, 2}),
       dice.one_of({"", "", "cpu = sc;", "cpu = sc;", "cpu = arm;", "cpu = sc; loss = 1;",
                    "cpu = sc; link_failures = 1;", "cpu = sc; nic_failures = 1;", "ownership = true;"}));
   for (const char* host : {both_crash ? "a crashes" : "a", "b crashes"}) {

@@ -147,8 +147,6 @@ void flush_to_media(const Codegen& codegen, EndId requester, Value entry) {
       code.when(is_own && below(index + array.first - first, words), [&] { write_back(codegen, id, index); });
     });
   }
-  requests.set(code, entry, Part::kExpected, 0);
-  requests.set(code, entry, Part::kPlaces, 0);
 }
 
 void write_back(const Codegen& codegen, uint32_t array, Value index) {

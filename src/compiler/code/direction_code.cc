@@ -115,10 +115,12 @@ void DirectionCode::push_dues(const Post& post, const PostOperands& operands) co
       entry.emplace_back(Part::kAddress, operands.remote + (state_.sampled.base(post.remote.array) + word));
       add_grant(post, operands, entry);
     }
-    if (post.persists != 0) {
+    if (post.covers != 0) {
       const uint32_t first =
           post.remote.array == kNone ? 0 : codegen_.program.arrays[post.remote.array].first;
-      entry.insert(entry.end(), {{Part::kExpected, operands.remote + first}, {Part::kPlaces, post.persists}});
+      entry.insert(entry.end(), {{Part::kExpected, operands.remote + first},
+                                 {Part::kPlaces, post.covers},
+                                 {Part::kPersists, post.persists ? 1 : 0}});
     }
     if (has_local(kind)) {
       entry.emplace_back(Part::kLocal, operands.local + (state_.results.base(post.local.array) + word));

@@ -249,6 +249,7 @@ class DirectionCode {
   void write_result(Value index) const;
   void abandon_atomics() const;
   void for_each_word_in(uint32_t region, const std::function<void(const Queue&, Value)>& body) const;
+  Value is_held_up(Value index) const;
   void finish_serving(Value index) const;
   Value is_disconnected() const;
   void push_pieces(const Post& post, const PostOperands& operands) const;

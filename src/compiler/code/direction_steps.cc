@@ -313,17 +313,54 @@ void DirectionCode::finish_serving(Value index) const {
                       state_.due_kinds.code(plan_.fences ? Due::kReply : Due::kNothing));
 }
 
+// A flush that covers a range waits for the words, updates and atomics in that range, and for nothing else.
+Value DirectionCode::is_held_up(Value index) const {
+  const Value ahead = due(index, Part::kAhead);
+  if (!plan_.flushes_ranges) {
+    return ahead;
+  }
+  const Value first = due(index, Part::kExpected);
+  const Value words = due(index, Part::kPlaces);
+  const Cell waits = code_.cell(words == 0 && ahead != 0);
+  if (state_.targets.arrays().empty()) {
+    return waits.get();
+  }
+  const auto wait_if_covered = [&](Value address) {
+    codegen_.for_word(state_.targets, address, [&](uint32_t array, Value word) {
+      waits.set(waits.get() || below(word + codegen_.program.arrays[array].first - first, words));
+    });
+  };
+  code_.for_range(0, select(ahead < placing(), ahead, placing()), [&](Value each) {
+    code_.when(!item_is(each, Item::kNotice), [&] { wait_if_covered(item(each, Part::kAddress)); });
+  });
+  const Cell earlier = code_.cell(0);
+  code_.for_range(0, plan_.defers_atomics ? index : 0, [&](Value request) {
+    earlier.set(earlier.get() + (due_is(request, Due::kExecute) || due_is(request, Due::kExecuteOnly)));
+  });
+  code_.for_range(0, unexecuted(), [&](Value atomic) {
+    code_.when(earlier.get() != 0 && !state_.unexecuted.get(code_, atomic, Part::kStale), [&] {
+      wait_if_covered(state_.unexecuted.get(code_, atomic, Part::kAddress));
+      earlier.set(earlier.get() - 1);
+    });
+  });
+  return waits.get();
+}
+
 void DirectionCode::sample(Value choice) {
   code_.leave_if(is_refused(), kNoMoreChoices);
   const Cell skipped = code_.cell(0);
   const auto sample_at = [&](Value index) {
     code_.leave_if(state_.accepted.get(code_) <= index, kNoMoreChoices);
-    code_.leave_if(due(index, Part::kAhead), kNoMoreChoices);  // A later request waits for no less.
+    // Without ranges, a later request waits for no less.
+    code_.leave_if(is_held_up(index), plan_.flushes_ranges ? kTryNextChoice : kNoMoreChoices);
     code_.leave_if(has_wrong_key(state_.requests, index), kTryNextChoice);
     clear_grant(state_.requests, index);
     code_.leave_if(due(index, Part::kDeviceAhead), kTryNextChoice);
     code_.when(due_is(index, Due::kFlush), [&] {
-      flush_to_media(codegen_, end_, index);
+      code_.when(due(index, Part::kPersists), [&] { flush_to_media(codegen_, end_, index); });
+      for (const Part part : {Part::kAhead, Part::kExpected, Part::kPlaces, Part::kPersists}) {
+        state_.requests.set(code_, index, part, 0);
+      }
       finish_serving(index);
     });
     code_.when(due_is(index, Due::kSample), [&] {

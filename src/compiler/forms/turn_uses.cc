@@ -183,9 +183,10 @@ class UseLister {
     const Post& post = at.post;
     const auto has_pieces = [&](EndId end) { return program_.queue_pair_of(end).has_pieces(); };
     for (const WordRef* word : {&post.remote, &post.local}) {
-      note_words(
-          *word, post.words,
-          !plan_.buffered_posts[thread_].contains(pc) && std::ranges::none_of(at.pick.ids, has_pieces));
+      // A turn does not move the range of a flush.
+      note_words(*word, std::max(post.words, post.covers),
+                 post.covers == 0 && !plan_.buffered_posts[thread_].contains(pc) &&
+                     std::ranges::none_of(at.pick.ids, has_pieces));
       if (word->array != kNone && !is_inline(post.verb)) {
         can_flip_[word->array] = false;
       }

@@ -92,10 +92,11 @@ uint32_t add_dues(const Plan& plan, EndId end, const Post& post, DirectionLayout
   if (plan.directions[end].late_errors) {
     layout.due_kinds.add(Due::kNothing);
   }
-  if (post.persists != 0) {
+  if (post.covers != 0) {
     layout.requests.range(Part::kExpected)
         .include(0, post.remote.array == kNone ? 0 : addresses_of(program, post.remote, 1).second);
-    layout.requests.range(Part::kPlaces).include(0, post.persists);
+    layout.requests.range(Part::kPlaces).include(0, post.covers);
+    layout.requests.range(Part::kPersists).include(0, post.persists ? 1 : 0);
   }
   if (due == Due::kSample) {
     layout.sampled.add(program, post.remote.array);

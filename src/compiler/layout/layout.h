@@ -70,7 +70,7 @@ inline constexpr std::array kPartsOfPacket = {Part::kKind,   Part::kAddress, Par
 enum class Due : uint8_t {
   kNothing,
   kReply,    // Nothing, but a fence may be waiting for its acknowledgement.
-  kFlush,    // To be sampled, once kAhead is 0. A persistent one covers kPlaces words from address kExpected.
+  kFlush,    // To be sampled. It has kAhead and kPersists, and covers kPlaces words from address kExpected.
   kSample,   // Likewise: kAddress, for kLocal.
   kResult,   // kValue, once accepted, to be returned to kLocal.
   kExecute,  // To run, and then it is a kResult for kLocal.

@@ -160,6 +160,7 @@ enum class Part : uint8_t {
   kLocal,
   kAhead,
   kPlaces,
+  kPersists,
   kRegion,  // Plus 1, so that none is 0.
   kKey,
   kStrict,

@@ -103,11 +103,10 @@ void check_crashes(ProgramBuilder& builder, Location budget) {
         check_reconnect(program, at);
       } else if (at.code == Code::kPersist && !program.arrays[at.word.array].persistent) {
         at = {.code = Code::kJump, .where = at.where, .next = at.next};
-      } else if (at.post.persists != 0 && can_crash(program, program.host_of(peer_of(at.pick.ids[0])))) {
+      } else if (at.post.persists && can_crash(program, program.host_of(peer_of(at.pick.ids[0])))) {
         give_flush_bits(program, at, bits_given);
-      } else if (at.code == Code::kPost && is_flush(at.post.verb)) {
-        at.post.persists = 0;
-        at.post.remote = {};
+      } else {
+        at.post.persists = false;
       }
     }
   }
@@ -149,17 +148,17 @@ void Lowering::persist(const Node& call) {
 void Lowering::flush_range(const Node& call, uint32_t peer, Post& post, bool may_change) {
   const Program& program = builder_.program;
   const Node* type = option_named(call, "type");
-  const bool persists = type != nullptr && is_persistent_type(builder_, *scope_, *type);
+  post.persists = type != nullptr && is_persistent_type(builder_, *scope_, *type);
   const Node* length = option_named(call, "words");
   const uint32_t words = std::exchange(post.words, 1);
   if (call.children.size() == 1 || call.children[1].kind == Node::kOption) {
     if (length != nullptr) {
       refuse(length->where, "'words' needs the start of a range, as in flush(q, remote, words = K)");
     }
-    if (persists && persistent_arrays_of(program, peer).empty()) {
+    if (post.persists && persistent_arrays_of(program, peer).empty()) {
       refuse(type->where, "'{}' has no persistent word", program.hosts[peer]);
     }
-    post.persists = persists ? program.words : 0;
+    post.covers = post.persists ? program.words : 0;
     return;
   }
   const Node& start = call.children[1];
@@ -172,10 +171,10 @@ void Lowering::flush_range(const Node& call, uint32_t peer, Post& post, bool may
     refuse(start.where, "'{}' is in a region, but the key of a flush is not modelled; leave out the range",
            array.name);
   }
-  if (persists && !array.persistent) {
+  if (post.persists && !array.persistent) {
     refuse(start.where, "'{}' is not persistent", array.name);
   }
-  post.persists = persists ? words : 0;
+  post.covers = words;
 }
 
 }  // namespace ringcheck::language

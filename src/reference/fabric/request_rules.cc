@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "reference/fabric/rules.h"
@@ -79,6 +80,30 @@ int64_t run_atomic(Move& move, const Packet& packet, EndId end) {
     }
   }
   return old;
+}
+
+// Whether an accepted read or flush still waits for something earlier. A flush that covers a range waits for
+// the words, updates and atomics in that range, and for nothing else.
+bool is_held_up(const State& state, EndId requester, uint32_t index) {
+  const EndState& sender = state.ends[requester];
+  const Request& request = sender.requests[index];
+  if (!is_flush(request.verb) || request.operand == 0) {
+    return request.ahead != 0;
+  }
+  const auto covers = [&](uint32_t address) {
+    return address >= request.remote && address < request.remote + request.operand;
+  };
+  auto earlier = std::ranges::count_if(std::span(sender.requests).first(index), [](const Request& other) {
+    return is_atomic(other.verb) && any_at(other, Datum::kAwaited);
+  });
+  for (const Unexecuted& atomic : sender.unexecuted) {
+    if (atomic.stale) continue;
+    if (earlier > 0 && covers(atomic.packet.address)) return true;
+    --earlier;
+  }
+  return std::ranges::any_of(
+      state.ends[peer_of(requester)].placement | std::views::take(request.ahead),
+      [&](const Pending& item) { return item.kind != Pending::kNotice && covers(item.address); });
 }
 
 }  // namespace
@@ -440,18 +465,19 @@ bool can_sample(const Program& program, const State& state, EndId requester, uin
   }
   const Request& request = requests[index];
   return is_sampled(request.verb) && request.accepted == 1 &&
-         !has_wrong_key(state, request.verb, request.grant) && request.ahead == 0 &&
-         request.device_ahead == 0 && word < request.data.size() &&
-         request.data[word].stage == Datum::kAwaited;
+         !has_wrong_key(state, request.verb, request.grant) && request.device_ahead == 0 &&
+         word < request.data.size() && request.data[word].stage == Datum::kAwaited &&
+         !is_held_up(state, requester, index);
 }
 
 void sample(Move& move, EndId requester, uint32_t index, uint32_t word) {
   Request& request = move.state.ends[requester].requests[index];
   if (is_read(request.verb)) {
     see_doorbells(move, peer_of(requester));
-  } else {
+  } else if (request.expected != 0) {
     flush_to_media(move, requester, request);
   }
+  request.ahead = 0;
   request.data[word] = {
       Datum::kHeld, is_read(request.verb)
                         ? adapter_reads(move.fabric, move.state, peer_of(requester), request.remote + word)

@@ -42,8 +42,8 @@ struct Request {
   int64_t id = 0;
   uint32_t remote = 0;  // Addresses; 0 where the verb has none.
   uint32_t local = 0;
-  int64_t operand = 0;   // An atomic's last operand, or a flush's Post::persists.
-  int64_t expected = 0;  // The one before that, if it has two.
+  int64_t operand = 0;   // An atomic's last operand, or a flush's Post::covers.
+  int64_t expected = 0;  // The one before that, if it has two, or a flush's Post::persists.
   std::optional<int64_t> notice;
   std::vector<Datum> data;   // One a word. An atomic and a flush have one, and a send has none.
   uint32_t transmitted = 0;  // Packets in flight or accepted.

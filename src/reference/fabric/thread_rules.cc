@@ -397,7 +397,8 @@ class ThreadRun {
                     .id = value(post.id),
                     .remote = address(post.remote),
                     .local = address(post.local),
-                    .operand = post.persists,
+                    .operand = post.covers,
+                    .expected = post.persists ? 1 : 0,
                     .strict = post.strict};
     request.grant = {post.region, post.key == kNone ? 0 : value(post.key)};
     if (post.notice != kNone) {

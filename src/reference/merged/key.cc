@@ -125,7 +125,7 @@ class KeyWriter {
       if (is_plain(plan_, fabric_, id, request) || plan_.program.queue_pair_of(id).is_srd()) {
         put(kNothing);
       } else if (is_flush(request.verb) && request.data[0].stage == Datum::kAwaited) {
-        put(kFlush, request.ahead, request.remote, request.operand);
+        put(kFlush, request.ahead, request.remote, request.operand, request.expected);
       } else if (is_flush(request.verb) || has_landed(request) ||
                  (is_atomic(request.verb) &&
                   plan_.result_is_dead(fabric_.array_of(request.remote), fabric_.array_of(request.local)))) {

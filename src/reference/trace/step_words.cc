@@ -135,11 +135,8 @@ PostWords words_for_post(const Fabric& fabric, const State& state, uint32_t thre
     arguments += ", " + word_name(fabric, fabric.address(state, thread, post.local));
     arguments += post.words > 1 ? fmt::format(", words = {}", post.words) : "";
   }
-  if (post.persists != 0) {
-    arguments +=
-        post.persists > 1 && post.remote.array != kNone ? fmt::format(", words = {}", post.persists) : "";
-    arguments += ", type = persistent";
-  }
+  arguments += post.covers > 1 && post.remote.array != kNone ? fmt::format(", words = {}", post.covers) : "";
+  arguments += post.persists ? ", type = persistent" : "";
   if (post.notice != kNone) {
     arguments += fmt::format(", {}{}", is_send(post.verb) ? "" : "imm = ",
                              value_text(program, post.notation, fabric.operand(state, thread, post.notice)));
