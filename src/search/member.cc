@@ -136,11 +136,7 @@ void Member::Parts::receive(MemberId from, const Message& message) {
   follower.for_each_links([&](Links& links) { taken = links.accept(from, *header, message) || taken; });
   if (!taken && header->kind == FrameKind::kProbe) {
     const bool gone = follower.links() != nullptr && follower.links()->epoch() > epoch;
-    const FrameHeader answer{.term = epoch.term,
-                             .count = epoch.count,
-                             .kind = gone ? FrameKind::kGone : FrameKind::kBehind,
-                             .lane = header->lane};
-    setup.environment.network->send(from, framer.seal(from, answer));
+    setup.environment.network->send(from, framer.refuse(from, *header, gone));
   }
 }
 

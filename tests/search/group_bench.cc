@@ -16,9 +16,10 @@
 #include <utility>
 
 #include "compiler/compile.h"
+#include "job/final_progress.h"
 #include "language/frontend.h"
-#include "search/member.h"
 #include "search/memory_disk.h"
+#include "stretch/make_member.h"
 
 namespace ringcheck {
 namespace {
@@ -106,7 +107,7 @@ class TimedGroup {
     double due_us = 0;
     std::multimap<double, std::pair<MemberId, Message>> inbox;
     CountingDisk disk;
-    std::unique_ptr<Member> member;
+    std::unique_ptr<SearchMember> member;
   };
 
   double draw_loss_gap_us() {
@@ -132,8 +133,8 @@ class TimedGroup {
     node.slowness = slowness;
     node.clock_us = at_us;
     schedule(node, at_us);
-    node.member = std::make_unique<Member>(
-        model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
+    node.member =
+        make_member(model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
     assignment_.members.push_back(config.self);
   }
 
@@ -265,8 +266,16 @@ int bench(int argc, char** argv) {
   app.add_option("--direct-members", tuning.direct_members);
   app.add_flag("--verbose", options.verbose, "Tell of each epoch");
   app.add_option("--seed", options.seed);
+  app.add_flag("--proof", options.config.limits.any_order,
+               "With a proof's reductions, and by stretches if long");
+  app.add_option("--long-progress", tuning.long_progress);
+  app.add_option("--stretch-us", tuning.stretch_us);
   CLI11_PARSE(app, argc, argv);
-  const std::shared_ptr<const Model> model = compile(build_program(load_variant(file, defines)));
+  const Program program = build_program(load_variant(file, defines));
+  options.config.final_progress = final_progress(program);
+  CompileOptions compiling;
+  if (options.config.limits.any_order) compiling.reductions.waived |= Preserved::kLeastDepth;
+  const std::shared_ptr<const Model> model = compile(program, compiling);
   model->optimise();
   TimedGroup(model, options).run();
   return 0;

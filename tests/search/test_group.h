@@ -13,6 +13,7 @@
 
 #include "search/member.h"
 #include "search/memory_disk.h"
+#include "stretch/make_member.h"
 #include "support/memory_scratch.h"
 
 namespace ringcheck {
@@ -57,8 +58,8 @@ class TestGroup {
   MemberId start(std::shared_ptr<MemoryDisk> disk = std::make_shared<MemoryDisk>()) {
     config.self = random() | 1;
     auto& node = nodes_[config.self] = std::make_unique<Node>(*this, config.self, std::move(disk));
-    node->member = std::make_unique<Member>(
-        model_, config, MemberEnvironment{node.get(), node->disk.get(), node.get(), scratch.get()});
+    node->member = make_member(model_, config,
+                               MemberEnvironment{node.get(), node->disk.get(), node.get(), scratch.get()});
     return config.self;
   }
 
@@ -89,7 +90,7 @@ class TestGroup {
     }
     for (const auto* list : {&assignment.members, &assignment.leaving}) {
       for (const MemberId id : *list) {
-        later(id, [copy = assignment](Member& member) { member.assign(copy); });
+        later(id, [copy = assignment](SearchMember& member) { member.assign(copy); });
       }
     }
   }
@@ -134,8 +135,8 @@ class TestGroup {
     return leader().outcome().value_or(leader().partial_outcome("the test timed out"));
   }
 
-  Member& member(MemberId id) { return *nodes_.at(id)->member; }
-  Member& leader() { return member(assignment.leader); }
+  SearchMember& member(MemberId id) { return *nodes_.at(id)->member; }
+  SearchMember& leader() { return member(assignment.leader); }
   MemoryDisk& disk(MemberId id) { return *nodes_.at(id)->disk; }
   MemberId any_member() { return assignment.members[random() % assignment.members.size()]; }
   void pause(MemberId id, uint64_t time_us) { nodes_.at(id)->asleep_until_us = now_us + time_us; }
@@ -168,13 +169,13 @@ class TestGroup {
     TestGroup& group;
     MemberId id;
     std::shared_ptr<MemoryDisk> disk;
-    std::unique_ptr<Member> member;
+    std::unique_ptr<SearchMember> member;
     uint64_t clock_us = 0;
     uint64_t asleep_until_us = 0;
     uint32_t slowness = 1;
   };
 
-  void later(MemberId to, std::function<void(Member&)> act) {
+  void later(MemberId to, std::function<void(SearchMember&)> act) {
     events_.emplace(now_us + random() % (max_delay_us + 1), std::pair{to, std::move(act)});
   }
 
@@ -192,13 +193,13 @@ class TestGroup {
       message = std::make_shared<const std::string>(std::move(damaged));
     }
     for (int copies = mishap() ? 2 : 1; copies > 0; --copies) {
-      later(to, [from, message](Member& member) { member.receive(from, message); });
+      later(to, [from, message](SearchMember& member) { member.receive(from, message); });
     }
   }
 
   std::shared_ptr<const Model> model_;
   std::map<MemberId, std::unique_ptr<Node>> nodes_;
-  std::multimap<uint64_t, std::pair<MemberId, std::function<void(Member&)>>> events_;
+  std::multimap<uint64_t, std::pair<MemberId, std::function<void(SearchMember&)>>> events_;
 };
 
 }  // namespace ringcheck

@@ -31,6 +31,13 @@ Message Framer::seal(MemberId to, FrameHeader header, std::string frame) const {
   return std::make_shared<const std::string>(std::move(frame));
 }
 
+Message Framer::refuse(MemberId to, const FrameHeader& probe, bool has_left) const {
+  return seal(to, {.term = probe.term,
+                   .count = probe.count,
+                   .kind = has_left ? FrameKind::kGone : FrameKind::kBehind,
+                   .lane = probe.lane});
+}
+
 std::optional<FrameHeader> Framer::open(MemberId from, std::string_view frame) const {
   if (frame.size() < sizeof(FrameHeader) || frame.size() > kMaxMessageBytes) {
     return std::nullopt;

@@ -60,6 +60,8 @@ struct Framer {
   // `frame` begins with room for the header.
   Message seal(MemberId to, FrameHeader header,
                std::string frame = std::string(sizeof(FrameHeader), 0)) const;
+  // The answer to a probe of an epoch that this member has left behind, or else has not entered.
+  Message refuse(MemberId to, const FrameHeader& probe, bool has_left) const;
   // Nothing if the frame is damaged, or was meant for another job, build or member.
   std::optional<FrameHeader> open(MemberId from, std::string_view frame) const;
 };

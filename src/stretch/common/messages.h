@@ -1,0 +1,140 @@
+// What the dealer and the owners tell each other. Orders and reports go on Lane::kControl, exits on
+// Lane::kLevels, and copies of checkpoints on Lane::kPieces.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "search/common/encoding.h"
+#include "search/environment.h"
+#include "shard/tally.h"
+
+namespace ringcheck::stretch {
+
+inline constexpr uint64_t kEndless = uint64_t{1} << 32;  // More than any progress.
+
+// The values of progress from `low` to before `high`. Within an epoch, `low` names a stretch.
+struct Values {
+  uint64_t low = 0;
+  uint64_t high = 0;
+};
+
+// The batches that have crossed from one stretch to the next, as each side counts them for itself.
+struct Flow {
+  uint64_t batches = 0;
+  Tally states;
+  uint64_t checksum = 0;  // Of their bytes, in order.
+
+  void add(std::string_view records, const Tally& theirs) {
+    ++batches;
+    states += theirs;
+    checksum = search::checksum(records, checksum);
+  }
+  bool operator==(const Flow&) const = default;
+};
+
+// On a link it follows the Values of the stretch that it enters. One with no records says that none follow.
+struct ExitBatch {
+  Flow flow;  // Up to and including this one.
+  std::string records;
+};
+
+// All that is known of the states with less progress than `line`. With their exits, it is a checkpoint.
+struct Totals {
+  uint64_t line = 0;
+  Tally states;
+  uint64_t transitions = 0;
+  Flow exits;
+  std::vector<uint8_t> coverage;  // At least theirs, and only what some run reaches.
+};
+
+// A point that is reached is kept as eight set bits, so that no single flip loses it.
+inline void add_coverage(std::span<const uint8_t> more, std::vector<uint8_t>& coverage) {
+  coverage.resize(std::max(coverage.size(), more.size()));
+  for (size_t point = 0; point < more.size(); ++point) coverage[point] |= more[point] != 0 ? kReached : 0;
+}
+
+struct Hello {};  // Begins an epoch.
+
+struct Grant {
+  Values values;
+  bool is_first = false;       // Of the epoch. It starts from the initial state, or the owner's checkpoint.
+  uint64_t scout_states = 0;   // About how many states to expand for its seeds.
+  uint64_t report_gap_us = 0;  // Reports are rarer in a larger group.
+  bool is_large = false;       // As MemberStatus::large.
+};
+
+// Where the exits of the stretch that ends at `values.low` go.
+struct Next {
+  Values values;
+  MemberId owner = 0;
+};
+
+// The stretch has had all its entries, so it is to be audited and freed.
+struct Close {
+  uint64_t low = 0;
+  bool keeps_exits = false;  // For a Save.
+};
+
+struct Save {
+  Totals totals;
+};
+
+struct Copy {
+  MemberId keeper = 0;
+};
+
+using Order = std::variant<Hello, Grant, Next, Close, Save, Copy>;
+
+struct Account {
+  uint64_t low = 0;
+  bool is_dry = false;  // It has expanded all that it found, and `out` has all its exits.
+  Tally found;
+  Flow in;
+  Flow out;
+  uint64_t transitions = 0;
+
+  bool operator==(const Account&) const = default;
+};
+
+// Why an owner has stopped for the rest of the epoch. Its parts throw this.
+struct Setback {
+  enum Kind : uint8_t { kAlarm, kNoRoom, kTooWide, kFailedCheck, kLostCheckpoint };
+
+  Kind kind = kAlarm;
+  std::string what;
+};
+
+// What seldom changes of a member.
+struct Standing {
+  std::string domain;
+  uint64_t room_bytes = 0;
+  bool can_keep = false;  // It has a disk that works.
+  Totals checkpoint;      // Its line is 0 if it has none.
+};
+
+struct Report {
+  std::optional<Standing> standing;  // First in an epoch, and whenever it has changed.
+  uint64_t grants = 0;               // Taken in this epoch.
+  bool is_idle = false;
+  uint64_t expanded = 0;  // These two are since the last report.
+  uint64_t busy_us = 0;
+  uint64_t memory_bytes = 0;
+  std::vector<Account> accounts;  // Of the open stretches that have changed.
+  std::vector<Account> audits;    // Of those just closed, as read from their tables.
+  std::vector<uint8_t> coverage;  // With audits, if it has grown.
+  std::optional<Setback> setback;
+};
+
+using Letter = std::variant<std::vector<Order>, Report>;
+
+// A member reports at least so often in the time after which it would be suspected.
+inline constexpr uint64_t kBeatsPerSuspicion = 4;
+
+}  // namespace ringcheck::stretch

@@ -1,0 +1,255 @@
+#include "stretch/dealer/dealer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace ringcheck::stretch {
+namespace {
+
+constexpr uint32_t kMostFailedChecks = 3;
+constexpr uint64_t kReportsPerStretchTime = 4'000;  // The most that idle members send, all together.
+
+}  // namespace
+
+SearchOutcome alarm_outcome() {
+  SearchOutcome outcome;
+  outcome.cause = Cause::kStopPoint;
+  outcome.reason = "the proof met a violation, a wait or a limit";
+  outcome.unordered = true;
+  return outcome;
+}
+
+Dealer::Dealer(const search::MemberSetup& setup)
+    : setup_(setup),
+      tuning_(setup.config.tuning),
+      portions_(setup.config, setup.model->state_words()),
+      watched_us_(setup.now_us()),
+      patience_us_(tuning_.suspect_after_us) {}
+
+void Dealer::assign(const Assignment& assignment) {
+  Hands before = std::exchange(hands_, {});
+  for (const std::vector<MemberId>* list : {&assignment.members, &assignment.leaving}) {
+    for (const MemberId member : *list) {
+      if (auto known = before.extract(member)) {
+        hands_.insert(std::move(known));
+      } else {
+        hands_[member].orders.emplace_back(Hello{});
+        // It may have forgotten its end of the link.
+        if (departed_.contains(member)) deal_again("a member has come back");
+      }
+      hands_[member].stays = list == &assignment.members;
+    }
+  }
+  for (const auto& [member, hand] : before) {
+    departed_.insert(member);
+    if (!sweep_.needs(member)) continue;
+    history_.recoveries += course_ == Course::kDealing && !sweep_.stretches().empty() ? 1 : 0;
+    deal_again("a member was lost");
+  }
+  suspends_ = assignment.suspend;
+  history_.most_members = std::max<uint32_t>(history_.most_members, assignment.members.size());
+  has_news_ = true;
+}
+
+void Dealer::deal_again(const std::string& why) {
+  if (course_ != Course::kDealing) return;
+  course_ = Course::kNeedsEpoch;
+  note_ = fmt::format("deals its stretches again, at progress {}: {}", sweep_.totals().line, why);
+}
+
+void Dealer::begin() {
+  course_ = Course::kDealing;
+  departed_.clear();
+  for (auto& [member, hand] : hands_) {
+    hand.has_answered = hand.is_idle = false;
+    hand.grants = 0;
+    hand.orders.assign(1, Hello{});
+  }
+  const MemberId holder = best_holder(hands_);
+  sweep_ = holder == 0 ? Sweep() : Sweep(hands_.at(holder).standing.checkpoint, holder);
+  safekeeping_ = std::make_unique<Safekeeping>(tuning_, setup_.now_us());
+  standstill_us_ = 0;
+  has_news_ = true;
+}
+
+SearchOutcome Dealer::outcome_so_far(std::string reason, Cause cause) const {
+  const Totals& totals = sweep_.totals();
+  SearchOutcome outcome;
+  outcome.cause = cause;
+  outcome.reason = std::move(reason);
+  outcome.states = totals.states.count;
+  outcome.digest = totals.states.digest;
+  outcome.transitions = totals.transitions;
+  for (const uint8_t point : totals.coverage) outcome.coverage.push_back(point != 0 ? 1 : 0);
+  outcome.unordered = true;
+  outcome.collision_probability = collision_probability(outcome.states);
+  outcome.fingerprint_bits = kFingerprintBits;
+  outcome.recoveries = history_.recoveries;
+  outcome.workers = history_.most_members;
+  return outcome;
+}
+
+void Dealer::end(SearchOutcome outcome) {
+  course_ = Course::kEnded;
+  outcome_ = std::move(outcome);
+}
+
+void Dealer::suffer(MemberId member, const Setback& setback) {
+  if (setback.kind == Setback::kAlarm) {
+    note_ = fmt::format("ends its proof, since {}", setback.what);
+    return end(alarm_outcome());
+  }
+  if (setback.kind == Setback::kTooWide ||
+      (setback.kind == Setback::kNoRoom && !portions_.become_frugal(sweep_, member))) {
+    note_ = "goes on by levels, since one value of its progress is too much for a member";
+    course_ = Course::kNeedsLevels;
+    return;
+  }
+  if (setback.kind == Setback::kFailedCheck && ++history_.failed_checks > kMostFailedChecks) {
+    return end(
+        outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound));
+  }
+  ++history_.recoveries;
+  deal_again(setback.what);
+}
+
+void Dealer::take(MemberId from, const Report& report) {
+  const auto found = hands_.find(from);
+  if (found == hands_.end() || course_ != Course::kDealing) return;
+  Hand& hand = found->second;
+  hand.has_answered = has_news_ = true;
+  hand.is_silent = false;
+  hand.silent_us = 0;
+  hand.is_idle = report.is_idle && report.grants == hand.grants;
+  hand.memory_bytes = report.memory_bytes;
+  if (report.standing) hand.standing = *report.standing;
+  const auto busy_us = static_cast<double>(report.busy_us);
+  const double kept = 1 / (1 + busy_us / static_cast<double>(tuning_.stretch_us));
+  hand.expanded = hand.expanded * kept + static_cast<double>(report.expanded);
+  hand.busy_us = hand.busy_us * kept + busy_us;
+  expanded_ += report.expanded;
+  history_.worked_us += report.busy_us;
+  if (report.setback) return suffer(from, *report.setback);
+  try {
+    sweep_.take(from, report);
+  } catch (const Setback& setback) {
+    return suffer(from, setback);
+  }
+  if (hand.standing.checkpoint.line > sweep_.totals().line) deal_again("a member has a later checkpoint");
+}
+
+// Time-outs only cause stretches to be dealt again. One step can outlast any, so each doubles the next.
+void Dealer::watch(uint64_t now_us) {
+  // Time in which the dealer did not run is held against nobody.
+  const uint64_t real_us = now_us - std::exchange(watched_us_, now_us);
+  const uint64_t passed_us = std::min(real_us, 2 * tuning_.probe_after_us);
+  const auto lately_us = static_cast<double>(real_us + 2 * tuning_.stretch_us);
+  states_per_second_ += (1e6 * static_cast<double>(std::exchange(expanded_, 0)) -
+                         states_per_second_ * static_cast<double>(real_us)) /
+                        lately_us;
+  elapsed_us_ += passed_us;
+  standstill_us_ += passed_us;
+  size_t idle = 0;
+  bool is_stalled = false;
+  for (auto& [member, hand] : hands_) {
+    hand.silent_us += passed_us;
+    hand.is_silent = hand.silent_us > 2 * tuning_.suspect_after_us / kBeatsPerSuspicion;
+    idle += hand.is_idle ? 1 : 0;
+    is_stalled = is_stalled || (hand.silent_us >= patience_us_ && sweep_.needs(member));
+  }
+  if (standstill_us_ >= patience_us_ && 2 * idle >= hands_.size() && !sweep_.stretches().empty()) {
+    Hand& first = hands_.at(sweep_.stretches().front().owner);
+    if (is_slow(first) && !first.is_benched) is_stalled = first.is_benched = true;
+  }
+  if (!is_stalled) return;
+  patience_us_ *= 2;
+  ++history_.recoveries;
+  deal_again("a member has stalled");
+}
+
+void Dealer::advance(uint64_t now_us) {
+  while (const Dealt* closed = sweep_.close_next()) {
+    Hand& hand = hands_.at(closed->owner);
+    const uint64_t line = closed->values.high;
+    const bool saves = line < kEndless && hand.standing.can_keep &&
+                       safekeeping_->chooses(line, suspends_ && line == sweep_.frontier(), now_us);
+    hand.orders.emplace_back(Close{closed->values.low, saves});
+    portions_.learn(*closed);
+  }
+  while (const std::optional<Dealt> last = sweep_.finalise_next()) {
+    if (safekeeping_->is_due(last->values.high))
+      hands_.at(last->owner).orders.emplace_back(Save{sweep_.totals()});
+    standstill_us_ = 0;
+  }
+  if (sweep_.totals().line > furthest_line_) patience_us_ = tuning_.suspect_after_us;
+  furthest_line_ = std::max(furthest_line_, sweep_.totals().line);
+  // Every state that was found is one of the proof's, so the limit would be passed in any order.
+  if (sweep_.found() > setup_.config.limits.max_states)
+    throw Setback{Setback::kAlarm, "it passed its limit of states"};
+}
+
+void Dealer::grant(const Portion& portion) {
+  const Values values{sweep_.frontier(), portion.high};
+  if (sweep_.has_begun()) {
+    hands_.at(sweep_.last_owner()).orders.emplace_back(Next{values, portion.owner});
+  }
+  // Seeds add nothing once all the entries are known.
+  const bool needs_seeds = !sweep_.is_all_closed();
+  Hand& hand = hands_.at(portion.owner);
+  hand.orders.emplace_back(Grant{values, !sweep_.has_begun(), needs_seeds ? portion.scout_states : 0,
+                                 (hands_.size() - 1) * tuning_.stretch_us / kReportsPerStretchTime,
+                                 is_large()});
+  ++hand.grants;
+  hand.is_idle = false;
+  sweep_.deal(portion.high, portion.owner);
+}
+
+void Dealer::deal() {
+  // Whoever has the last exits searches one more value, even if it is leaving: to load a checkpoint, or to
+  // make one for a suspension.
+  if (const uint64_t line = sweep_.frontier(); line > 0 && line < kEndless && sweep_.is_all_closed()) {
+    const bool is_unsaved = sweep_.has_begun() && safekeeping_->chosen_line() != line &&
+                            hands_.at(sweep_.last_owner()).standing.can_keep;
+    if (suspends_ ? is_unsaved : !sweep_.has_begun()) {
+      grant({sweep_.last_owner(), portions_.values_from(line + 1) > 0 ? line + 1 : kEndless});
+    }
+  }
+  if (suspends_) return;
+  for (const Portion& portion : portions_.choose(sweep_, hands_)) grant(portion);
+  // Levels start afresh, which does not pay in the second half.
+  if (portions_.most_states() > static_cast<double>(tuning_.most_value_states) &&
+      portions_.values_from(sweep_.totals().line) > sweep_.totals().line) {
+    throw Setback{Setback::kTooWide, {}};
+  }
+}
+
+bool Dealer::work(search::Links& links) {
+  const uint64_t now_us = setup_.now_us();
+  if (course_ == Course::kDealing && now_us - watched_us_ >= tuning_.probe_after_us) {
+    watch(now_us);
+    has_news_ = true;
+  }
+  if (course_ != Course::kDealing || !std::exchange(has_news_, false)) return false;
+  try {
+    advance(now_us);
+    deal();
+  } catch (const Setback& setback) {
+    suffer(setup_.config.self, setback);
+    return true;
+  }
+  if (sweep_.has_ended()) {
+    end(outcome_so_far("", Cause::kNone));
+    outcome_.verdict = Verdict::kSafe;
+  }
+  safekeeping_->tend(hands_, now_us);
+  bool sent = false;
+  for (auto& [member, hand] : hands_) {
+    if (hand.orders.empty()) continue;
+    links.to(member, search::Lane::kControl).send(search::encode(Letter(std::exchange(hand.orders, {}))));
+    sent = true;
+  }
+  return sent;
+}
+
+}  // namespace ringcheck::stretch

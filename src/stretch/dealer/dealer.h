@@ -1,0 +1,79 @@
+// The leader's part in a search by stretches. It deals them out, sees them closed and final, and decides when
+// a new epoch must deal again from a checkpoint. It lasts for as long as its member leads. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "search/common/setup.h"
+#include "search/links/links.h"
+#include "stretch/dealer/portions.h"
+#include "stretch/dealer/safekeeping.h"
+
+namespace ringcheck::stretch {
+
+// Which violation, wait or limit a proof meets first is a matter of timing, so all give this.
+SearchOutcome alarm_outcome();
+
+class Dealer {
+ public:
+  enum class Course : uint8_t { kNeedsEpoch, kDealing, kEnded, kNeedsLevels };
+
+  explicit Dealer(const search::MemberSetup& setup);
+
+  void assign(const Assignment& assignment);
+  // Begins an epoch.
+  void begin();
+  void take(MemberId from, const Report& report);
+  // True if it sent anything.
+  bool work(search::Links& links);
+  void deal_again(const std::string& why);
+
+  Course course() const { return course_; }
+  const SearchOutcome& outcome() const { return outcome_; }  // Once it has ended.
+  // Of the final stretches.
+  SearchOutcome outcome_so_far(std::string reason, Cause cause) const;
+  // Fills in what speaks for the whole job.
+  void describe(MemberStatus& status) const;
+  std::string take_note() { return std::exchange(note_, {}); }
+
+ private:
+  void end(SearchOutcome outcome);
+  void suffer(MemberId member, const Setback& setback);
+  void watch(uint64_t now_us);
+  void advance(uint64_t now_us);
+  void grant(const Portion& portion);
+  void deal();
+  bool is_large() const;
+  bool is_slow(const Hand& hand) const;
+  bool is_suspended() const;
+  void forecast(MemberStatus& status) const;
+
+  const search::MemberSetup& setup_;
+  const SearchTuning& tuning_;
+  Course course_ = Course::kNeedsEpoch;
+  SearchOutcome outcome_;
+  Hands hands_;
+  std::set<MemberId> departed_;  // In this epoch.
+  bool suspends_ = false;
+  bool has_news_ = false;
+  Portions portions_;
+  Sweep sweep_;
+  std::unique_ptr<Safekeeping> safekeeping_;
+  std::string note_;
+
+  uint64_t watched_us_;
+  uint64_t elapsed_us_ = 0;
+  uint64_t standstill_us_ = 0;  // Since a stretch last became final.
+  uint64_t patience_us_;
+  uint64_t expanded_ = 0;  // Since `watched_us_`.
+  double states_per_second_ = 0;
+  uint64_t furthest_line_ = 0;
+  search::History history_;
+};
+
+}  // namespace ringcheck::stretch

@@ -1,0 +1,32 @@
+// What the dealer knows of each listed member. It outlasts epochs, and no answer depends on it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "stretch/common/messages.h"
+
+namespace ringcheck::stretch {
+
+struct Hand {
+  bool stays = true;
+  bool has_answered = false;  // In this epoch.
+  bool is_silent = false;     // It has missed two beats.
+  bool is_benched = false;    // It has held all others up.
+  bool is_idle = false;
+  uint64_t silent_us = 0;
+  uint64_t grants = 0;
+  uint64_t memory_bytes = 0;
+  Standing standing;
+  double expanded = 0;        // Lately,
+  double busy_us = 0;         // in so much time.
+  std::vector<Order> orders;  // They leave together, at the end of the dealer's turn.
+
+  bool is_present() const { return has_answered && !is_silent; }
+  double speed() const { return busy_us > 0 ? expanded / busy_us : 0; }  // States a microsecond.
+};
+
+using Hands = std::map<MemberId, Hand>;
+
+}  // namespace ringcheck::stretch

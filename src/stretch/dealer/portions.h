@@ -1,0 +1,72 @@
+// Chooses who gets the next stretches, and how long they are. All this is guesswork, on which no answer
+// depends.
+//
+// Values differ in size, and an open stretch shows only what its seeds have reached. So memory is planned by
+// the largest recent value, time by their mean, and the work that a member still owes by the least.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <vector>
+
+#include "search/assignment.h"
+#include "stretch/dealer/hands.h"
+#include "stretch/dealer/sweep.h"
+
+namespace ringcheck::stretch {
+
+struct Portion {
+  MemberId owner = 0;
+  uint64_t high = 0;
+  uint64_t scout_states = 0;
+};
+
+class Portions {
+ public:
+  Portions(const MemberConfig& config, size_t state_words);
+
+  void learn(const Dealt& closed);
+  // The stretches that should follow those of the sweep now, in order.
+  std::vector<Portion> choose(const Sweep& sweep, const Hands& hands);
+
+  // From now on a member has one value at a time. False if `member` had no more than that already.
+  bool become_frugal(const Sweep& sweep, MemberId member);
+
+  // These are as of the last choose().
+  double mean_states() const { return sizes_.mean; }  // Of a value.
+  double most_states() const { return sizes_.most; }
+  double usual_speed() const { return usual_speed_; }  // As Hand::speed().
+  uint64_t values_from(uint64_t line) const { return values_ - std::min(line, values_); }
+
+ private:
+  struct Sizes {
+    double least = 0;
+    double mean = 0;
+    double most = 0;
+  };
+  struct Sample {
+    double states = 0;
+    double values = 0;
+  };
+  struct Load {
+    size_t stretches = 0;
+    double owed = 0;  // States that it has yet to find,
+    double held = 0;  // and those that it may come to hold.
+  };
+
+  Sample sample_of(const Dealt& stretch) const;
+  void measure(const Sweep& sweep, const Hands& hands);
+  std::vector<MemberId> takers(const Hands& hands) const;
+  uint64_t length_for(const Hand& hand, const Load& load, uint64_t left, size_t members) const;
+
+  const MemberConfig& config_;
+  uint64_t values_;
+  double state_bytes_;
+  std::deque<Sample> recent_;
+  uint64_t closed_values_ = 0;
+  Sizes sizes_;
+  double usual_speed_ = 0;
+  bool is_frugal_ = false;
+};
+
+}  // namespace ringcheck::stretch

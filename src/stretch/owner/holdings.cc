@@ -1,0 +1,196 @@
+#include "stretch/owner/holdings.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/failed_check.h"
+
+namespace ringcheck::stretch {
+namespace {
+
+constexpr int kEntryBatchesPerSlice = 8;
+constexpr uint64_t kWorkPerState = 1024;  // A slice ends sooner if its states are dearer.
+constexpr const char* kUnknownStretch = "an order names a stretch that its owner does not have";
+
+}  // namespace
+
+Holdings::Holdings(const search::MemberSetup& setup, search::Links& links, Vault& vault, Effort& effort)
+    : setup_(setup),
+      links_(links),
+      vault_(vault),
+      effort_(effort),
+      arena_(setup.shard_options().memory_budget_bytes),
+      steps_(setup),
+      scout_(*setup.model, steps_),
+      courier_(setup.config.self, vault, links) {}
+
+Account Holdings::Open::account() const {
+  Account account = stretch.account();
+  account.is_dry = account.is_dry && !has_work();
+  return account;
+}
+
+Holdings::Open& Holdings::open_at(Values values) {
+  Outlet& outlet =
+      outlets_
+          .try_emplace(values.high, arena_, steps_.words, setup_.config.tuning.batch_bytes, setup_.has_log())
+          .first->second;
+  return open_.try_emplace(values.low, values, steps_, arena_, outlet).first->second;
+}
+
+Outlet& Holdings::outlet_at(uint64_t line) {
+  const auto outlet = outlets_.find(line);
+  if (outlet == outlets_.end()) throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  return outlet->second;
+}
+
+void Holdings::obey(const Grant& grant) {
+  Open& open = open_at(grant.values);
+  open.is_granted = true;
+  open.scout_states = grant.scout_states;
+  open.reported.low = grant.values.low;
+  if (grant.is_first && grant.values.low == 0) open.stretch.sow(setup_.model->initial_state());
+  if (grant.is_first && grant.values.low > 0) open.checkpoint = RecordPlace{grant.values.low};
+  report_gap_us_ = grant.report_gap_us;
+  ++grants_;
+  ++effort_.stretches;
+  effort_.is_large = effort_.is_large || grant.is_large;
+}
+
+void Holdings::obey(const Next& next) { outlet_at(next.values.low).connect(next); }
+
+void Holdings::obey(const Close& close) {
+  const auto found = open_.find(close.low);
+  if (found == open_.end()) throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  Open& open = found->second;
+  if (!open.account().is_dry) throw Setback{Setback::kFailedCheck, "a stretch was closed with work left"};
+  audits_.push_back(open.stretch.audit());
+  open.outlet.close();
+  if (!close.keeps_exits) open.outlet.release();
+  closed_below_ = open.stretch.values.high;
+  open_.erase(found);
+}
+
+void Holdings::obey(const Save& save) { courier_.save(save.totals, outlet_at(save.totals.line)); }
+
+bool Holdings::take_entries() {
+  int batches = 0;
+  for (; batches < kEntryBatchesPerSlice; ++batches) {
+    search::PeerLane* link = links_.ready(search::Lane::kLevels);
+    if (link == nullptr) break;
+    const auto entry = search::decode<std::pair<Values, ExitBatch>>(link->peek().value_or(""));
+    link->pop();
+    // Only the word that no more follow can come after the dealer has closed a stretch.
+    const bool fits =
+        entry && (entry->first.low < closed_below_ ? entry->second.records.empty()
+                                                   : open_at(entry->first).stretch.enter(entry->second));
+    if (!fits)
+      throw Setback{Setback::kFailedCheck, "a stretch's entries are not the exits of the one before"};
+  }
+  return batches > 0;
+}
+
+void Holdings::load_checkpoint(Open& open, RecordPlace& place) {
+  const bool is_head = place.index == 0;
+  const std::optional<std::string> record = vault_.read(place);
+  if (!record) throw Setback{Setback::kLostCheckpoint, "its checkpoint cannot be read"};
+  if (!is_head) {
+    const std::optional<ExitBatch> batch = search::decode<ExitBatch>(*record);
+    if (!batch || !open.stretch.enter(*batch)) {
+      vault_.discard();
+      throw Setback{Setback::kLostCheckpoint, "its checkpoint does not add up"};
+    }
+  }
+  if (vault_.is_at_end(place)) open.checkpoint.reset();
+}
+
+void Holdings::scout_for(Open& open) {
+  if (!scout_.is_aimed_at(open.stretch.values)) scout_.aim(open.stretch.values, open.scout_states);
+  open.stretch.sow(scout_.advance());
+  if (scout_.is_done()) open.scout_states = 0;
+}
+
+bool Holdings::search() {
+  if (!steps_.is_midway()) {
+    const auto first = std::ranges::find_if(open_, [](const auto& entry) { return entry.second.has_work(); });
+    if (first == open_.end()) return false;
+    current_ = &first->second;
+  }
+  Open& open = *current_;
+  if (open.checkpoint) {
+    load_checkpoint(open, *open.checkpoint);
+    return true;
+  }
+  // Entries that overtook the grant may be midway.
+  const bool scouts =
+      open.scout_states > 0 && (!steps_.is_midway() || scout_.is_aimed_at(open.stretch.values));
+  const uint64_t states = setup_.config.tuning.slice_states / 2 + 1;
+  const uint64_t last_state = steps_.expanded + states;
+  const uint64_t last_work = steps_.work + states * kWorkPerState;
+  const uint64_t begun_us = setup_.now_us();
+  do {
+    scouts ? scout_for(open) : open.stretch.expand();
+  } while ((scouts ? open.scout_states > 0 : open.stretch.has_work()) && steps_.expanded < last_state &&
+           steps_.work < last_work);
+  const uint64_t took_us = setup_.now_us() - begun_us;
+  (scouts ? effort_.scouting_us : effort_.searching_us) += took_us;
+  busy_us_ += took_us;
+  return true;
+}
+
+// A batch goes once it is full or old, and sooner if its stretch has nothing else to do.
+bool Holdings::pass_exits_on() {
+  const uint64_t now_us = setup_.now_us();
+  const uint64_t busy_gap_us = setup_.config.tuning.stretch_us / 16;
+  const uint64_t dry_gap_us = std::min(report_gap_us_ / 4, busy_gap_us / 8);
+  const bool idle = is_idle();
+  for (auto& [low, open] : open_) {
+    const uint64_t gap_us = idle ? 0 : open.has_work() ? busy_gap_us : dry_gap_us;
+    if (!open.outlet.has_unsealed() || now_us - open.sealed_us < gap_us) continue;
+    open.outlet.seal();
+    open.sealed_us = now_us;
+  }
+  bool sent = false;
+  for (auto& [line, outlet] : outlets_) sent = outlet.send(links_, setup_.config.self) || sent;
+  std::erase_if(outlets_, [](const auto& entry) { return entry.second.is_spent(); });
+  return sent;
+}
+
+bool Holdings::work() {
+  const bool* const yields = setup_.environment.yields_memory;
+  bool worked = courier_.work();
+  if (yields == nullptr || !*yields) {
+    worked = take_entries() || worked;
+    worked = search() || worked;
+  }
+  return pass_exits_on() || worked;
+}
+
+bool Holdings::is_idle() const {
+  return std::ranges::none_of(open_, [](const auto& entry) { return entry.second.has_work(); }) &&
+         links_.ready(search::Lane::kLevels) == nullptr;
+}
+
+bool Holdings::has_news() const {
+  return !audits_.empty() || std::ranges::any_of(open_, [](const auto& entry) {
+    return entry.second.is_granted && entry.second.account() != entry.second.reported;
+  });
+}
+
+void Holdings::report(Report& report) {
+  report.grants = grants_;
+  report.is_idle = is_idle();
+  report.expanded = std::exchange(steps_.expanded, 0);
+  report.busy_us = std::exchange(busy_us_, 0);
+  report.memory_bytes = memory_bytes();
+  for (auto& [low, open] : open_) {
+    if (open.is_granted && open.account() != open.reported)
+      report.accounts.push_back(open.reported = open.account());
+  }
+  report.audits = std::exchange(audits_, {});
+  if (!report.audits.empty() && steps_.coverage() != reported_coverage_) {
+    report.coverage = reported_coverage_ = steps_.coverage();
+  }
+}
+
+}  // namespace ringcheck::stretch

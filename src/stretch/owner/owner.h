@@ -1,0 +1,49 @@
+// One member's side of one epoch: it takes the dealer's orders, and reports. After a setback it frees all,
+// and waits for the next epoch. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "stretch/owner/holdings.h"
+
+namespace ringcheck::stretch {
+
+class Owner {
+ public:
+  Owner(const search::MemberSetup& setup, search::Links& links, MemberId dealer, Vault& vault,
+        Effort& effort);
+
+  void obey(const std::vector<Order>& orders);
+  bool work();
+  void give_up(Setback setback);
+
+  const std::optional<Setback>& setback() const { return setback_; }
+  bool is_to_blame() const { return is_to_blame_; }  // For that setback, as its own memory or code failed.
+  uint64_t memory_bytes() const { return holdings_ ? holdings_->memory_bytes() : 0; }
+
+ private:
+  void attempt(const auto& act);
+  bool has_new_standing() const;
+  bool is_report_due(uint64_t now_us) const;
+  void report(uint64_t now_us);
+
+  const search::MemberSetup& setup_;
+  search::PeerLane& dealer_;
+  Vault& vault_;
+  std::unique_ptr<Holdings> holdings_;
+  std::optional<Setback> setback_;
+  bool is_to_blame_ = false;
+
+  struct Told {
+    uint64_t at_us = 0;
+    uint64_t line = 0;
+    bool can_keep = false;
+    bool is_idle = false;
+    uint64_t grants_when_idle = 0;
+  };
+  std::optional<Told> told_;  // In the last report.
+};
+
+}  // namespace ringcheck::stretch

@@ -1,0 +1,50 @@
+#include "stretch/owner/steps.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/failed_check.h"
+#include "stretch/common/messages.h"
+
+namespace ringcheck::stretch {
+namespace {
+
+constexpr size_t kStatesPerBatch = 256;
+constexpr size_t kWordsPerBatch = 16 << 10;
+constexpr uint64_t kWorkPerSuccessorWord = 8;
+
+}  // namespace
+
+Steps::Steps(const search::MemberSetup& setup)
+    : words(setup.model->state_words()),
+      batch_words(words *
+                  std::clamp<size_t>(kWordsPerBatch / words, 1,
+                                     std::min<size_t>(kStatesPerBatch, setup.config.tuning.slice_states))),
+      fingerprinter(words, setup.model->progress_fields()),
+      limits_(setup.config.limits),
+      expander_(setup.model->expander()) {}
+
+std::span<const uint64_t> Steps::successors_of(std::span<const uint64_t> records) {
+  try {
+    const Refusable refusable;
+    last_ = is_midway() ? expander_->resume() : expander_->expand(records);
+  } catch (const InputError& error) {
+    throw Setback{Setback::kAlarm, error.what()};
+  }
+  if (!last_.findings.empty()) throw Setback{Setback::kAlarm, "it met a violation"};
+  if (expander_->suspect()) throw Setback{Setback::kAlarm, "a state may be stuck"};
+  add_coverage(expander_->coverage(), coverage_);
+  const auto is_reached = [&](uint32_t point) { return point < coverage_.size() && coverage_[point] != 0; };
+  if (std::ranges::any_of(limits_.stop_points, is_reached)) {
+    throw Setback{Setback::kAlarm, "it reached a point to stop at"};
+  }
+  expanded += is_midway() ? 0 : records.size() / words;
+  work += last_.work + kWorkPerSuccessorWord * last_.records.size();
+  return last_.records;
+}
+
+void Steps::check_successors() const {
+  check_own_work(sum_of(last_.records) == last_.sum, "a successor changed in memory");
+}
+
+}  // namespace ringcheck::stretch

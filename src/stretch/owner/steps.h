@@ -1,0 +1,40 @@
+// The proof's own steps, which give both the states and the seeds of a stretch. Whatever rules out `safe`
+// is thrown as a Setback. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "search/common/setup.h"
+#include "shard/encoding/fingerprint.h"
+
+namespace ringcheck::stretch {
+
+class Steps {
+ public:
+  explicit Steps(const search::MemberSetup& setup);
+
+  // Some successors of `records`, which last until the next call. While is_midway(), pass the same again.
+  std::span<const uint64_t> successors_of(std::span<const uint64_t> records);
+  bool is_midway() const { return last_.unfinished; }
+  // Call it once they have been used.
+  void check_successors() const;
+
+  const std::vector<uint8_t>& coverage() const { return coverage_; }
+
+  const size_t words;        // Of a state.
+  const size_t batch_words;  // The most that is best expanded at once.
+  const shard::Fingerprinter fingerprinter;
+  uint64_t expanded = 0;
+  uint64_t work = 0;  // As Expansion::work.
+
+ private:
+  const SearchLimits& limits_;
+  std::unique_ptr<Expander> expander_;
+  Expansion last_;
+  std::vector<uint8_t> coverage_;
+};
+
+}  // namespace ringcheck::stretch

@@ -1,0 +1,1 @@
+ringcheck_test(stretch rc_job rc_lanes_model)

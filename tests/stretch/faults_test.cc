@@ -1,0 +1,169 @@
+// Losses, pauses and changes of the group cost a proof by stretches little time, and never its answer.
+#include <cstdlib>
+
+#include "stretch/proofs.h"
+
+namespace ringcheck {
+namespace {
+
+class Faults : public testing::Test {
+ protected:
+  static constexpr uint32_t kMiddle = 26;
+  static constexpr uint32_t kMostLost = 10;  // Values since the last checkpoint.
+
+  Faults() {
+    for (const char* domain : {"a", "a", "a", "a", "b"}) {
+      group.config.domain = domain;
+      group.add_members(1);
+    }
+    group.assignment.leader = group.assignment.members[0];
+    group.assign();
+    group.run_to_level(kMiddle);
+  }
+
+  // Before the group can have searched anything again.
+  uint32_t line_after_regrouping() {
+    group.assign();
+    group.run_for(10 * TestGroup::kTickUs);
+    return group.leader().status().level;
+  }
+
+  SearchOutcome finish() {
+    SearchOutcome outcome = group.finish();
+    expect_same_proof(outcome, on_one_thread(long_lanes()));
+    return outcome;
+  }
+
+  TestGroup group{lanes_model(long_lanes()), proof_config()};
+  std::vector<MemberId>& members = group.assignment.members;
+};
+
+TEST_F(Faults, ALossCostsOnlyWhatFollowsTheCheckpoint) {
+  group.kill(members[1]);
+  group.kill(members[1]);
+  EXPECT_GE(line_after_regrouping(), kMiddle - kMostLost);
+  EXPECT_EQ(finish().recoveries, 1);
+}
+
+TEST_F(Faults, TheCheckpointOutlastsTheDealersWholeDomain) {
+  while (members.size() > 1) group.kill(members[0]);
+  EXPECT_GE(line_after_regrouping(), kMiddle - kMostLost);
+  finish();
+}
+
+TEST_F(Faults, TheCheckpointOutlastsAPowerCut) {
+  while (!members.empty()) {
+    const std::shared_ptr<MemoryDisk> disk = group.kill(members[0]);
+    disk->cut_power();
+    group.assignment.leaving.push_back(group.start(disk));
+  }
+  group.add_members(2);
+  EXPECT_GE(line_after_regrouping(), kMiddle - kMostLost);
+  finish();
+}
+
+TEST_F(Faults, DisksThatGarbleOrAreFullCostOnlyTheirCheckpoints) {
+  for (const MemberId member : members) group.disk(member).garbles = group.disk(member).full = true;
+  group.kill(members[0]);
+  group.assign();
+  finish();
+}
+
+TEST_F(Faults, GrowthAndDrainsCostNothing) {
+  group.assignment.leaving.assign(members.begin() + 1, members.end());
+  members.resize(1);
+  group.add_members(1);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().released.size() == 4; }));
+  ASSERT_FALSE(group.leader().outcome());
+  const uint32_t line = group.leader().status().level;
+  while (!group.assignment.leaving.empty()) group.kill(group.assignment.leaving[0]);
+  EXPECT_GE(line_after_regrouping(), line);
+  EXPECT_FALSE(group.disk(members[1]).files.empty());
+  EXPECT_EQ(finish().recoveries, 0);
+}
+
+TEST_F(Faults, ASuspendedProofGoesOnWhereItStopped) {
+  group.assignment.suspend = true;
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kSuspended; }));
+  ASSERT_FALSE(group.leader().outcome());
+  const uint32_t line = group.leader().status().level;
+  for (const MemberId old : std::vector(members)) members.push_back(group.start(group.kill(old)));
+  group.assignment.suspend = false;
+  EXPECT_EQ(line_after_regrouping(), line);
+  finish();
+}
+
+TEST_F(Faults, AStalledOwnersStretchIsDealtAgainWithoutTheScheduler) {
+  group.pause(members[2], 1'000'000'000);
+  finish();
+  EXPECT_EQ(group.leader().status().suspects, std::vector{members[2]});
+}
+
+void disturb(TestGroup& group) {
+  Assignment& assignment = group.assignment;
+  const MemberId victim = group.any_member();
+  const bool has_others = assignment.members.size() > 1;
+  group.config.domain = std::to_string(group.random() % 3);
+  const uint64_t fate = group.random() % 9;
+  if (fate == 0 && has_others) {
+    group.kill(victim);
+  } else if (fate == 1) {
+    const std::shared_ptr<MemoryDisk> disk = group.kill(victim);
+    disk->cut_power();
+    if (group.random() % 2 == 0) disk->damage(group.random);
+    assignment.members.push_back(group.start(disk));
+  } else if (fate == 2 && has_others) {
+    group.unlist(victim);
+    assignment.leaving.push_back(victim);
+  } else if (fate == 3 && has_others) {
+    group.unlist(victim);  // It goes on, and may think that it leads.
+  } else if (fate == 4) {
+    assignment.leader = victim;
+  } else if (fate == 5) {
+    group.pause(victim, group.random() % 400'000);
+  } else if (fate == 6) {
+    group.cuts = {{victim, group.any_member()}};
+  } else if (fate == 7) {
+    assignment.suspend = !assignment.suspend;
+  } else {
+    group.add_members(1 + group.random() % 3);
+  }
+  group.assign();
+}
+
+TEST(Chaos, NoMixOfFaultsChangesTheAnswerOrFailsACheck) {
+  const char* const asked = std::getenv("RINGCHECK_CHAOS_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  const uint64_t seeds = asked != nullptr ? std::stoull(asked) : 60;
+  const SearchOutcome by_levels = on_one_thread(long_lanes());
+  for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    LanesOptions lanes = long_lanes();
+    if (seed % 5 == 0) lanes.violation_at = {23, static_cast<uint32_t>(seed % 24), 23};
+    MemberConfig config = proof_config();
+    if (seed % 7 == 0) config.tuning.most_value_states = 300;
+    config.tuning.stretch_us <<= seed % 3 * 3;
+    TestGroup group(lanes_model(lanes), config, seed);
+    group.max_delay_us = group.random() % 5'000;
+    group.mishap_percent = group.random() % 6;
+    begin_with(group, 1 + group.random() % 8);
+    for (int fault = 0; fault < 20 && group.run_for(group.random() % 100'000) && !group.leader().outcome();
+         ++fault) {
+      const MemberStatus status = group.leader().status();
+      EXPECT_EQ(status.failed_checks, 0);
+      for (const MemberId released : status.released) {
+        if (std::ranges::count(group.assignment.leaving, released) > 0) group.kill(released);
+      }
+      disturb(group);
+    }
+    group.cuts.clear();
+    group.assignment.suspend = false;
+    group.assign();
+    lanes.violation_at ? expect_alarm(group.finish()) : expect_same_proof(group.finish(), by_levels);
+    EXPECT_EQ(group.leader().status().failed_checks, 0);
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck
