@@ -37,6 +37,7 @@ struct BenchOptions {
   double byte_ns = 14;
   bool disks = true;
   bool verbose = false;
+  double sample_s = 0;
   double loss_gap_s = 0;
   uint64_t loss_at_states = 0;
   uint64_t double_at_states = 0;
@@ -197,8 +198,19 @@ class TimedGroup {
     if (const std::string note = node.member->take_note(); options_.verbose && !note.empty()) {
       fmt::print("{:.3f} s: {}\n", node.clock_us / 1e6, note);
     }
+    if (node.id == assignment_.leader && options_.sample_s > 0) sample(node);
     const double arrival_us = node.inbox.empty() ? node.clock_us + kIdleUs : node.inbox.begin()->first;
     schedule(node, more ? node.clock_us : std::clamp(arrival_us, node.clock_us, node.clock_us + kIdleUs));
+  }
+
+  void sample(const Node& leader) {
+    const double passed_us = leader.clock_us - sampled_us_;
+    if (passed_us < options_.sample_s * 1e6) return;
+    const MemberStatus status = leader.member->status();
+    const double busy_us = busy_us_ - std::exchange(sampled_busy_us_, busy_us_);
+    fmt::print("{:.3f} s: at {}, with {} states; busy {:.0f}%\n", leader.clock_us / 1e6, status.level,
+               status.states, 100 * busy_us / passed_us / options_.members);
+    sampled_us_ = leader.clock_us;
   }
 
   void print() {
@@ -227,6 +239,8 @@ class TimedGroup {
   std::map<MemberId, std::unique_ptr<Node>> nodes_;
   std::set<std::pair<double, MemberId>> agenda_;
   double busy_us_ = 0;
+  double sampled_us_ = 0;
+  double sampled_busy_us_ = 0;
   std::optional<double> found_us_;
   uint64_t messages_ = 0;
   uint64_t wire_bytes_ = 0;
@@ -265,6 +279,7 @@ int bench(int argc, char** argv) {
   app.add_option("--partitions", tuning.partitions);
   app.add_option("--direct-members", tuning.direct_members);
   app.add_flag("--verbose", options.verbose, "Tell of each epoch");
+  app.add_option("--sample-s", options.sample_s, "Tell so often how busy the group is");
   app.add_option("--seed", options.seed);
   app.add_flag("--proof", options.config.limits.any_order,
                "With a proof's reductions, and by stretches if long");
