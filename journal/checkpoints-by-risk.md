@@ -1,7 +1,7 @@
 # Checkpoints in proportion to the risk, as immutable runs
 
 This replaces the designs of [logs-and-copies.md](logs-and-copies.md), [keepers-and-going-back.md](keepers-and-going-back.md) and
-[room-for-logs.md](room-for-logs.md).
+[room-for-logs.md](room-for-logs.md). [failure-domains.md](failure-domains.md) adds to it.
 
 ## The problem
 
