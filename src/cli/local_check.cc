@@ -95,6 +95,7 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   PlanOptions plan{.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
                    .exhaustive = options.exhaustive,
                    .second_search = !options.no_second_search};
+  plan.proofs.switched_off = reductions_of(options).switched_off;
   if (options.chooses_steps()) {
     plan.chosen = {.engine = options.engine(),
                    .compile = {reductions_of(options)},
@@ -129,7 +130,10 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   };
   const std::shared_ptr<const Model> model = compile_search(due, {alarm.token(), children.alone});
   if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
-  search.between_slices = [&](uint64_t states) { hunt.work(states); };
+  search.between_slices = [&](uint64_t states) {
+    hunt.work(states);
+    return hunt.alarm();
+  };
   SearchOutcome outcome = search_on_threads(model, search);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
     outcome.cause = alarm.cause();
@@ -276,6 +280,14 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
 }
 
 }  // namespace
+
+// The searches by levels are the usual ones if only proofs have what is switched off.
+bool CheckOptions::chooses_steps() const {
+  return engine() != Engine::kFast || small_steps ||
+         std::ranges::any_of(without, [](const std::string& name) {
+           return (kReductions[kReductions.find(name).value()].preserves & Preserved::kLeastDepth) != 0;
+         });
+}
 
 uint64_t usable_cores() {
   cpu_set_t cores;

@@ -54,7 +54,7 @@ struct CheckOptions {
   bool no_second_search = false;  // add_search_options() explains it.
   ShowOptions show;
 
-  bool chooses_steps() const { return engine() != Engine::kFast || small_steps || !without.empty(); }
+  bool chooses_steps() const;
 
   Engine engine() const {
     return literal || retransmit    ? Engine::kLiteral

@@ -29,6 +29,7 @@ class LocalHunt final : MemberClock {
   }
   // As Hunt::work(). It also prints and saves what has been found and replayed.
   void work(uint64_t searched_states);
+  std::optional<SearchOutcome> alarm() const { return hunt_ ? hunt_->alarm() : std::nullopt; }
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 

@@ -37,6 +37,7 @@ constexpr uint64_t kQuietUs = 500'000;  // A search that ends this soon needs no
 Hunt::Hunt(std::shared_ptr<const Model> model, const SearchLimits& limits, MemberClock& clock)
     : model_(std::move(model)),
       states_at_limit_(std::min(limits.max_states, limits.max_depth * kUsualWidth)),
+      traces_(limits.traces),
       states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),
       started_us_(clock.now_us()),
@@ -60,11 +61,13 @@ void Hunt::advance() {
       cost_.sample(pack_.positions[cost_.samples() % hunt::Pack::kRuns].state);
     } else if (shrinker_) {
       shrinker_->work();
+    } else if (!traces_) {
+      has_alarm_ = runs_.work().has_value();
     } else if (std::optional<hunt::Bug> bug = runs_.work()) {
       shrinker_.emplace(*model_, pack_, *std::move(bug));
       free_work_ = pack_.work() + kShrinkingWork;
     }
-    ended_ = shrinker_ && shrinker_->ended();
+    ended_ = has_alarm_ || (shrinker_ && shrinker_->ended());
   } catch (const InputError&) {
     ended_ = true;  // A step has passed a limit of the language. The search will say so, if it gets that far.
   } catch (const FailedCheck&) {
@@ -92,12 +95,19 @@ std::optional<FoundViolation> Hunt::take_news() {
   return shrinker_->violation();
 }
 
+std::optional<SearchOutcome> Hunt::alarm() const {
+  if (!has_alarm_) return std::nullopt;
+  return SearchOutcome{.cause = Cause::kStopped, .reason = "random runs raised an alarm", .unordered = true};
+}
+
 bool Hunt::finish(SearchOutcome& outcome) {
+  if (!traces_ && (outcome.violation || outcome.unordered)) return true;
   if (outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
   for (const uint64_t end = pack_.work() + kSliceWork;
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
     if (pack_.work() >= end) return false;
   }
+  if (has_alarm_) outcome = alarm().value();
   // Small steps can meet a hang sooner than pulled ones do.
   if (shrinker_ && (!outcome.violation || shrinker_->depth() < outcome.violation->depth)) {
     outcome.verdict = Verdict::kViolation;

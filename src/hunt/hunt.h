@@ -28,6 +28,10 @@ class Hunt {
   // A violation to show while the search goes on. Each is shorter than the last.
   std::optional<FoundViolation> take_news();
 
+  // Without traces in its limits it is beside a proof, and shows nothing. This is that proof's outcome, as
+  // soon as a run has met anything.
+  std::optional<SearchOutcome> alarm() const;
+
   // Works for about a millisecond on what the search's outcome has to wait for. Gives true once nothing is
   // left, and the outcome then has the violation if it had none, or a deeper one.
   bool finish(SearchOutcome& outcome);
@@ -38,6 +42,7 @@ class Hunt {
 
   const std::shared_ptr<const Model> model_;
   const uint64_t states_at_limit_;  // A guess.
+  const bool traces_;
   uint64_t states_before_runs_;
   MemberClock& clock_;
   const uint64_t started_us_;
@@ -47,6 +52,7 @@ class Hunt {
   hunt::Pack pack_;
   hunt::RandomRuns runs_;
   std::optional<hunt::Shrinker> shrinker_;
+  bool has_alarm_ = false;
   bool ended_;
   uint64_t free_work_;  // It may do this much, however small the search.
   size_t shown_depth_ = SIZE_MAX;

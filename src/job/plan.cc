@@ -99,6 +99,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   const Phase phase = progress_.phase;
   SearchLimits& limits = due_.limits;
   due_.name = with_values_of(due_.name, progress_.room.raised);
+  if (may_prove()) progress_.proofs.shape(due_, options_.proofs);
   limits.traces = due_.aim != Search::Aim::kProve;
   if (phase == Phase::kUsual || phase == Phase::kShorten)
     limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
@@ -152,6 +153,12 @@ std::shared_ptr<const Round> JobPlan::make_round() const {
                      has_parts && may_be_safe ? options_.states_before_parts : UINT64_MAX);
 }
 
+// A proof knows no depth, and is of no use to a job that cannot be safe.
+bool JobPlan::may_prove() const {
+  return !options_.exhaustive && options_.limits.max_depth == SearchLimits().max_depth &&
+         progress_.phase == Phase::kUsual && !progress_.kept && progress_.room.may_suffice(due_);
+}
+
 JobPlan JobPlan::after(const NextSearch& next) const {
   JobPlan plan(job_, options_, next.note);
   plan.chosen_ = next.chosen ? next.chosen : chosen_;
@@ -173,6 +180,8 @@ std::string JobPlan::purpose() const {
     } else if (due_.part != kNone) {
       whys.emplace_back("since independent parts are proved one by one");
     }
+    if (whys.empty() && due_.is_proof()) whys.emplace_back("to try a proof");
+    if (progress_.proofs.due != Proofs::kBold) whys.emplace_back("since a quicker search gave no proof");
     if (!due_.raised.empty()) whys.emplace_back("since the defaults left out some runs");
     if (progress_.every_step) whys.emplace_back("since a quicker search could not rule out a hang");
     if (whys.empty() && !progress_.round.empty()) whys.emplace_back("since its parts gave no proof");
@@ -192,11 +201,21 @@ JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands
   return concluded(after_search(found), errands);
 }
 
+void JobPlan::add_fallback_of_proof(NextSearch& search) const {
+  Progress next = progress_in(search.note, options_);
+  if (next.proofs.opening.states == 0 || search.whole.states != 0 || !after(search).due_.is_proof()) return;
+  search.whole = next.proofs.opening;
+  next.proofs.due = Proofs::kLevels;
+  search.note_if_too_large = note_of(next);
+}
+
 JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
+  if (auto* next = std::get_if<NextSearch>(&step)) add_fallback_of_proof(*next);
   auto* verdict = std::get_if<JobVerdict>(&step);
   if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
-    add_cycles(*verdict, errands.judge_cycles({job_->variant, progress_.room.raised, due_.compile.reductions,
-                                               options_.limits.max_states}));
+    add_cycles(*verdict,
+               errands.judge_cycles({job_->variant, progress_.room.raised, round_->due().compile.reductions,
+                                     options_.limits.max_states}));
   }
   return step;
 }
@@ -204,6 +223,10 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
 JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errands) const {
   if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
   Progress next = progress_;
+  if (due_.is_proof() && next.proofs.moves_on(due_, outcome)) return go_on(next);
+  next.proofs.due = Proofs::kBold;
+  if (next.proofs.opening.states == 0 && outcome.states > options_.proofs.states_before)
+    next.proofs.opening = {outcome.states, has_any_length(*job_) ? 0 : outcome.depth};
   if (next.room.endless_raises == 0)
     next.room.first_states = std::max(next.room.first_states, outcome.states);
   if (outcome.violation && due_.aim != Search::Aim::kProve)
@@ -374,27 +397,27 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
 }
 
 JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const {
-  // A search that meets its first wait in its last level has ended for another reason.
-  const auto is_reached = [&](uint32_t point) {
-    return point < outcome.coverage.size() && outcome.coverage[point] != 0;
-  };
-  if (std::ranges::any_of(due_.limits.stop_points, is_reached)) {
+  if (has_reached_stop(due_.limits, outcome)) {
     // The round's earlier searches stand: where no step waited, more room changes nothing.
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
     next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
     return go_on(next);
   }
-  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states)
+  if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
+    if (may_prove()) return go_on(next);  // That was the opening.
     return undecided(cut_short(outcome), next.waiting);
+  }
   if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
   Round::Step step = round_->next(outcome, errands);
   if (auto* ends = std::get_if<Round::Ends>(&step))
     return after_round(std::move(*ends), std::move(next), errands);
   const Round::GoesOn& goes_on = std::get<Round::GoesOn>(step);
   next.round = goes_on.note;
+  if (goes_on.explains_alarm) next.proofs.due = Proofs::kLevels;
   NextSearch search = go_on(next);
   search.whole = goes_on.whole;
   if (!goes_on.note_if_too_large.empty()) {
+    next.proofs.due = Proofs::kLevels;
     next.round = goes_on.note_if_too_large;
     search.note_if_too_large = note_of(next);
   }
@@ -453,6 +476,12 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
 }
 
 JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
+  // The levels of a proof rule out no violation of their depth.
+  if (due_.is_proof()) {
+    outcome.depth = progress_.proofs.opening.depth;
+    outcome.states = std::max(outcome.states, progress_.proofs.opening.states);
+    is_tallied = false;
+  }
   return for_job(round_->for_round({.program = due_.program,
                                     .outcome = std::move(outcome),
                                     .engine = due_.engine,

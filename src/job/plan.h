@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "job/parts/parts_round.h"
+#include "job/proofs.h"
 #include "job/room.h"
 #include "job/round.h"
 
@@ -30,10 +31,11 @@ struct ChosenSteps {
 
 struct PlanOptions {
   SearchLimits limits;
-  bool exhaustive = false;    // It is not split into parts.
+  bool exhaustive = false;    // It has no parts, proofs or random runs.
   bool second_search = true;  // A `safe` must survive search_literally().
   std::optional<ChosenSteps> chosen;
   uint64_t states_before_parts = kStatesBeforeParts;
+  ProofOptions proofs;
 };
 
 using PlanNote = std::vector<uint8_t>;  // It is empty for the first search.
@@ -55,7 +57,10 @@ class JobPlan {
   const Search& due() const { return due_; }
   // Which search that is and why, as "part 2 of 3, since independent parts are proved one by one".
   std::string purpose() const;
-  bool has_random_runs() const { return due_.aim == Search::Aim::kDecide && !options_.exhaustive; }
+  bool has_random_runs() const {
+    return round_->due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
+           !options_.exhaustive;
+  }
 
   // Each takes the outcome of the search that is due, and throws as the errands do.
   using Step = std::variant<NextSearch, JobVerdict>;
@@ -91,6 +96,7 @@ class JobPlan {
     std::string build;
     Phase phase = Phase::kUsual;
     Room room;
+    Proofs proofs;
     bool every_step = false;  // A hasty search has been undecided.
     std::string round;        // The round's note.
     Needs open;               // What the round's safe searches have left open.
@@ -107,10 +113,12 @@ class JobPlan {
   JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress);
   static Progress progress_in(const PlanNote& note, const PlanOptions& options);
   std::shared_ptr<const Round> make_round() const;
+  bool may_prove() const;
 
   // The one way out of the plan for a `safe`, by whatever method it was proved. All that next() gives has
   // passed here.
   Step concluded(Step step, const Errands& errands) const;
+  void add_fallback_of_proof(NextSearch& search) const;
   Step after_search(SearchOutcome outcome, const Errands& errands) const;
   Step after_search(const ReferenceResult& found) const;
 

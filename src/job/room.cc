@@ -40,6 +40,13 @@ bool Room::is_endless(const Search& search, const std::string& bound) const {
   return says_so(endless) || says_so(answers_for(*this, search));
 }
 
+bool Room::may_suffice(const Search& search) const {
+  const auto has_none = [](const auto& answers) {
+    return std::ranges::none_of(answers, [](const auto& answer) { return answer.second; });
+  };
+  return endless_raises == 0 && skipped.empty() && has_none(endless) && has_none(answers_for(*this, search));
+}
+
 std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) const {
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {

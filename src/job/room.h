@@ -27,6 +27,9 @@ struct Room {
 
   bool is_endless(const Search& search, const std::string& bound) const;
 
+  // False once it is known that no room makes the job safe.
+  bool may_suffice(const Search& search) const;
+
   // The points at which a search should end, since it would have to be repeated with more room.
   std::vector<uint32_t> stop_points(const Search& search, bool shortens) const;
 

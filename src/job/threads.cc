@@ -144,7 +144,9 @@ class ThreadGroup {
       if (status.large && !std::exchange(optimising_, true)) {
         optimise();
       }
-      if (options_.between_slices) options_.between_slices(status.states);
+      if (options_.between_slices) {
+        if (auto outcome = options_.between_slices(status.states)) return *std::move(outcome);
+      }
       if (options_.progress && Steady::now() >= next_progress) {
         options_.progress(status);
         next_progress = Steady::now() + kProgressGap;

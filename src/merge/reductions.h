@@ -75,6 +75,8 @@ struct ReductionRow {
   Gaps (*why_not)(const Plan&) = nullptr;
   // Where it applies, but does less than it could. It may read all of the plan.
   Gaps (*shortfalls)(const Plan&) = nullptr;
+  // It can raise an alarm in a safe variant, so a proof without it comes before the search by levels.
+  bool over_approximates = false;
   // The variants in which it does not preserve kFairCycles after all.
   bool (*loses_cycles)(const Program&) = nullptr;
 };

@@ -1,6 +1,7 @@
 // What a search found, and the limits within which it looked.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -65,5 +66,12 @@ struct SearchOutcome {
   uint32_t recoveries = 0;  // The times that the search went back to a checkpoint, or to the start.
   uint32_t workers = 0;     // The most members that searched at once.
 };
+
+// A search that reaches a stop point in its last level has ended for another reason.
+inline bool has_reached_stop(const SearchLimits& limits, const SearchOutcome& outcome) {
+  return std::ranges::any_of(limits.stop_points, [&](uint32_t point) {
+    return point < outcome.coverage.size() && outcome.coverage[point] != 0;
+  });
+}
 
 }  // namespace ringcheck

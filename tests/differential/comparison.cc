@@ -267,6 +267,37 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
   comparison.reached = pulled_rules_reached(*model);
 }
 
+// A proof may raise a false alarm only where it over-approximates, and gives the coverage of levels.
+void compare_proof(const Program& program, Reductions reductions) {
+  Reductions waiving = reductions;
+  waiving.waived |= Preserved::kLeastDepth;
+  const Plan plan(program, waiving);
+  bool differs = false;
+  Reductions careful = reductions;
+  for (const Reduction reduction : kReductions) {
+    if (!plan.reductions.applies(reduction)) continue;
+    differs |= (kReductions[reduction].preserves & Preserved::kLeastDepth) == 0;
+    if (kReductions[reduction].over_approximates) careful = careful.without(reduction);
+  }
+  if (!differs) return;
+  if (careful != reductions) compare_proof(program, careful);
+  const std::shared_ptr<const Model> usual = compile(program, {reductions});
+  const std::shared_ptr<const Model> model = compile(program, {waiving});
+  const NativeSearch levels(*usual, usual->expander(), true);
+  const NativeSearch proof(*model, model->expander(), true);
+  if (levels.is_undecided || proof.is_undecided) return;
+  expect(proof.kind || !levels.kind, "a proof misses a violation");
+  expect(!proof.kind || levels.kind || careful != reductions, "a proof raises a false alarm");
+  if (proof.kind) return;
+  const std::vector<bool> reached(levels.coverage().begin(), levels.coverage().end());
+  expect_same_points(program, reached, proof.coverage(), "a proof's");
+  if (std::ranges::equal(levels.coverage(), proof.coverage())) return;
+  const std::shared_ptr<const Model> roomier =
+      compile(with_more_room(program, proof.coverage()), {reductions});
+  expect(!NativeSearch(*roomier, roomier->expander(), true).kind,
+         "a proof does not name a bound that matters");
+}
+
 // Runs one more comparison, and names the switches if it fails.
 void compare_switched(const Program& program, Reductions usual, const auto& compare) {
   const Reductions reductions = with_random_switches(program, usual);
@@ -294,6 +325,7 @@ void compare_without(const Program& program, Reductions reductions, const Refere
   compare_futures(*model, max_states);
   compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
                    merged.traces.empty() ? 0 : merged.traces[0].depth(), usual.coverage);
+  compare_proof(program, reductions);
 }
 
 void compare_situations(const Program& program, Reductions reductions, const ReferenceOptions& all_kinds) {
@@ -350,6 +382,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
   compare_hasty(program, merged, max_states, comparison);
+  compare_proof(program, kHasty);
   compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
 }
 
@@ -364,6 +397,7 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
   const auto reached =
       compare_verdicts(program, *merged_semantics(program, reductions), *model, small.kind.has_value(),
                        small.path.size(), {small.coverage().begin(), small.coverage().end()});
+  compare_proof(program, reductions);
   return {.judged = true,
           .safe = !small.kind,
           .merged_states = std::reduce(small.levels.begin(), small.levels.end()),

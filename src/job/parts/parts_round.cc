@@ -75,7 +75,9 @@ class PartsRound final : public Round {
   }
 
  private:
-  static GoesOn go_on_with_whole() { return {wire::encode(PartsProgress{PartsProgress::kWhole})}; }
+  static GoesOn go_on_with_whole(bool explains_alarm = false) {
+    return {.note = wire::encode(PartsProgress{PartsProgress::kWhole}), .explains_alarm = explains_alarm};
+  }
 
   // The whole may meet a violation in one part long before another part has outgrown the room.
   static GoesOn go_on_with_part(PartsProgress progress) {
@@ -97,7 +99,7 @@ class PartsRound final : public Round {
 
   Step after_part(const SearchOutcome& outcome) const {
     const bool is_safe = outcome.verdict == Verdict::kSafe;
-    if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole();
+    if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole(true);
     PartsProgress next = progress_;
     next.due.erase(next.due.begin());
     if (!is_safe) {

@@ -1,0 +1,36 @@
+// Each large search that a round asks for is first tried as a proof, which can only show `safe`. This says
+// which try is due. docs/design/methods.md has the rules. Not thread-safe.
+#pragma once
+
+#include "base/reach.h"
+#include "job/search.h"
+
+namespace ringcheck {
+
+// A search of no more states than this is by levels alone.
+inline constexpr uint64_t kStatesBeforeProof = 50'000;
+
+struct ProofOptions {
+  uint64_t states_before = kStatesBeforeProof;
+  uint32_t switched_off = 0;  // As in Reductions.
+};
+
+struct Proofs {
+  enum Try : uint8_t {
+    kBold,     // With every reduction.
+    kCareful,  // Without those that over-approximate.
+    kLevels,   // No proof is left to try.
+  };
+
+  Reach opening;  // Of the search by levels that showed the job to be large. It is empty before that.
+  Try due = kBold;
+
+  // Makes the search the opening one, or the proof that is due.
+  void shape(Search& search, const ProofOptions& options) const;
+
+  // Takes the outcome of the proof that is due, and moves on to the next try, unless the plan may read it as
+  // it would that of a search by levels.
+  bool moves_on(const Search& proof, const SearchOutcome& outcome);
+};
+
+}  // namespace ringcheck

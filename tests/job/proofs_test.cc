@@ -1,0 +1,112 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "job/plan.h"
+#include "job/threads.h"
+#include "language/frontend.h"
+#include "report/result.h"
+
+namespace ringcheck {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr uint64_t kOpening = 20;
+
+JobPlan plan_of_ring(const std::map<std::string, std::string>& defines, PlanOptions options = {}) {
+  options.second_search = false;
+  options.proofs.states_before = kOpening;
+  const Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring", defines);
+  return {std::make_shared<const Program>(build_program(variant)), options};
+}
+
+JobPlan plan_of_one_round(std::map<std::string, std::string> defines = {}, const PlanOptions& options = {}) {
+  defines.insert({{"fabric.unplaced", "5"}, {"fabric.stores", "2"}});
+  return plan_of_ring(defines, options);
+}
+
+SearchOutcome outcome_of_due(const JobPlan& plan) {
+  return search_on_threads(compile(*plan.due().program, plan.due().compile), {.limits = plan.due().limits});
+}
+
+struct Tries {
+  std::vector<std::string> kinds;
+  nlohmann::json result;
+};
+
+Tries tries_of(JobPlan plan) {
+  for (Tries tries;;) {
+    tries.kinds.emplace_back(plan.due().is_proof()                      ? "proof"
+                             : plan.due().limits.max_states == kOpening ? "opening"
+                                                                        : "levels");
+    const JobPlan::Step step = plan.next(outcome_of_due(plan), Errands());
+    if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
+      tries.result = result_json(*verdict, 0);
+      return tries;
+    }
+    plan = plan.after(std::get<NextSearch>(step));
+  }
+}
+
+JobPlan at_first_proof(JobPlan plan) {
+  while (!plan.due().is_proof())
+    plan = plan.after(std::get<NextSearch>(plan.next(outcome_of_due(plan), Errands())));
+  return plan;
+}
+
+TEST(Proofs, ALargeSafeJobEndsWithItsProof) {
+  const Tries tries = tries_of(plan_of_one_round());
+  EXPECT_THAT(tries.kinds, ElementsAre("opening", "proof"));
+  EXPECT_EQ(tries.result.at("verdict"), "safe");
+}
+
+TEST(Proofs, SoDoesOneForAnyLength) {
+  const Tries tries = tries_of(plan_of_one_round({{"MESSAGES", "any"}}));
+  EXPECT_EQ(tries.kinds.back(), "proof");
+  EXPECT_EQ(tries.result.at("verdict"), "safe");
+}
+
+TEST(Proofs, LevelsExplainAnAlarm) {
+  const Tries tries = tries_of(plan_of_one_round({{"BUG", "EARLY_CREDIT"}}));
+  const Tries plain = tries_of(plan_of_one_round({{"BUG", "EARLY_CREDIT"}}, {.exhaustive = true}));
+  EXPECT_THAT(tries.kinds, testing::Contains("proof"));
+  EXPECT_THAT(plain.kinds, testing::Each("levels"));
+  EXPECT_EQ(tries.result.at("verdict"), "violation");
+  EXPECT_EQ(tries.result, plain.result);
+}
+
+TEST(Proofs, LevelsSayHowFarALimitLetsAJobGet) {
+  EXPECT_THAT(tries_of(plan_of_one_round({}, {.limits = {.max_depth = 1000}})).kinds, ElementsAre("levels"));
+  EXPECT_THAT(
+      tries_of(plan_of_one_round({{"MESSAGES", "50"}}, {.limits = {.max_states = 2 * kOpening}})).kinds,
+      ElementsAre("opening", "proof", "levels"));
+}
+
+TEST(Proofs, AllWaysInWhichAnUnorderedOneFailsCountAlike) {
+  const JobPlan plan = at_first_proof(plan_of_ring({}));
+  const SearchLimits& limits = plan.due().limits;
+  std::vector<uint8_t> waited(plan.due().program->points.count);
+  waited.at(limits.stop_points.at(0)) = 1;
+  const auto note_after = [&](SearchOutcome outcome) {
+    outcome.unordered = true;
+    return std::get<NextSearch>(plan.next(outcome, Errands())).note;
+  };
+  const PlanNote note =
+      note_after({.verdict = Verdict::kViolation, .states = 7, .violation = FoundViolation()});
+  EXPECT_EQ(note_after({.cause = Cause::kStopPoint, .states = 900'000, .coverage = waited}), note);
+  EXPECT_EQ(note_after({.verdict = Verdict::kSafe, .coverage = waited}), note);
+  EXPECT_EQ(note_after({.verdict = Verdict::kSafe, .states = limits.max_states + 1}), note);
+  EXPECT_EQ(note_after({.cause = Cause::kMaybeStuck}), note);
+}
+
+TEST(Proofs, OneThatIsStoppedClaimsOnlyTheDepthOfTheOpening) {
+  const JobPlan opening = plan_of_one_round();
+  const JobVerdict stopped =
+      at_first_proof(opening).cut_short({.reason = "stopped", .states = 999, .depth = 99});
+  EXPECT_EQ(stopped.outcome.depth, outcome_of_due(opening).depth);
+  EXPECT_EQ(stopped.outcome.states, 999);
+}
+
+}  // namespace
+}  // namespace ringcheck
