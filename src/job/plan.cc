@@ -223,10 +223,9 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
 JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errands) const {
   if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
   Progress next = progress_;
-  if (due_.is_proof() && next.proofs.moves_on(due_, outcome)) return go_on(next);
-  next.proofs.due = Proofs::kBold;
-  if (next.proofs.opening.states == 0 && outcome.states > options_.proofs.states_before)
-    next.proofs.opening = {outcome.states, has_any_length(*job_) ? 0 : outcome.depth};
+  if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
+  next.proofs.take(due_, outcome, options_.proofs);
+  if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
   if (next.room.endless_raises == 0)
     next.room.first_states = std::max(next.room.first_states, outcome.states);
   if (outcome.violation && due_.aim != Search::Aim::kProve)

@@ -21,25 +21,41 @@ bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
          has_reached_stop(proof.limits, outcome);
 }
 
+// By levels, a time-out can cut a send queue anywhere, so a state costs by the square of its depth.
+uint64_t states_of_opening(const Program& program, const ProofOptions& options) {
+  constexpr uint64_t kUsualDepth = 8;
+  constexpr uint64_t kDearest = 250;
+  uint64_t depth = 0;
+  for (const QueuePair& pair : program.queue_pairs) {
+    if (!pair.reliable && program.loss + program.link_failures + program.nic_failures > 0)
+      depth = std::max<uint64_t>(depth, pair.depth);
+  }
+  return options.states_before / std::clamp<uint64_t>(depth * depth / kUsualDepth / kUsualDepth, 1, kDearest);
+}
+
 }  // namespace
+
+void Proofs::take(const Search& search, const SearchOutcome& outcome, const ProofOptions& options) {
+  due = kBold;
+  if (opening.states == 0 && outcome.states > states_of_opening(*search.program, options))
+    opening = {outcome.states, outcome.depth};
+}
 
 void Proofs::shape(Search& search, const ProofOptions& options) const {
   if (opening.states == 0) {
-    search.limits.max_states = std::min(search.limits.max_states, options.states_before);
+    search.limits.max_states =
+        std::min(search.limits.max_states, states_of_opening(*search.program, options));
     return;
   }
   if (due == kLevels) return;
   search.aim = Search::Aim::kProve;
+  search.limits.any_order = true;
   Reductions& reductions = search.compile.reductions;
-  reductions.waived |= Preserved::kLeastDepth;
+  reductions = for_proof(due == kCareful ? careful(reductions) : reductions);
   reductions.switched_off |= options.switched_off;
-  for (const Reduction reduction : kReductions) {
-    if (due == kCareful && kReductions[reduction].over_approximates)
-      reductions = reductions.without(reduction);
-  }
 }
 
-bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome) {
+bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job) {
   // The search by levels that follows a part is that of the whole.
   const bool is_part = proof.part != kNone && !has_any_length(*proof.program);
   if (has_alarm(proof, outcome)) {
@@ -50,7 +66,8 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome) {
   const bool is_repeated =
       has_reached_stop(proof.limits, outcome) ||
       (outcome.cause == Cause::kMaybeStuck && may_hide_hangs(*proof.program, proof.compile.reductions));
-  return outcome.verdict != Verdict::kSafe && !is_repeated && !is_part;
+  const bool had_a_turn = outcome.cause == Cause::kStateLimit && proof.limits.max_states < states_of_job;
+  return outcome.verdict != Verdict::kSafe && !is_repeated && !is_part && !had_a_turn;
 }
 
 }  // namespace ringcheck

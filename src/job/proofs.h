@@ -28,9 +28,12 @@ struct Proofs {
   // Makes the search the opening one, or the proof that is due.
   void shape(Search& search, const ProofOptions& options) const;
 
+  // Takes an outcome that the plan reads. The next search has all its tries.
+  void take(const Search& search, const SearchOutcome& outcome, const ProofOptions& options);
+
   // Takes the outcome of the proof that is due, and moves on to the next try, unless the plan may read it as
   // it would that of a search by levels.
-  bool moves_on(const Search& proof, const SearchOutcome& outcome);
+  bool moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job);
 };
 
 }  // namespace ringcheck

@@ -34,6 +34,13 @@ bool may_hide_hangs(const Program& program, Reductions reductions) {
   return has_avoidable_end(program) && (needs_of(program, reductions) & Preserved::kFairRuns) == 0;
 }
 
+Reductions careful(Reductions reductions) {
+  for (const Reduction reduction : kReductions) {
+    if (kReductions[reduction].over_approximates) reductions = reductions.without(reduction);
+  }
+  return reductions;
+}
+
 void add_to(std::vector<ReductionOff>& all, ReductionOff off) {
   const auto alike = std::ranges::find_if(
       all, [&](const ReductionOff& other) { return other.name == off.name && other.why == off.why; });

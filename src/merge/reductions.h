@@ -115,6 +115,14 @@ inline constexpr Table<Reduction, reduction_row> kReductions;
 // `asked`, without the rows that could lose a fair cycle of this program.
 Reductions keeping_fair_cycles(const Program& program, Reductions asked);
 
+constexpr Reductions for_proof(Reductions reductions) {
+  reductions.waived |= Preserved::kLeastDepth;
+  return reductions;
+}
+
+// Without those that over-approximate.
+Reductions careful(Reductions reductions);
+
 // What the user is told.
 struct ReductionOff {
   std::string name;
