@@ -8,8 +8,13 @@ Known from the design. One coordinator is away, another has crashed, and jobs ar
 and B restarts from an image of its disk that was taken before that job. B's memory is empty and its disk is the same in both, and C has heard the same. So B and C must act alike.
 If they serve, the second history loses an acknowledged job with one bad disk. `GateModel.LosesNothingToOldDisks` finds this run for a design that trusts a mark on the disk (`kMarkOnDisk`).
 
-The gate can tell a copy of the files from their original, but not an image of the disk, so that is no proof either. Only the operator, or a fourth party, can tell the two histories apart. [Workers as that party](../witnesses.md#vouching-not-built) are designed, and not built.
+The gate can tell a copy of the files from their original, but not an image of the disk, so that is no proof either. Only the operator, or a fourth party, can tell the two histories apart. [Workers as that party](../witnesses.md#vouching) now end the wait, if the coordinator had seen the other go, or stopped cleanly.
 
-`test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator` shows the wait, and is expected to fail.
+**What is left.** `rejoin` is still needed in these cases, and none loses anything:
 
-**What changed.** The wait got somewhat more common: see the costs in [store-02](store-02-stale-receipt-after-rejoin.md) and [store-03](store-03-rejoin-beside-unrefilled-backup.md).
+- Two crash before either has seen the other go, and only one returns. Seeing that takes some 50 ms after a kill, and 2 s after a power cut.
+- No worker runs, or half of the panel has restarted or gone while the coordinator was down.
+- A coordinator crashed while tied to one peer, and only the other is there when it returns.
+- One returns as another goes, and most of the panel goes too.
+
+**Tests.** tests/cluster/test_vouching.py, and the campaign's faults `with no operator`. `test_two_that_crash_at_the_same_moment_need_no_operator_though_one_stays_away` is expected to fail.

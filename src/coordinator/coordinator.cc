@@ -66,7 +66,8 @@ void run_coordinator(const CoordinatorOptions& options) {
   Peers peers(options.index, port);
   HighWater high_water(folder.data());
   const KeptDatabases kept(folder);
-  Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port,
+  TetherKeeper tethers(options.index, folder, etcd, peers, port);
+  Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port, tethers,
                   {[&](LogPosition vouched) { return read_history(kept, vouched); },
                    [&](LogPosition entry) { return lacks_entry(etcd, entry); }});
   Replicas replicas(options.index, etcd, high_water,
@@ -99,14 +100,17 @@ void run_coordinator(const CoordinatorOptions& options) {
   StoredTexts texts(allowance);
   JobStore store(etcd, replicas, log, texts.for_store(), options.store_quota_bytes);
   Scrubber scrubber(folder, kept, replicas, gaps, log, store.blobs());
-  const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
-                           .tls = net::tls_of_coordinator(cluster),
-                           .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
-                           .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks),
-                           .exchange_bar_list = [&lists = bookmarks.bar_lists()](const std::string& shown,
-                                                                                 const std::string& holder) {
-                             return lists.show(shown, holder) ? std::optional(lists.present()) : std::nullopt;
-                           }};
+  const FleetOptions fleet{
+      .listen = net::Address{options.listen_host, address.worker_port}.text(),
+      .tls = net::tls_of_coordinator(cluster),
+      .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
+      .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks),
+      .exchange_bar_list =
+          [&lists = bookmarks.bar_lists()](const std::string& shown, const std::string& holder) {
+            return lists.show(shown, holder) ? std::optional(lists.present()) : std::nullopt;
+          },
+      .ended_tethers = [&] { return tethers.ended(); },
+      .hear = std::bind_front(&TetherKeeper::hear, &tethers)};
   Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
   Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers,
           port, leadership);

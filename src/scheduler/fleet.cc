@@ -19,8 +19,7 @@ constexpr size_t kLongestNameBytes = 200;
 
 Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
     : options_{.silence_ms = options.silence_ms},
-      exchange_bookmark_(options.exchange_bookmark),
-      exchange_bar_list_(options.exchange_bar_list),
+      coordinator_(options),
       endpoint_(io, fleet::for_fragments({.tls = options.tls, .self = {std::string(build_id()), 0}}), *this),
       ticker_(io, kTickMs, [this] { tick(); }),
       beater_(io, fleet::kBeatMs, [this] { beat(); }) {
@@ -65,8 +64,9 @@ void Fleet::beat() {
 
 // Every coordinator judges the bookmark, but only one gives the next, so that it does not go to and fro.
 void Fleet::beat_on(net::LinkId link, const WorkerLink& state) {
-  const std::string next = exchange_bookmark_(state.bookmark, state.holder);
-  send(link, fleet::Beat{token_, scheduler ? next : ""});
+  const std::string next = coordinator_.exchange_bookmark(state.bookmark, state.holder);
+  send(link, fleet::Beat{
+                 .token = token_, .bookmark = scheduler ? next : "", .ended = coordinator_.ended_tethers()});
 }
 
 void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
@@ -99,12 +99,13 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
 void Fleet::receive(net::LinkId link, fleet::FromWorker message) {
   WorkerLink& state = links_.at(link);
   if (const auto* shown = std::get_if<fleet::BarList>(&message)) {
-    send(link, fleet::Beat{token_, "", exchange_bar_list_(shown->text, state.holder),
+    send(link, fleet::Beat{token_, "", coordinator_.exchange_bar_list(shown->text, state.holder),
                            std::string(seal_of(shown->text))});
+  } else if (const auto* testimony = std::get_if<fleet::Testimony>(&message)) {
+    state.orphan_until_ms = testimony->is_orphan ? now_ms() + 2 * fleet::kBeatMs : 0;
+    coordinator_.hear(*testimony);
   } else if (scheduler) {
     scheduler->receive(link, std::move(message));
-  } else {
-    state.orphan_until_ms = now_ms() + 2 * fleet::kBeatMs;
   }
 }
 

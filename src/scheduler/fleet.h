@@ -22,6 +22,9 @@ struct FleetOptions {
   // The same for its list of revoked workers.
   std::function<std::optional<std::string>(const std::string& shown, const std::string& holder)>
       exchange_bar_list;
+  // For the start gate. Neither may wait.
+  std::function<fleet::TetherEnds()> ended_tethers;
+  std::function<void(const fleet::Testimony&)> hear;
 };
 
 class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
@@ -66,8 +69,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   void log(const std::string& line) override;
 
   fleet::SchedulerOptions options_;
-  const decltype(FleetOptions::exchange_bookmark) exchange_bookmark_;
-  const decltype(FleetOptions::exchange_bar_list) exchange_bar_list_;
+  const FleetOptions coordinator_;
   uint32_t token_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
   net::Endpoint endpoint_;

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "scheduler/job.h"
+#include "scheduler/testimony.h"
 #include "search/assignment.h"
 #include "search/outcome.h"
 
@@ -143,7 +144,8 @@ struct BarList {
   std::string text;
 };
 
-using FromWorker = std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown, BarList>;
+using FromWorker =
+    std::variant<Hello, Report, Finished, Searched, Sighted, Pulse, Goodbye, Grown, BarList, Testimony>;
 
 struct Beat {
   uint32_t token = 0;      // 0 from a coordinator that does not schedule.
@@ -151,6 +153,7 @@ struct Beat {
   // In answer to a BarList. It replaces the worker's if that still has this seal.
   std::optional<std::string> bar_list{};
   std::string replaced_seal{};
+  std::optional<TetherEnds> ended{};  // Asks for a Testimony.
 };
 
 // Makes the worker a new member of the job, in place of any that it was. An Assign follows.

@@ -115,8 +115,8 @@ class Process final : public WorkerHost {
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
     worker_.emplace(config, *this);
     uplink_.emplace(options.list_coordinators, net::EndpointOptions{options.tls_to_coordinators, self_},
-                    config.name, BookmarkFile(options.dir / "ringcheck-bookmark"), options.notice_s,
-                    uplink_events());
+                    config.name, BookmarkFile(options.dir / "ringcheck-bookmark"), config.secret,
+                    options.notice_s, uplink_events());
     hang_watch_.start(options.hang_limit_s);
   }
 

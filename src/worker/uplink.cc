@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
+#include "net/secrets.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -17,17 +19,19 @@ constexpr int64_t kUplinkSilenceMs = 6000;
 constexpr int64_t kDialGapMs = 500;
 constexpr int64_t kPulseMs = 1500;
 constexpr int64_t kListGapMs = 2000;
+constexpr int64_t kBreakMs = 2500;
 constexpr int64_t kOrphanMs = 7000;
 constexpr int64_t kGoodbyeMs = 20;
 
 }  // namespace
 
 Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
-               uint32_t notice_s, Events events)
+               const std::string& secret, uint32_t notice_s, Events events)
     : listing_(std::move(listing)),
       name_(std::move(name)),
       bookmark_file_(std::move(bookmark_file)),
       notice_s_(notice_s),
+      testimony_{XXH32(secret.data(), secret.size(), 0), static_cast<uint32_t>(net::random_id())},
       events_(std::move(events)),
       endpoint_(loop_.io(), for_fragments(std::move(options)), *this),
       ticker_(loop_.io(), kUplinkTickMs, [this] { tick(); }) {
@@ -127,6 +131,7 @@ void Uplink::drop(Coordinator& coordinator, const std::string& why) {
     spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;
   coordinator.reader = {};
+  coordinator.was_told_orphan = false;
   events_.closed(std::exchange(coordinator.link, 0));
 }
 
@@ -134,22 +139,38 @@ Uplink::Coordinator& Uplink::behind(LinkId link) {
   return *std::ranges::find(coordinators_, link, &Coordinator::link);
 }
 
-void Uplink::on_open(net::LinkId link, const net::Identity& peer) { behind(link).build = peer.build; }
+void Uplink::on_open(net::LinkId link, const net::Identity& peer) {
+  behind(link).build = peer.build;
+  behind(link).steady_since_ms = net::steady_ms();
+}
+
+// A worker that was cut off from all knows nothing against the scheduler until it has had time to dial again.
+void Uplink::testify(Coordinator& coordinator) {
+  testimony_.is_orphan = coordinator.was_told_orphan =
+      coordinator.heard_ms - std::max(led_ms_, coordinator.steady_since_ms) > kOrphanMs;
+  send_in_fragments(endpoint_, coordinator.link, encode(testimony_));
+}
 
 void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   Coordinator& coordinator = behind(link);
   if (coordinator.build != build_id()) return;
-  coordinator.heard_ms = net::steady_ms();
+  const int64_t now_ms = net::steady_ms();
+  if (now_ms - std::exchange(coordinator.heard_ms, now_ms) > kBreakMs) coordinator.steady_since_ms = now_ms;
   coordinator.complaint.clear();
   const auto bytes = coordinator.reader.take(frame);
   if (!bytes) return;
   ToWorker message = decode_to_worker(*bytes);
-  // An answer to one that does not schedule says that it might do better: see Fleet::orphans().
-  if (const auto* beat = std::get_if<Beat>(&message); beat == nullptr || beat->token != 0) {
-    led_ms_ = coordinator.heard_ms;
+  const auto* beat = std::get_if<Beat>(&message);
+  if (beat == nullptr || beat->token != 0) {
+    led_ms_ = now_ms;
+    for (Coordinator& other : coordinators_) {
+      if (other.was_told_orphan) testify(other);
+    }
     if (beat != nullptr) keep(link, *beat);
-  } else if (coordinator.heard_ms - led_ms_ > kOrphanMs) {
-    send_in_fragments(endpoint_, link, encode(Pulse{}));
+  }
+  if (beat != nullptr && beat->ended) {
+    learn(testimony_.ended, *beat->ended);
+    testify(coordinator);
   }
   events_.message(link, std::move(message));
 }

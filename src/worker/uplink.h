@@ -33,7 +33,7 @@ class Uplink final : private net::LinkHandler {
 
   // While a coordinator does not answer, `listing` is asked again, since it may have been replaced elsewhere.
   Uplink(Listing listing, net::EndpointOptions options, std::string name, BookmarkFile bookmark_file,
-         uint32_t notice_s, Events events);
+         const std::string& secret, uint32_t notice_s, Events events);
   ~Uplink() override = default;
 
   // Thread-safe.
@@ -44,7 +44,9 @@ class Uplink final : private net::LinkHandler {
     net::Address address;
     LinkId link = 0;
     std::string build;
-    int64_t heard_ms = 0;  // Or when it was dialed.
+    int64_t heard_ms = 0;         // Or when it was dialed.
+    int64_t steady_since_ms = 0;  // It has been heard without a break since then.
+    bool was_told_orphan = false;
     std::string complaint;
     FragmentReader reader;
   };
@@ -52,9 +54,9 @@ class Uplink final : private net::LinkHandler {
   void tick();
   void relist();
   void keep(LinkId link, const Beat& beat);
-  void say_goodbye();
   void await_signal();
   void say_goodbye(bool hands_over);
+  void testify(Coordinator& coordinator);
   void drop(Coordinator& coordinator, const std::string& why);
   Coordinator& behind(LinkId link);
   void on_open(net::LinkId link, const net::Identity& peer) override;
@@ -68,6 +70,7 @@ class Uplink final : private net::LinkHandler {
   std::string bar_list_ = bookmark_file_.bar_list();
   bool keeping_ = false;
   const uint32_t notice_s_;
+  Testimony testimony_;
   const Events events_;
   std::vector<Coordinator> coordinators_;
   LinkId spoken_link_ = 0;

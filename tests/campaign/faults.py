@@ -371,6 +371,25 @@ def lose_answers(strike):
     filter_packets(strike, [(strike.nodes[0].name, "clients")], "ip length > 200 drop", (2, 10))
 
 
+def cut_off_the_fleet(strike):
+    """The links to the scheduler heal last. That is no reason for an election."""
+    testbed = strike.testbed
+    wait_until(testbed.all_ready, 120)
+    scheduler = wait_until(testbed.scheduler, 120)
+
+    def token():
+        return wait_until(lambda: testbed.cluster.get(scheduler.index, "/cluster"), 120)["token"]
+
+    before = token()
+    last = both_ways(links([scheduler], testbed.workers))
+    with testbed.machines.filtered(f"last{strike.number}", last, "drop"):
+        filter_packets(strike, both_ways(links(testbed.coordinators, testbed.workers)), choices_s=(5, 9, 12))
+        strike.hold(0, 0.5)
+    time.sleep(12)
+    if token() != before:
+        strike.history.add("trouble", node=scheduler.name, message="it was deposed when a cut healed")
+
+
 def forget_behind_a_laggard(strike):
     """Two coordinators save jobs that the third misses. One goes back in time, and meets the third first."""
     keeper, forgetter, laggard = strike.nodes
@@ -449,6 +468,7 @@ KINDS = [
     *network_kinds("scheduler", the_scheduler),
     Kind("isolate: several nodes", some_nodes, isolate, needs_isolation=True),
     Kind("lose answers: coordinator", a_coordinator, lose_answers, needs_isolation=True),
+    Kind("fleet: cut off, and healed", every_node, cut_off_the_fleet, needs_isolation=True),
     Kind("fleet: crash loop", a_member, crash_again_and_again),
     Kind("fleet: a rack loses power", a_rack, lose_power),
     Kind("fleet: spot replacement", a_member, replace_again_and_again),

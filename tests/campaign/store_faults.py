@@ -3,6 +3,7 @@
 Each spoils at most one disk, or else first makes sure that the disk which is left has everything.
 """
 import contextlib
+import functools
 import http.client
 import signal
 import socket
@@ -16,6 +17,7 @@ from .history import now
 from .testbed import kill, send, wait_until
 
 ADVICE_S = 3
+VOUCHING_S = 60  # Beside other tests. The history has the time that it took.
 # etcd takes a snapshot every 10,000 entries and keeps 5,000 more. A member further behind gets a copy.
 ENTRIES_FOR_A_SNAPSHOT = 15_100
 
@@ -155,14 +157,53 @@ def spread_by_snapshots(strike):
     start(strike)
 
 
+def switch_off(strike, nodes):
+    send(pids_of(nodes), signal.SIGSTOP)
+    with contextlib.ExitStack() as disks:
+        for node in nodes:
+            disks.enter_context(strike.testbed.machines.without_power(node.folder))
+        kill(nodes)
+
+
+def kill_them(_, nodes):
+    kill(nodes)
+
+
+def stop_them(_, nodes):
+    kill(nodes, signal.SIGTERM)
+
+
+def coordinators_and_their_witnesses(strike):
+    """The workers are only kept from other faults."""
+    return all_coordinators(strike) + strike.testbed.workers
+
+
+def restart_with_no_operator(end, strike):
+    """One is away, and one or both of the others restart."""
+    away, *pair = strike.nodes[:3]
+
+    def they_serve():
+        return all(strike.testbed.cluster.get(node.index, "/jobs?limit=1") for node in pair)
+
+    wait_until(strike.testbed.all_ready, 120)
+    strike.begin()
+    end(strike, [away])
+    for victims in (pair[:1], pair):
+        wait_until(they_serve, 120)
+        strike.hold(3)
+        end(strike, victims)
+        for node in victims:
+            node.start()
+        since = now()
+        if not wait_until(they_serve, VOUCHING_S):
+            strike.history.add("trouble", node="coordinators", message="two that run did not serve")
+        strike.note(pair[0], f"{len(victims)} restarted, and the wait took {now() - since:.1f} s")
+    away.start()
+
+
 def cut_power(strike):
     strike.begin()
-    pids = pids_of(strike.nodes)
-    send(pids, signal.SIGSTOP)
-    with contextlib.ExitStack() as disks:
-        for node in strike.nodes:
-            disks.enter_context(strike.testbed.machines.without_power(node.folder))
-        kill(strike.nodes)
+    switch_off(strike, strike.nodes)
     last, *others = strike.nodes
     for node in others:
         node.start()
@@ -180,4 +221,7 @@ STORE_KINDS = [
     Kind("store: flipped bit, then snapshots", all_coordinators, spread_by_snapshots, spoils_a_store=True),
     Kind("store: power cut of one", a_coordinator, cut_power, needs_real_disks=True),
     Kind("store: power cut of all", all_coordinators, cut_power, needs_real_disks=True),
+    *[Kind(f"store: {name}, with no operator", coordinators_and_their_witnesses,
+           functools.partial(restart_with_no_operator, end), needs_real_disks=end is switch_off)
+      for name, end in (("crashes", kill_them), ("stops", stop_them), ("power cuts", switch_off))],
 ]

@@ -128,4 +128,5 @@ def test_a_job_that_a_disk_got_in_its_last_moment_is_named_and_kept(start_cluste
         cluster.kill(1)
         put_back(cluster, tmp_path, 1)
         cluster.up()
-    assert [(kept / "member/wal" / log.name).read_bytes() == entries for kept in given_up(cluster, 1)] == [True]
+    kept = given_up(cluster, 1)
+    assert len(kept) == 1 and (kept[0] / "member/wal" / log.name).read_bytes() == entries

@@ -67,10 +67,12 @@ def test_a_witness_knows_every_revocation_however_many(start_cluster, tmp_path, 
             RINGCHECK, "worker", "--cluster", cluster.file, "--dir", tmp_path / f"w{number}", "--port", "0",
             "--memory", "256M", "--name", name]))
         eventually(lambda name=name: state_of(cluster, name))
+        revoke(cluster, name)
         cluster.children[-1].kill()
-    revoke(cluster, *names)
     revoked = cluster.call(0, "/workers")["revoked"]
-    eventually((cluster.dir / "worker-0" / "ringcheck-bookmark.revoked").exists)
+    if witness == "a worker":
+        kept = cluster.dir / "worker-0" / "ringcheck-bookmark.revoked"
+        eventually(lambda: kept.exists() and bookmark_of(cluster).split(".")[-2] in kept.read_text())
     cluster.kill("worker-0", *COORDINATORS)
     for index in COORDINATORS:
         put_in(cluster, index, tmp_path / "1" if index == 1 else None)

@@ -440,7 +440,7 @@ def serves_unless(cluster, index, words):
 
 
 @known_bug("cluster-10-two-coordinators-wait-for-an-operator")
-def test_a_coordinator_that_crashes_while_another_is_away_needs_no_operator(cluster):
+def test_two_that_crash_at_the_same_moment_need_no_operator_though_one_stays_away(cluster):
     cluster.kill(0, 1)
     start(cluster, 1)
     expect(serves_unless(cluster, 1, "ringcheck rejoin"), right=True, known=False)

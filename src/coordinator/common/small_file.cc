@@ -11,6 +11,7 @@
 #include <system_error>
 #include <tuple>
 
+#include "base/durable_file.h"
 #include "coordinator/common/encoding.h"
 
 namespace ringcheck::coordinator {
@@ -38,6 +39,14 @@ void give_to_owner_of_folder(const std::filesystem::path& path) {
   struct stat folder{};
   if (stat(path.parent_path().c_str(), &folder) == 0)
     std::ignore = lchown(path.c_str(), folder.st_uid, folder.st_gid);
+}
+
+void write_small_file(const std::filesystem::path& path, std::string_view line) {
+  const bool is_new = !std::filesystem::exists(path);
+  SmallFile(path, O_WRONLY | O_CREAT).write_checked(line);
+  if (!is_new) return;
+  give_to_owner_of_folder(path);
+  sync_path(path.parent_path());
 }
 
 SmallFile::SmallFile(std::filesystem::path path, int flags)

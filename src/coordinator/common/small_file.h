@@ -18,6 +18,9 @@ void throw_if_forbidden(int error, const std::filesystem::path& path);
 // Gives a new file to the owner of its folder, if this process may, so that a run as root locks nobody out.
 void give_to_owner_of_folder(const std::filesystem::path& path);
 
+// As SmallFile::write_checked(), but it makes the file if there is none.
+void write_small_file(const std::filesystem::path& path, std::string_view line);
+
 class SmallFile {
  public:
   // `flags` are those of open(2). Throws as throw_if_exhausted() does.

@@ -5,6 +5,7 @@
 
 #include "coordinator/common/standing_json.h"
 #include "coordinator/gate/gate.h"
+#include "coordinator/gate/tether.h"
 
 namespace ringcheck::coordinator {
 
@@ -16,5 +17,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
                                                 restore_ms, found_ms, asked_ms, new_keys, standing,
                                                 log_length, seen, end, saved, unsettled, lacked)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tether, number, partner, panel, earlier, unproven)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherNotes, tether, ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherView, takes_part, notes, covered)
 
 }  // namespace ringcheck::coordinator

@@ -20,6 +20,12 @@ namespace fs = std::filesystem;
 constexpr Duration kFirstStopTimeout = 20s;  // A stop reads the whole log, so this grows if it is too short.
 
 constexpr Duration kRetryGap = 10s;
+constexpr Duration kLongestStranding = 5s;
+constexpr Duration kLingerAtStop = 400ms;
+
+// By then a peer that starts at the same time is in reach, and a leader that was left alone has stepped down,
+// and forgotten how far this member's log went (barrier.h).
+constexpr Duration kWaitBeforeVouching = 3s;
 
 // A restore spares the administrator's token that was made for it, but none that is older than this.
 constexpr Duration kOldestSparedToken = 1h;
@@ -27,6 +33,10 @@ constexpr Duration kOldestSparedToken = 1h;
 constexpr const char* kNeedlessRestore =
     "`restore` has no effect and voids no token, since the coordinators run without it. If two disks went "
     "back in time, stop all three, empty two folders, and run it on the third";
+
+uint32_t checksum_of(const Tether& tether) {
+  return static_cast<uint32_t>(2 * tether.number + (tether.unproven ? 1 : 0));
+}
 
 // A log that was cut short reads like a torn one. Only the mark and the database know how far it went.
 bool may_have_lost_its_end(const DiskReport& log, const HighWaterMark& mark, const fs::path& data_dir) {
@@ -39,7 +49,7 @@ bool may_have_lost_its_end(const DiskReport& log, const HighWaterMark& mark, con
 
 Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credentials, EtcdProcess& process,
                        const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port,
-                       JobLogReader job_log)
+                       TetherKeeper& tethers, JobLogReader job_log)
     : index_(index),
       folder_(folder),
       new_keys_file_(credentials / kNewKeysFile),
@@ -48,6 +58,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credenti
       high_water_(high_water),
       peers_(peers),
       port_(port),
+      tethers_(tethers),
       job_log_(std::move(job_log)),
       witness_(index, folder, etcd, peers),
       self_{.ticket = net::random_id()},
@@ -63,6 +74,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credenti
 
 void Gatekeeper::start() {
   witness_.start();
+  tethers_.start();
   keeper_ = std::jthread([this](const std::stop_token& stop) {
     while (rest(stop, 20ms)) {
       try {
@@ -90,6 +102,8 @@ PeerStatus Gatekeeper::status() const {
   status.disk_lost = disk_lost_;
   status.folder = folder_.path();
   status.sighting = witness_.own();
+  status.seen = witness_.seen();
+  status.tethers = tethers_.view(status.standing.round_ms);
   return status;
 }
 
@@ -110,10 +124,10 @@ void Gatekeeper::look_after_etcd() {
   if (self_.running && !process_.running()) keep_proof();
   collect_receipt();
   if (fs::exists(folder_.path() / kRejoinFile)) hear_rejoin();
-  if (word_ && rejoin_bar(index_, peers_.disks()) == RejoinBar::kNone) {
-    proof_ = std::exchange(word_, std::nullopt);
-    no_receipt_is_left_ = true;
-  }
+  tethers_.advance();
+  if (word_ && rejoin_bar(index_, peers_.disks()) == RejoinBar::kNone) take_operators_word();
+  if (!proof_ && started_at_ == Clock::time_point()) take_workers_word();
+  stop_if_stranded();
   if (!proof_ || Clock::now() - started_at_ < 1s) return;
 
   const WalReport log = read_disk();
@@ -126,9 +140,52 @@ void Gatekeeper::look_after_etcd() {
   start_etcd("this disk is current", status().standing);
 }
 
+// With all three in reach, a member that cannot end its tether would only keep them from a cold round.
+void Gatekeeper::stop_if_stranded() {
+  const auto is_reachable = [&](int member) { return peers_.status(member).reachable; };
+  if (!self_.running || !peers_.is_stranded(index_) ||
+      !std::ranges::all_of(std::array{0, 1, 2}, is_reachable))
+    stranded_since_ = Clock::now();
+  if (self_.running && Clock::now() - stranded_since_ > kLongestStranding) stop_etcd(true);
+}
+
+void Gatekeeper::take_operators_word() {
+  proof_ = std::exchange(word_, std::nullopt);
+  no_receipt_is_left_ = true;
+  if (!peers_.is_stranded(index_) || read_disk() != proof_) return;
+  tethers_.untie();
+  proof_ = read_disk();
+}
+
+// A disk that is known to be old stays out, though it could do no harm. If neither of the two is known to be
+// current, job ids go on from the clock, as after a cold round.
+void Gatekeeper::take_workers_word() {
+  const auto is_barred = [&] { return rejoin_bar(index_, peers_.disks()) != RejoinBar::kNone; };
+  if (is_unfit_ || Clock::now() - born_at_ < kWaitBeforeVouching || is_barred() ||
+      fs::exists(folder_.path() / kRestoreFile))
+    return;
+  PeerStatus partner;
+  const auto disk_is_fit = [&](int peer) {
+    partner = peers_.status(peer);
+    const DiskReport disk = self_.disk = read_disk().disk;
+    const Sighting seen = partner.seen.at(index_);
+    is_unfit_ = !unreadable_.empty() || status().standing.is_in_doubt() ||
+                (seen.cluster == disk.cluster && seen > Sighting{disk.cluster, disk.restored_ms, disk.index});
+    return !is_unfit_ && !is_barred();
+  };
+  if (!tethers_.take_workers_word(disk_is_fit)) return;
+  no_receipt_is_left_ = true;
+  Standing standing = status().standing;
+  if (!partner.running || partner.tethers.notes.tether.unproven) standing.cold_ms = unix_time_ms();
+  start_etcd("workers vouch for it", standing);
+}
+
 void Gatekeeper::hear_rejoin() {
   const fs::path file = folder_.path() / kRejoinFile;
-  if (self_.running) return answer_word(file, "");
+  if (self_.running) {
+    if (peers_.is_stranded(index_) && time_of_word_ms(file)) tethers_.untie();
+    return answer_word(file, "");
+  }
   if (!time_of_word_ms(file)) return answer_word(file, "its file `rejoin` is a copy");
   const WalReport log = read_disk();
   RejoinBar bar = rejoin_bar(index_, peers_.disks());
@@ -220,6 +277,7 @@ WalReport Gatekeeper::read_disk() {
   log.disk.restored_ms = mark.restored_ms;
   // No proof may fit a backup with the same log and the notes of an earlier round: it could witness a rejoin.
   log.crc ^= static_cast<uint32_t>(mark.standing.round_ms);
+  log.crc ^= checksum_of(tethers_.on_disk());  // Nor one that would forget its tether.
   // A copy that has lost its log and its mark may still have its tally.
   log.disk.damaged |=
       log.disk.empty() ? Tally(folder_.data()).shows_a_copy(0) : condemned_ || process_.fails_on_its_data();
@@ -232,11 +290,15 @@ void Gatekeeper::stop_cleanly() {
   mutex_.lock();  // For good.
   process_.stop();
   try {
+    if (proof_ && read_disk() != proof_) proof_.reset();
     if (self_.running) keep_proof();
     if (proof_) leave_receipt();
   } catch (const std::system_error& error) {
     spdlog::error("cannot leave a proof: {}", error.what());
   }
+  // Two peers that are stopping too would tie themselves to each other, if this one vanished first.
+  if (const Tether tether = status().tethers.notes.tether; tether.number != 0 && tether.partner == kNoMember)
+    std::this_thread::sleep_for(kLingerAtStop);
 }
 
 // With both peers there, a round can start this member again. A receipt would only bar `rejoin` if its keeper
@@ -247,8 +309,11 @@ void Gatekeeper::leave_receipt() {
     if (member == index_ || !peers_.status(member).reachable) continue;
     if (const auto last = peers_.swap_receipt(member)) tickets.emplace_back(member, last->ticket);
   }
-  if (tickets.size() != 1) return;
-  const int keeper = tickets[0].first;
+  const int keeper = tickets.size() == 1 ? tickets[0].first : kNoMember;
+  proof_->crc ^= checksum_of(tethers_.on_disk());
+  tethers_.tie_at_stop(keeper);
+  proof_->crc ^= checksum_of(tethers_.on_disk());
+  if (keeper == kNoMember) return;
   amend([&](Standing& standing) { standing.keeper = keeper; });
   peers_.swap_receipt(keeper, {tickets[0].second, *proof_});
 }
@@ -485,6 +550,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
   }
+  process_.make_folder();
+  tethers_.untie();
   if (is_blank) self_.disk = {};
   self_.disk.restored_ms = order.restored_ms;
   constexpr std::array kRounds = {"first", "cold", "warm", "restore"};
@@ -493,7 +560,7 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
 }
 
 void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed) {
-  started_at_ = Clock::now();
+  started_at_ = stranded_since_ = Clock::now();
   process_.make_folder();
   HighWaterMark mark =
       std::ranges::max({high_water_.mark(), high_water_.on_disk()}, {}, &HighWaterMark::entries);
@@ -535,6 +602,11 @@ void Gatekeeper::run_rounds(const std::stop_token& stop) {
       return one.running && (!has_notes || one.standing.round_ms == all[0].standing.round_ms);
     };
     if (!all_reachable || std::ranges::all_of(all, settled)) continue;
+    // Two that run are about to let the third in, and an empty etcd gives up if it finds nobody.
+    const auto is_tied = [](const PeerStatus& one) {
+      return one.running && one.tethers.notes.tether.number != 0;
+    };
+    if (std::ranges::count_if(all, &PeerStatus::running) == 2 && std::ranges::any_of(all, is_tied)) continue;
     run_round(stop);
     pause = std::min<Duration>(pause * 5 / 4, 3s);
   }

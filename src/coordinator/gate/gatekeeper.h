@@ -8,7 +8,7 @@
 // receipt, or knows that there is none: from both peers, or from its disk and the operator's word (rejoin.h).
 // So a receipt never outlives the log that it describes. With a copy at each peer it could: a member that
 // rejoins one of them cannot tell the other. A cold round relies on its third member to stay down, so its
-// stop voids the proof and the word.
+// stop voids the proof and the word. Workers can give that word too (tether.h).
 //
 // Thread-safe.
 #pragma once
@@ -21,6 +21,7 @@
 #include "coordinator/etcd/etcd_process.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/gate/peers.h"
+#include "coordinator/gate/tether_keeper.h"
 #include "coordinator/gate/witness.h"
 
 namespace ringcheck::coordinator {
@@ -35,7 +36,7 @@ class Gatekeeper {
 
   Gatekeeper(int index, const Folder& folder, const std::filesystem::path& credentials, EtcdProcess& process,
              const EtcdClient& etcd, HighWater& high_water, const Peers& peers, PeerPort& port,
-             JobLogReader job_log);
+             TetherKeeper& tethers, JobLogReader job_log);
 
   void start();
 
@@ -55,6 +56,9 @@ class Gatekeeper {
 
  private:
   void look_after_etcd();
+  void stop_if_stranded();
+  void take_operators_word();
+  void take_workers_word();
   void collect_receipt();
   void keep_proof();
   bool reaches_mark(const WalReport& log) const;
@@ -93,6 +97,7 @@ class Gatekeeper {
   HighWater& high_water_;
   const Peers& peers_;
   PeerPort& port_;
+  TetherKeeper& tethers_;
   const JobLogReader job_log_;
   Witness witness_;
 
@@ -102,13 +107,16 @@ class Gatekeeper {
   std::optional<WalReport> word_;  // The log that the operator has vouched for, until a witness appears.
   std::array<bool, kCoordinatorCount> asked_for_receipt_{};
   bool no_receipt_is_left_ = false;
-  bool benched_ = false;  // As on the disk, which may have refused the note.
+  bool benched_ = false;   // As on the disk, which may have refused the note.
+  bool is_unfit_ = false;  // For a start on the workers' word.
   bool condemned_ = false;
   bool has_given_way_ = false;
   std::optional<std::pair<WalReport, History>> history_;  // A gate that stays shut asks again and again.
   std::string unreadable_;  // Why the log could not be read the last time, if so.
+  const Clock::time_point born_at_ = Clock::now();
   Clock::time_point started_at_;
   Clock::time_point shut_since_;
+  Clock::time_point stranded_since_;
 
   // Only the caller of note_failed_sync() uses these.
   Clock::time_point failed_at_;

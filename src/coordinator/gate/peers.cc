@@ -10,7 +10,8 @@ namespace ringcheck::coordinator {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
-                                                release, checking, sighting, vouched, sole_holders)
+                                                release, checking, sighting, vouched, sole_holders, seen,
+                                                tethers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -39,15 +40,21 @@ void Peers::start(std::function<PeerStatus()> own_status) {
 
 void Peers::watch(const std::stop_token& stop, int member) {
   PeerStatus status;
-  do {
+  while (!stop.stop_requested()) {
+    const uint64_t ended_pipes = port_.ended_pipes(member);
     const auto answer = port_.call(member, "status", nullptr, 1500ms);
     const std::string_view before = status.state();
     status = answer ? answer->get<PeerStatus>() : PeerStatus();
     if (status.reachable && status.release < kOldestPeer) status = {.too_old = true};
     if (before != status.state()) spdlog::info("coordinator {} is {}", member, status.state());
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     statuses_.at(member) = status;
-  } while (rest(stop, status.ready && !status.checking ? 200ms : 50ms));
+    lock.unlock();
+    // The end of a pipe is the first sign of a crash.
+    const auto due = Clock::now() + (status.ready && !status.checking ? 200ms : 50ms);
+    while (rest(stop, 25ms) && Clock::now() < due && port_.ended_pipes(member) == ended_pipes) {
+    }
+  }
 }
 
 std::optional<Receipt> Peers::swap_receipt(int member, const Receipt& next) const {
@@ -81,6 +88,15 @@ std::array<DiskView, kCoordinatorCount> Peers::disks() const {
     if (peer.reachable) disks.at(member) = {peer.running, peer.disk_lost, peer.restored_ms, peer.standing};
   }
   return disks;
+}
+
+bool Peers::is_stranded(int member) const {
+  const Tether tether = status(member).tethers.notes.tether;
+  const auto is_kept_out = [&](int peer) {
+    return peer != member && tether.cuts_off(peer) && status(peer).reachable;
+  };
+  return std::ranges::any_of(std::array{0, 1, 2}, is_kept_out) &&
+         (tether.partner == kNoMember || !status(tether.partner).running);
 }
 
 std::string Peers::problem() const {
@@ -175,22 +191,26 @@ std::string Peers::advice() const {
   const int reachable = status(0).reachable + status(1).reachable + status(2).reachable;
   if (reachable == kCoordinatorCount) return "";
   if (reachable == 1) return "; bring the others back";
+  return advice_to_rejoin();
+}
 
+std::string Peers::advice_to_rejoin() const {
   const std::array<DiskView, kCoordinatorCount> all = disks();
   bool rejoining_helps = true;
+  bool overrules_workers = false;
   std::vector<std::string> commands;
   for (int member = 0; member < kCoordinatorCount; ++member) {
-    if (!status(member).reachable || all.at(member).running) continue;
+    if (!status(member).reachable || (all.at(member).running && !is_stranded(member))) continue;
+    overrules_workers |= is_stranded(member);
     rejoining_helps =
         rejoining_helps && rejoin_bar(member, all) == RejoinBar::kNone && !all.at(member).standing.behind;
     commands.push_back(command("rejoin", member));
   }
   if (!rejoining_helps || commands.empty()) return "; bring back or replace each one that is unreachable";
   return fmt::format(
-      "; a coordinator cannot prove that its disk is current, so bring back the unreachable, or, if no "
-      "backup "
-      "was put in its place, run {}",
-      fmt::join(commands, " and "));
+      "; a coordinator cannot prove that its disk is current, and no workers have yet settled that, so bring "
+      "back the unreachable, or, if no backup was put in its place{}, run {}",
+      overrules_workers ? " and no worker is merely paused or cut off" : "", fmt::join(commands, " and "));
 }
 
 }  // namespace ringcheck::coordinator

@@ -11,6 +11,7 @@
 
 #include "coordinator/common/release.h"
 #include "coordinator/gate/rejoin.h"
+#include "coordinator/gate/tether.h"
 #include "coordinator/gate/wal.h"
 #include "coordinator/link/peer_port.h"
 
@@ -33,6 +34,8 @@ struct PeerStatus {
   uint64_t vouched = 0;  // Entries of the job log, by its high-water mark when the gate last read that.
   Standing standing;
   Sighting sighting;  // As Witness::own().
+  Sightings seen{};
+  TetherView tethers{};
   Release release{};
 
   const char* state() const;
@@ -56,6 +59,9 @@ class Peers {
   uint64_t furthest_vouched() const;  // By any that runs.
   std::array<DiskView, kCoordinatorCount> disks() const;
 
+  // Whether its tether keeps it from a peer that is in reach, and its partner cannot help.
+  bool is_stranded(int member) const;
+
   // Takes the receipt that `member` keeps for this coordinator, and leaves `next` if that has the ticket of
   // the last swap. So a delayed call leaves nothing. Nothing, if there is no answer.
   std::optional<Receipt> swap_receipt(int member, const Receipt& next = {}) const;
@@ -71,6 +77,7 @@ class Peers {
   std::string command(const char* name, int member) const;
   int64_t last_restore_ms() const;
   bool is_outlived() const;
+  std::string advice_to_rejoin() const;
   std::string advice_to_restore(int source) const;
 
   const int index_;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
-#include "base/durable_file.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/gate/gate_json.h"
 
@@ -60,11 +59,7 @@ void Witness::note() {
     if (const Sighting told = peers_.status(member).sighting; told.index != 0) now.at(member) = told;
   }
   if (const std::lock_guard lock(mutex_); std::exchange(seen_, now) == now) return;
-  const bool is_new = !std::filesystem::exists(path_);
-  SmallFile(path_, O_WRONLY | O_CREAT).write_checked(nlohmann::json(now).dump());
-  if (!is_new) return;
-  give_to_owner_of_folder(path_);
-  sync_path(path_.parent_path());
+  write_small_file(path_, nlohmann::json(now).dump());
 }
 
 }  // namespace ringcheck::coordinator

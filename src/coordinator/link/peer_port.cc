@@ -1,11 +1,12 @@
 // A message is one frame of JSON. The caller sends {"to", "call", "request", "timeout_ms"} and gets one
-// message back, any number of times. If the call is "etcd", the link instead becomes a pipe to that member's
-// etcd.
+// message back, any number of times. If the call is "etcd", which comes with "from", the link instead becomes
+// a pipe to that member's etcd.
 #include "coordinator/link/peer_port.h"
 
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
+#include <atomic>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -44,16 +45,22 @@ awaitable<std::string> receive_message(net::Link& link) {
   co_return std::string(frame.begin(), frame.end());
 }
 
-awaitable<void> copy_inward(net::Link& link, EtcdSocket& etcd) {
+// Whom a pipe leads to is checked between each read and its write, so nothing that etcd says after a peer
+// was cut off gets there.
+using PipeGuard = std::function<bool()>;
+
+awaitable<void> copy_inward(net::Link& link, EtcdSocket& etcd, PipeGuard is_allowed) {
   for (std::vector<uint8_t> bytes(kPipeBytes);;) {
     const size_t size = co_await link.read_some(bytes);
+    if (!is_allowed()) co_return;
     co_await asio::async_write(etcd, asio::buffer(bytes, size), use_awaitable);
   }
 }
 
-awaitable<void> copy_outward(net::Link& link, EtcdSocket& etcd) {
+awaitable<void> copy_outward(net::Link& link, EtcdSocket& etcd, PipeGuard is_allowed) {
   for (std::vector<uint8_t> bytes(kPipeBytes);;) {
     const size_t size = co_await etcd.async_read_some(asio::buffer(bytes), use_awaitable);
+    if (!is_allowed()) co_return;
     link.write({bytes.data(), size});
     co_await link.flush();
   }
@@ -62,19 +69,21 @@ awaitable<void> copy_outward(net::Link& link, EtcdSocket& etcd) {
 // Copies both ways until either end fails, and then closes both. On a Unix socket etcd has no time-outs, and
 // it never writes to a stream that it reads. So only probes can find that the other end of a silent pipe is
 // gone.
-void join_pipe(const PeerLink& link, EtcdSocket socket) {
+void join_pipe(const PeerLink& link, EtcdSocket socket, const PipeGuard& is_allowed,
+               const std::function<void()>& ended) {
   link->expire_never();
   link->socket().set_option(asio::socket_base::keep_alive(true));
   for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL})
     setsockopt(link->socket().native_handle(), IPPROTO_TCP, option, &kProbeIntervalS, sizeof kProbeIntervalS);
   const auto etcd = std::make_shared<EtcdSocket>(std::move(socket));
-  const auto close_both = [link, etcd](const std::exception_ptr&) {
+  const auto close_both = [link, etcd, ended](const std::exception_ptr&) {
+    ended();
     link->close("the pipe has ended");
     boost::system::error_code error;
     error = etcd->close(error);
   };
-  asio::co_spawn(etcd->get_executor(), copy_inward(*link, *etcd), close_both);
-  asio::co_spawn(etcd->get_executor(), copy_outward(*link, *etcd), close_both);
+  asio::co_spawn(etcd->get_executor(), copy_inward(*link, *etcd, is_allowed), close_both);
+  asio::co_spawn(etcd->get_executor(), copy_outward(*link, *etcd, is_allowed), close_both);
 }
 
 // Finds a peer's address. A name server that hangs must not hold up the links to the other peer, so each peer
@@ -186,6 +195,10 @@ class PeerPort::Impl {
     pools_.try_emplace(name, threads);
   }
 
+  static constexpr int kAnyPeer = kCoordinatorCount;
+  std::atomic<int> partner = kAnyPeer;
+  std::array<std::atomic<uint64_t>, kCoordinatorCount> ended_pipes{};
+
  private:
   struct SpareLink {
     PeerLink link;
@@ -225,11 +238,18 @@ class PeerPort::Impl {
     }
   }
 
+  PipeGuard guard_of(int member) const {
+    return [this, member] {
+      const int allowed = partner;
+      return allowed == kAnyPeer || allowed == member;
+    };
+  }
+
   awaitable<void> carry(EtcdSocket etcd, int member) {
     const PeerLink link = co_await open(member, kGreetingTimeout);
-    const std::string message = text_of_message({{"to", member}, {"call", "etcd"}});
+    const std::string message = text_of_message({{"to", member}, {"call", "etcd"}, {"from", index_}});
     co_await send_message(*link, message);
-    join_pipe(link, std::move(etcd));
+    join_pipe(link, std::move(etcd), guard_of(member), [this, member] { ++ended_pipes.at(member); });
   }
 
   // Calls that were given up would keep a backlog from ever ending.
@@ -243,9 +263,11 @@ class PeerPort::Impl {
     const auto link = std::make_shared<net::Link>(std::move(socket), tls_);
     link->expire_after(kGreetingTimeout);
     co_await link->accept(lobby_);
+    int from = kAnyPeer;  // 0.4.0 does not say.
     for (;;) {
       json message = json::parse(co_await receive_message(*link));
       if (message.at("to") != index_) co_return;
+      from = message.value("from", from);
       if (message.at("call") == "etcd") break;
       link->expire_never();
       asio::thread_pool& pool = pools_.at(message.at("call"));
@@ -256,7 +278,7 @@ class PeerPort::Impl {
     }
     EtcdSocket etcd(io_);
     co_await etcd.async_connect(own_etcd_, use_awaitable);
-    join_pipe(link, std::move(etcd));
+    join_pipe(link, std::move(etcd), guard_of(from), [] {});
   }
 
   const int index_;
@@ -281,6 +303,8 @@ void PeerPort::handle(const std::string& name, size_t threads, Handler handler) 
   impl_->handle(name, threads, std::move(handler));
 }
 CoordinatorAddress PeerPort::address(int member) const { return impl_->address(member); }
+void PeerPort::confine_etcd(std::optional<int> partner) { impl_->partner = partner.value_or(Impl::kAnyPeer); }
+uint64_t PeerPort::ended_pipes(int member) const { return impl_->ended_pipes.at(member); }
 void PeerPort::start() { impl_->start(); }
 void PeerPort::stop() { impl_->stop(); }
 

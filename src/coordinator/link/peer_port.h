@@ -37,6 +37,10 @@ class PeerPort {
   // The cluster file is read again every few seconds, so a peer can move without a restart of the others.
   CoordinatorAddress address(int member) const;
 
+  // From its return on, etcd has pipes only to that member, if it is one. With no value, to both peers again.
+  void confine_etcd(std::optional<int> partner);
+  uint64_t ended_pipes(int member) const;
+
   // Nothing, if the call fails or is late. It may still take effect. A coordinator may call itself.
   std::optional<nlohmann::json> call(int member, const std::string& name, const nlohmann::json& request,
                                      Duration timeout);

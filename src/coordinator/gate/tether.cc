@@ -1,0 +1,110 @@
+#include "coordinator/gate/tether.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+constexpr size_t kPanelSeats = 5;
+
+// Those of the panel that have run ever since, and know of no end.
+size_t count_vouchers(const TetherScene& scene, int owner, const Tether& tether) {
+  return std::ranges::count_if(tether.panel, [&](const auto& seat) {
+    return std::ranges::any_of(scene.workers, [&](const fleet::Testimony& worker) {
+      return std::pair(worker.folder, worker.process) == seat && worker.ended.at(owner) < tether.number;
+    });
+  });
+}
+
+bool still_holds(const TetherScene& scene, int owner, const Tether& tether) {
+  const auto knows_end = [&](const TetherView& one) { return one.notes.ended.at(owner) >= tether.number; };
+  return std::ranges::none_of(scene.members, knows_end) &&
+         2 * count_vouchers(scene, owner, tether) > tether.panel.size();
+}
+
+// Whether no start can rest on that tether of this member's any more.
+bool end_is_known(const TetherScene& scene, int64_t number, int partner, const Panel& panel) {
+  const size_t told = std::ranges::count_if(panel, [&](const auto& seat) {
+    return std::ranges::any_of(scene.workers, [&](const fleet::Testimony& worker) {
+      return worker.folder == seat.first && worker.ended.at(scene.self) >= number;
+    });
+  });
+  const auto would_refuse = [&](int member) {
+    return (partner != kNoMember && member != partner) ||
+           scene.members.at(member).notes.ended.at(scene.self) >= number;
+  };
+  return 2 * told >= panel.size() || std::ranges::all_of(std::array{0, 1, 2}, would_refuse);
+}
+
+bool should_end(const TetherScene& scene, const Tether& tether) {
+  for (int peer = 0; peer < kCoordinatorCount; ++peer) {
+    if (peer != scene.self && scene.members.at(peer).reachable && tether.cuts_off(peer)) return true;
+  }
+  // Alone, it must get free while enough of the panel is left.
+  return count_vouchers(scene, scene.self, tether) < tether.panel.size() &&
+         (scene.workers.empty() || scene.only_peer() == kNoMember);
+}
+
+}  // namespace
+
+int TetherScene::only_peer() const {
+  const int next = (self + 1) % kCoordinatorCount;
+  const int last = (self + 2) % kCoordinatorCount;
+  if (members.at(next).reachable == members.at(last).reachable) return kNoMember;
+  return members.at(next).reachable ? next : last;
+}
+
+// The least hashes are a random sample, so one rack seldom has most of it.
+Tether new_tether(const TetherScene& scene, int partner) {
+  const TetherNotes& own = scene.members.at(scene.self).notes;
+  const int64_t number = std::max({scene.now_ms, own.ended.at(scene.self) + 1, own.tether.number + 1});
+  Panel panel;
+  for (const fleet::Testimony& worker : scene.workers) {
+    if (worker.ended.at(scene.self) < number) panel.emplace_back(worker.folder, worker.process);
+  }
+  std::ranges::sort(panel);
+  panel.resize(std::min(panel.size(), kPanelSeats));
+  return panel.empty() ? Tether() : Tether{number, partner, panel};
+}
+
+TetherNotes next_notes(const TetherScene& scene) {
+  TetherNotes notes = scene.members.at(scene.self).notes;
+  for (const TetherView& member : scene.members) fleet::learn(notes.ended, member.notes.ended);
+  Tether& tether = notes.tether;
+  int64_t& ended = notes.ended.at(scene.self);
+  if (!scene.members.at(scene.self).running || tether.unproven) return notes;
+
+  if (tether.number == 0) {
+    const int peer = scene.only_peer();
+    if (peer != kNoMember && scene.members.at(peer).running && scene.members.at(peer).takes_part)
+      tether = new_tether(scene, peer);
+  } else if (ended < tether.number && should_end(scene, tether)) {
+    ended = std::max(tether.number, scene.now_ms);  // With any later ones that this disk has forgotten.
+  } else if (!tether.earlier.empty()) {
+    if (end_is_known(scene, tether.number - 1, tether.partner, tether.earlier)) tether.earlier.clear();
+  } else if (ended >= tether.number) {
+    if (end_is_known(scene, tether.number, tether.partner, tether.panel)) tether = {};
+  } else if (Tether fresh = new_tether(scene, tether.partner);
+             fresh.panel.size() > count_vouchers(scene, scene.self, tether) ||
+             (!fresh.panel.empty() && fresh.panel.size() < tether.panel.size())) {
+    fresh.earlier = tether.panel;
+    tether = fresh;
+    ended = tether.number - 1;
+  }
+  return notes;
+}
+
+std::optional<Tether> vouched_tether(const TetherScene& scene) {
+  const int peer = scene.only_peer();
+  if (peer == kNoMember || !scene.members.at(peer).takes_part) return std::nullopt;
+  Tether tether = scene.members.at(scene.self).notes.tether;
+  if (tether.number == 0) {
+    const int absent = 0 + 1 + 2 - scene.self - peer;
+    if (still_holds(scene, absent, scene.members.at(peer).covered.at(absent)))
+      tether = new_tether(scene, peer);
+  }
+  if (!still_holds(scene, scene.self, tether) || (tether.partner != peer && tether.partner != kNoMember))
+    return std::nullopt;
+  tether.unproven = tether.partner == peer;
+  return tether;
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,159 @@
+"""Two coordinators that run serve with no operator, since workers vouch for them, and lose nothing by it."""
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
+from test_bookmarks import start_worker
+from test_gate import assert_everyone_has, obey, refusal, save_job
+from test_operator import back_up, folder, notes_in, put_in, start
+
+PORT = 24450
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1)
+
+
+def tether(cluster, index):
+    file = folder(cluster, index) / "etcd" / "tether"
+    return notes_in(file)["tether"] if file.exists() and file.stat().st_size > 0 else {"number": 0}
+
+
+def go_on_with(cluster, *pair):
+    """Gives a job that only they hold."""
+    def is_tied(index, partner):
+        return tether(cluster, index).get("partner") == partner and not tether(cluster, index)["unproven"]
+    eventually(lambda: is_tied(*pair) and is_tied(*reversed(pair)))
+    return save_job(cluster, *pair)
+
+
+def stop_at_once(cluster, *indices):
+    for index in indices:
+        cluster.signal(f"coordinator-{index}", signal.SIGTERM)
+    eventually(lambda: not any(is_alive(cluster.nodes()[f"coordinator-{index}"]["pid"]) for index in indices))
+
+
+def assert_they_serve(cluster, job, *pair):
+    later = save_job(cluster, *pair)
+    assert [cluster.call(index, f"/jobs/{job['job']}")["key"] for index in pair] == [job["key"]] * 2
+    return later
+
+
+def assert_stays_out(cluster, index):
+    time.sleep(5)  # Workers would have started it after 3 s.
+    assert cluster.etcd_pids(index) == []
+
+
+def test_two_restart_in_every_way_while_the_third_is_away(cluster):
+    cluster.kill(0)
+    for stopped, killed in ((), (1,)), ((1, 2), ()), ((1,), (2,)), ((), (1, 2)):
+        job = go_on_with(cluster, 1, 2)
+        stop_at_once(cluster, *stopped)
+        cluster.kill(*killed)
+        start(cluster, *stopped, *killed)
+        job = assert_they_serve(cluster, job, 1, 2)
+    put_in(cluster, 0)
+    start(cluster, 0)
+    assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("stopped", [(0, 1), COORDINATORS])
+def test_of_those_that_were_stopped_at_once_one_may_stay_away(cluster, stopped):
+    job = save_job(cluster, *COORDINATORS)
+    time.sleep(1)  # The worker dials each coordinator twice a second.
+    stop_at_once(cluster, *stopped)
+    start(cluster, *stopped[1:])
+    assert_they_serve(cluster, job, 1, 2)
+
+
+def test_the_one_that_crashed_first_may_be_the_one_that_returns(cluster):
+    cluster.kill(1)
+    job = go_on_with(cluster, 0, 2)
+    time.sleep(3)  # The write by which 2 catches up with 0 may have gone to a dead leader.
+    cluster.kill(0)
+    start(cluster, 1)
+    assert_they_serve(cluster, job, 1, 2)
+
+
+@pytest.mark.parametrize("worker", ["runs", "restarts", "is gone"])
+def test_the_third_returns_as_another_goes(cluster, worker):
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    job = go_on_with(cluster, 1, 2)
+    cluster.kill(2, *["worker-0"] * (worker != "runs"))
+    cluster.signal("coordinator-0", signal.SIGCONT)
+    if worker == "restarts":
+        cluster.children.append(start_worker(cluster))
+    elif worker == "is gone":
+        obey(cluster, refusal(cluster, 1, "no worker is merely paused or cut off"))
+    assert_they_serve(cluster, job, 0, 1)
+
+
+def test_three_need_no_operator_though_the_partner_and_the_panel_are_lost(cluster):
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    job = go_on_with(cluster, 1, 2)
+    cluster.kill(2, "worker-0")
+    put_in(cluster, 2)
+    start(cluster, 2)
+    cluster.signal("coordinator-0", signal.SIGCONT)
+    assert_everyone_has(cluster, job)
+
+
+def test_an_image_that_only_the_worker_can_expose_stays_out(cluster, tmp_path):
+    """Its partner sleeps through all that happens after the image."""
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    go_on_with(cluster, 1, 2)
+    cluster.signal("coordinator-2", signal.SIGSTOP)
+    eventually(lambda: not cluster.call(1, "/cluster")["ready"])
+    data = folder(cluster, 1) / "etcd"
+    shutil.copytree(data, tmp_path / "image", ignore=shutil.ignore_patterns("*.tmp", "tally"))
+    cluster.signal("coordinator-0", signal.SIGCONT)
+    job = go_on_with(cluster, 0, 1)
+    cluster.kill(0, 1)
+    shutil.rmtree(data / "tally")  # With that gone, and the same files, nothing shows a copy.
+    shutil.copytree(tmp_path / "image", data, dirs_exist_ok=True)
+    start(cluster, 1)
+    cluster.signal("coordinator-2", signal.SIGCONT)
+    refusal(cluster, 1, "ringcheck rejoin")
+    assert_stays_out(cluster, 1)
+    start(cluster, 0)
+    assert_everyone_has(cluster, job)
+
+
+def test_a_copy_stays_out(cluster, tmp_path):
+    cluster.kill(0)
+    go_on_with(cluster, 1, 2)
+    cluster.kill(1)
+    back_up(cluster, 1, tmp_path / "copy")
+    put_in(cluster, 1, tmp_path / "copy")
+    start(cluster, 1)
+    assert_stays_out(cluster, 1)
+
+
+def test_a_worker_that_was_out_of_everyones_reach_deposes_nobody(cluster, tmp_path):
+    """When the cut heals, its link to the scheduler is the last to come back."""
+    leader = cluster.await_ready()
+    token = cluster.call(leader, "/cluster")["token"]
+    cluster.kill("worker-0")
+    listing = json.loads(cluster.file.read_text())
+    file = cluster.dir / "cut.json"
+
+    def let_it_reach(*indices):
+        for index, address in enumerate(listing["coordinators"]):
+            address["worker_port"] = cluster.address(index)["worker_port"] if index in indices else PORT + 19
+        file.with_suffix(".draft").write_text(json.dumps(listing))
+        file.with_suffix(".draft").replace(file)
+
+    let_it_reach()
+    cluster.children.append(subprocess.Popen([RINGCHECK, "worker", "--cluster", file, "--dir", tmp_path / "w",
+                                              "--port", "0", "--memory", "256M"]))
+    time.sleep(8)
+    let_it_reach(*set(COORDINATORS) - {leader})
+    time.sleep(4)
+    let_it_reach(*COORDINATORS)
+    eventually(lambda: cluster.call(leader, "/cluster")["workers"] == 1)
+    assert cluster.call(leader, "/cluster")["token"] == token
