@@ -74,7 +74,9 @@ std::string waiting_progress(const Jobs& jobs) {
           : "";
   if (running == 0) return "queued" + early;
   const json purpose = jobs[0].value("purpose", json());
-  return fmt::format("{}, depth {}, on {}{}{}", states_text(jobs[0]), jobs[0].at("depth").dump(),
+  const json& depth = jobs[0].at("depth");
+  return fmt::format("{}{}, on {}{}{}", states_text(jobs[0]),
+                     depth.is_null() ? "" : fmt::format(", depth {}", depth.dump()),
                      counted(jobs[0].at("workers"), "worker"), early,
                      purpose.is_null() ? "" : ". " + printable(purpose.get<std::string>()));
 }

@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "base/memory_limit.h"
-#include "search/member.h"
+#include "stretch/make_member.h"
 
 namespace ringcheck {
 namespace {
@@ -73,17 +73,19 @@ class ThreadMember : MemberNetwork, MemberClock {
  public:
   ThreadMember(const std::shared_ptr<const Model>& model, const MemberConfig& config,
                std::deque<Mailbox>& mailboxes, Scratch* scratch)
-      : self_(config.self), mailboxes_(mailboxes), member_(model, config, {this, nullptr, this, scratch}) {}
+      : self_(config.self),
+        mailboxes_(mailboxes),
+        member_(make_member(model, config, {this, nullptr, this, scratch})) {}
 
-  Member& member() { return member_; }
+  SearchMember& member() { return *member_; }
 
   void step(const std::stop_token& stop) {
     Mailbox& mailbox = mailboxes_[self_ - 1];
     mailbox.take(letters_);
     for (const auto& [from, message] : letters_) {
-      member_.receive(from, message);
+      member_->receive(from, message);
     }
-    if (!member_.work() && !member_.outcome()) {
+    if (!member_->work() && !member_->outcome()) {
       mailbox.wait(stop);
     }
   }
@@ -97,7 +99,7 @@ class ThreadMember : MemberNetwork, MemberClock {
   MemberId self_;
   std::deque<Mailbox>& mailboxes_;
   Mailbox::Letters letters_;
-  Member member_;
+  std::unique_ptr<SearchMember> member_;
 };
 
 uint32_t usable_threads(const ThreadOptions& options) {
@@ -122,7 +124,7 @@ class ThreadGroup {
   }
 
   SearchOutcome run() {
-    Member& leader = leader_.member();
+    SearchMember& leader = leader_.member();
     assign(options_.spread_after_states == 0 ? threads_ : 1);
     for (auto next_progress = Steady::now() + kProgressGap;;) {
       if (options_.cancel != nullptr && options_.cancel->load()) {

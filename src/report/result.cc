@@ -99,6 +99,7 @@ void add_counts(json& result, const JobVerdict& verdict) {
   if (verdict.engine == Engine::kFast) result["fingerprint_bits"] = outcome.fingerprint_bits;
   if (!verdict.is_tallied) return;
   result.update({{"levels", levels_json(outcome.level_widths)}, {"transitions", outcome.transitions}});
+  if (outcome.unordered) result.update({{"depth", nullptr}, {"levels", json::array()}});
   if (verdict.engine != Engine::kSimulate) result["digest"] = fmt::format("{:016x}", outcome.digest);
 }
 

@@ -52,7 +52,8 @@ std::string cost_sentence(const json& job) {
                        counted(runs.at("started"), "random run"), with_commas(runs.at("done")),
                        with_commas(runs.at("aborted")), counted(job.at("transitions"), "step"), time);
   }
-  std::string text = fmt::format("{} to depth {}", states_text(job), number_at(job, "depth"));
+  std::string text = states_text(job);
+  if (!field(job, "depth").is_null()) text += fmt::format(" to depth {}", number_at(job, "depth"));
   if (job.at("state") != "finished")
     return fmt::format("{} so far, on {}.", text, counted(number_at(job, "workers"), "worker"));
   if (number_at(job, "transitions") > 0) text += ", " + counted(job.at("transitions"), "transition");

@@ -51,16 +51,20 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.closed_levels = before.closed_levels;
     job.progress.states = before.states;
   }
-  if (std::bit_width(status.group_memory_bytes) > std::bit_width(note.peak_bytes) && note.large)
+  // Fewer members would only have fewer stretches open.
+  const uint64_t needed_bytes = status.group_memory_bytes / (status.by_stretches ? job.members.size() : 1);
+  if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
-  note.peak_bytes = std::max(note.peak_bytes, status.group_memory_bytes);
+  note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
   // Until it has caught up with the search before, that one is the better guide.
-  if (status.level_work_s == 0 || status.states < job.earlier_states) {
+  const bool is_blind = status.by_stretches ? status.width == 0
+                                            : status.level_work_s == 0 || status.states < job.earlier_states;
+  if (is_blind) {
     job.progress.level_work_s = std::max(status.level_work_s, before.level_work_s);
     job.progress.ahead_s = before.ahead_s;
     job.progress.useful_members = std::max(status.useful_members, before.useful_members);
   }
-  sample_level(job, status);
+  if (!status.by_stretches) sample_level(job, status);
   if (job.progress_term != job.term || job.changed()) return;
   for (const MemberId id : status.released) {
     if (const MemberEntry* member = job.member(id); member != nullptr && member->leaving) {

@@ -258,7 +258,8 @@ class Resizer {
       take(job, std::min(short_of(job, share.target), spare()), may_be_swift);
     const uint32_t step = std::min(short_of(job, share.target), spare_and_swift());
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
-    if (is_forming(job) || recruiting || (job.is_steady() && growth_pays(state_, share, step))) {
+    const bool deals = job.progress.by_stretches && job.progress.phase == MemberPhase::kSearching;
+    if (is_forming(job) || recruiting || deals || (job.is_steady() && growth_pays(state_, share, step))) {
       take_swift(job, step);
     }
     if (2 * short_of(job, share.target) > job.size() + 1) wished_ += short_of(job, share.target);
@@ -284,6 +285,7 @@ class Resizer {
   void replace_slow(const Allotment& share) {
     JobEntry& job = *share.job;
     if (!job.is_in(MemberPhase::kSearching) || job.progress.term != job.term) return;
+    if (job.progress.by_stretches) return;                       // It is dealt less, and nobody waits for it.
     if (job.progress.slow.size() > 2 + job.size() / 16) return;  // So many are noise.
     for (const MemberId id : job.progress.slow) {
       if (job.member(id) == nullptr || !job.member(id)->stays() || !job.member(id)->worker->guests.empty())
@@ -302,7 +304,8 @@ class Resizer {
     }
   }
 
-  // Recruits join together. Those that take thrice as long as the first are not waited for.
+  // Recruits join a search by levels together, and those that take thrice as long as the first are not waited
+  // for. They join one by stretches as they get ready.
   void enlist(JobEntry& job) {
     const auto is_ready = [](const WorkerEntry* worker) { return worker->recruit.ready_ms > 0; };
     const auto is_late = [&](const WorkerEntry* worker) {
@@ -310,12 +313,18 @@ class Resizer {
                                      kBeatMs / 4 + 3 * (worker->recruit.ready_ms - job.recruited_ms);
     };
     const bool all = is_forming(job) || std::ranges::all_of(job.recruits, is_ready);
-    if (!all && std::ranges::none_of(job.recruits, is_late)) return;
+    const bool trickles = job.progress.by_stretches && !is_forming(job);
+    if (trickles ? state_.now_ms - job.assigned_ms < state_.move_ms(job, job.size())
+                 : !all && std::ranges::none_of(job.recruits, is_late))
+      return;
     for (WorkerEntry* worker : std::vector(job.recruits)) {
-      if ((all || is_ready(worker)) && state_.ready(*worker) && state_.suits(job, *worker))
+      const bool is_fit = state_.ready(*worker) && state_.suits(job, *worker);
+      if (is_fit && (all || is_ready(worker))) {
         state_.settle(job, *worker);
+      } else if (!is_fit || !trickles) {
+        state_.dismiss_recruit(*worker);
+      }
     }
-    state_.dismiss_recruits(job);
   }
 
   // Guests and members on draining workers leave once the rest can do without them.

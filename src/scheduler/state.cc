@@ -138,6 +138,7 @@ int64_t State::elapsed_ms(const JobEntry& job) const {
 }
 
 int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
+  if (job.progress.by_stretches) return options.regroup_ms + size;
   const uint64_t few = std::max(std::min(size, job.size()), 1U);
   const uint64_t many = std::max({size, job.size(), 1U});
   // Waypoints move too, and are most of what a deep job has.
@@ -147,7 +148,8 @@ int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
 }
 
 bool State::may_shrink(const JobEntry& job) const {
-  return now_ms - job.assigned_ms >= kSearchPerShrink * move_ms(job, job.size());
+  const int64_t moves = job.progress.by_stretches ? 1 : kSearchPerShrink;
+  return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }
 
 double State::losses_per_worker_s() const {

@@ -367,7 +367,8 @@ struct State {
   bool has_heard_of(const JobEntry& job) const {
     return job.phase != Phase::kGathering || now_ms - started_ms >= kBeatMs;
   }
-  // How long the search would stop while its group changed to this size.
+  // How long the search would stop while its group changed to this size. One by stretches does not stop,
+  // and for it this is the least gap between changes, since each goes to every member.
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
   bool may_shrink(const JobEntry& job) const;

@@ -14,7 +14,7 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
           {"purpose", status.purpose},
           {"outlook", status.outlook},
           {"states", status.states},
-          {"depth", status.depth},
+          {"depth", status.depth ? nlohmann::json(*status.depth) : nullptr},
           {"states_per_s", status.states_per_s},
           {"seconds", status.seconds},
           {"workers", status.workers},

@@ -25,7 +25,7 @@ struct JobStatus {
   std::string outlook;   // How long it may take, likewise.
   uint64_t states = 0;
   std::optional<StateRange> expected_states;
-  uint32_t depth = 0;
+  std::optional<uint32_t> depth;  // A search by stretches has none.
   uint64_t states_per_s = 0;
   double seconds = 0;  // Spent running.
   uint32_t workers = 0;

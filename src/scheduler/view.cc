@@ -16,6 +16,10 @@ uint64_t rate_of(const JobEntry& job) {
   return !job.members.empty() && rate > 0 && rate < 1e18 ? static_cast<uint64_t>(rate) : 0;
 }
 
+std::optional<uint32_t> depth_of(const MemberStatus& progress) {
+  return progress.by_stretches ? std::nullopt : std::optional(std::max(progress.closed_levels, 1U) - 1);
+}
+
 // What keeps the job from closing new levels, if anything.
 std::string delay_of(const State& state, const JobEntry& job) {
   const MemberStatus& progress = job.progress;
@@ -27,7 +31,8 @@ std::string delay_of(const State& state, const JobEntry& job) {
   }
   const bool has_logs = !job.holders.empty() && job.note.best_levels > 0 && !job.found;
   if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs))
-    return fmt::format("{}; it is set aside at depth {}", job.waiting, levels - 1);
+    return fmt::format("{}; it is set aside at {} {}", job.waiting,
+                       progress.by_stretches ? "message" : "depth", levels - 1);
   if (job.members.empty()) return job.waiting;
   if (job.unsent != nullptr && state.now_ms - job.assigned_ms > kBeatMs)
     return "the store to save its workers' names";
@@ -36,7 +41,8 @@ std::string delay_of(const State& state, const JobEntry& job) {
   }
   if (progress.phase == MemberPhase::kNeedsRoom) return "more workers, as it is out of room";
   if (progress.phase != MemberPhase::kSearching || progress.level + 2 >= levels) return "";
-  return fmt::format("levels {} to {} to be searched again", progress.level, levels - 1);
+  return fmt::format("{} {} to {} to be searched again", progress.by_stretches ? "messages" : "levels",
+                     progress.level, levels - 1);
 }
 
 std::string purpose_of(const JobEntry& job) {
@@ -116,7 +122,7 @@ JobStatus view_job(const State& state, const JobEntry& job) {
                    .search = job.note.identity,
                    .states = job.progress.states,
                    .expected_states = job.progress.expected_states,
-                   .depth = std::max(job.progress.closed_levels, 1U) - 1,
+                   .depth = depth_of(job.progress),
                    .states_per_s = rate_of(job),
                    .seconds = in_seconds(state.elapsed_ms(job)),
                    .workers = static_cast<uint32_t>(job.members.size()),

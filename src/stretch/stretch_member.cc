@@ -120,6 +120,7 @@ MemberStatus StretchMember::status() const {
   MemberStatus status;
   status.phase = links_ ? MemberPhase::kSearching : MemberPhase::kForming;
   status.term = links_ ? assignment_.term : 0;
+  status.by_stretches = true;
   status.memory_bytes = owner_ ? owner_->memory_bytes() : 0;
   status.large = effort_.is_large || effort_.searching_us >= setup_.config.tuning.large_us;
   if (last_trouble_) {

@@ -1,4 +1,4 @@
-// One job on one worker: it compiles the variant, hosts the Member, and turns its outcome into a result. The
+// One job on one worker: it compiles the variant, hosts the member, and turns its outcome into a result. The
 // slow parts are offloaded, and stopped when the task ends. Not thread-safe.
 #pragma once
 
@@ -8,7 +8,7 @@
 #include <unordered_map>
 
 #include "hunt/hunt.h"
-#include "search/member.h"
+#include "search/search_member.h"
 #include "worker/worker.h"
 
 namespace ringcheck::fleet {
@@ -25,7 +25,7 @@ class Task final : public MemberNetwork {
   void assign(const Assign& assign);
   void receive(const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);
-  // As Member::work.
+  // As SearchMember::work.
   bool work();
 
   // Looks at the member's status, and acts on it. report() tells what was last seen.
@@ -96,7 +96,7 @@ class Task final : public MemberNetwork {
 
   Compiled compiled_;
   std::unique_ptr<MemberDisk> disk_;
-  std::unique_ptr<Member> member_;
+  std::unique_ptr<SearchMember> member_;
   MemberStatus status_;
   std::optional<SearchOutcome> outcome_;  // The search's, while it waits for the hunt.
   std::optional<Hunt> hunt_;

@@ -19,7 +19,7 @@ function figures(job, progress) {
   return html("div", { class: "figures" },
     figure("States", commas(job.states)),
     job.expected_states ? figure("Likely in all", rangeText(job.expected_states)) : null,
-    figure("Depth", commas(job.depth)),
+    job.depth === null ? null : figure("Depth", commas(job.depth)),
     figure(running ? "Rate" : "Mean rate", `${compact(progress.states_per_second)} states/s`),
     figure("Time", duration(job.seconds)), figure("Workers", running ? workers : commas(job.workers)),
     figure("Recoveries", commas(job.recoveries)));

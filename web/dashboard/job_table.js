@@ -9,8 +9,8 @@ function note(job) {
   if (job.waiting) return `waits for ${job.waiting}`;
   if (job.state === "queued") return "";
   if (job.state === "running") {
-    return `depth ${job.depth}, ${compact(job.states_per_second)} states/s on ` +
-      counted(job.workers, "worker") +
+    return (job.depth === null ? "" : `depth ${job.depth}, `) +
+      `${compact(job.states_per_second)} states/s on ` + counted(job.workers, "worker") +
       (job.expected_states ? `; likely ${rangeText(job.expected_states)} states in all` : "") +
       (job.purpose ? `. ${job.purpose}` : "");
   }

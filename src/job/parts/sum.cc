@@ -66,6 +66,7 @@ void add_counts(SearchOutcome& whole, const SearchOutcome& part) {
   std::ranges::transform(part.level_widths, whole.level_widths, whole.level_widths.begin(), std::plus{});
   whole.states += part.states;
   whole.depth = std::max(whole.depth, part.depth);
+  whole.unordered |= part.unordered;
   whole.digest += part.digest;
   whole.transitions += part.transitions;
   whole.collision_probability = collision_probability(whole.states);
