@@ -132,4 +132,7 @@ Gaps of_outrun_values(const Plan& plan) {
              : Gaps();
 }
 
+// A form's counters wrap round.
+Gaps of_sure_steps(const Plan& plan) { return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}}; }
+
 }  // namespace ringcheck::gaps

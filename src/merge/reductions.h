@@ -21,6 +21,7 @@ enum class Reduction : uint8_t {
   kFollowingSteps,
   kDeferredPolls,
   kOutrunValues,
+  kSureSteps,
 };
 
 constexpr uint32_t bit_of(Reduction reduction) { return 1U << static_cast<uint32_t>(reduction); }
@@ -90,6 +91,7 @@ Gaps of_dead_values(const Plan& plan);
 Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
 Gaps of_deferred_polls(const Plan& plan);  // By thread.
 Gaps of_outrun_values(const Plan& plan);
+Gaps of_sure_steps(const Plan& plan);
 bool has_contested_queue(const Program& program);
 
 }  // namespace gaps
@@ -105,6 +107,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
     case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
+    case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
   }
   return {};
 }

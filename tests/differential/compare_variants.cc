@@ -12,6 +12,7 @@
 // --calls, for polls, receives and posts behind buffered stores;
 // --dates, for dependent loads and locks under `arm`;
 // --failures, for the completions and the words of failed requests;
+// --idlers, for hangs in which threads go on moving;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
 // which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
@@ -34,6 +35,7 @@
 #include "random/failures.h"
 #include "random/generator.h"
 #include "random/handshakes.h"
+#include "random/idlers.h"
 #include "random/mutants.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
@@ -154,6 +156,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--failures"    ? ringcheck::random_failure
+                          : arguments.back() == "--idlers"      ? ringcheck::random_idlers
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

@@ -267,22 +267,36 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
   comparison.reached = pulled_rules_reached(*model);
 }
 
+// Sure steps leave out only rests, so a bound that held up the way to one is all that they may fail to name.
+void expect_all_points(const Program& program, std::span<const uint8_t> levels,
+                       std::span<const uint8_t> proof) {
+  std::set<uint32_t> spared = {Points::kHangMayShowLate};
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    spared.insert(program.points.full(pair, Points::kPlacementQueue));
+  }
+  for (uint32_t point = 0; point < levels.size(); ++point) {
+    expect(spared.contains(point) || levels[point] == proof[point], "sure steps differ on point {}", point);
+  }
+}
+
 // A proof may raise a false alarm only where it over-approximates, and gives the coverage of levels.
-void compare_proof(const Program& program, Reductions reductions) {
+void compare_proof(const Program& program, Reductions reductions, uint64_t max_states) {
   Reductions waiving = reductions;
   waiving.waived |= Preserved::kLeastDepth;
   const Plan plan(program, waiving);
-  bool differs = false;
+  uint32_t own_rows = 0;
   Reductions careful = reductions;
   for (const Reduction reduction : kReductions) {
     if (!plan.reductions.applies(reduction)) continue;
-    differs |= (kReductions[reduction].preserves & Preserved::kLeastDepth) == 0;
+    own_rows |= (kReductions[reduction].preserves & Preserved::kLeastDepth) == 0 ? bit_of(reduction) : 0;
     if (kReductions[reduction].over_approximates) careful = careful.without(reduction);
   }
-  if (!differs) return;
-  if (careful != reductions) compare_proof(program, careful);
+  if (own_rows == 0) return;
+  if (careful != reductions) compare_proof(program, careful, max_states);
   const std::shared_ptr<const Model> usual = compile(program, {reductions});
   const std::shared_ptr<const Model> model = compile(program, {waiving});
+  const bool keeps_steps = own_rows == bit_of(Reduction::kSureSteps);
+  if (keeps_steps) compare_futures(*model, max_states);
   const NativeSearch levels(*usual, usual->expander(), true);
   const NativeSearch proof(*model, model->expander(), true);
   if (levels.is_undecided || proof.is_undecided) return;
@@ -291,6 +305,7 @@ void compare_proof(const Program& program, Reductions reductions) {
   if (proof.kind) return;
   const std::vector<bool> reached(levels.coverage().begin(), levels.coverage().end());
   expect_same_points(program, reached, proof.coverage(), "a proof's");
+  if (keeps_steps) expect_all_points(program, levels.coverage(), proof.coverage());
   if (std::ranges::equal(levels.coverage(), proof.coverage())) return;
   const std::shared_ptr<const Model> roomier =
       compile(with_more_room(program, proof.coverage()), {reductions});
@@ -325,7 +340,7 @@ void compare_without(const Program& program, Reductions reductions, const Refere
   compare_futures(*model, max_states);
   compare_verdicts(program, *semantics, *model, !merged.traces.empty(),
                    merged.traces.empty() ? 0 : merged.traces[0].depth(), usual.coverage);
-  compare_proof(program, reductions);
+  compare_proof(program, reductions, max_states);
 }
 
 void compare_situations(const Program& program, Reductions reductions, const ReferenceOptions& all_kinds) {
@@ -382,7 +397,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
   compare_hasty(program, merged, max_states, comparison);
-  compare_proof(program, kHasty);
+  compare_proof(program, kHasty, max_states);
   compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
 }
 
@@ -397,7 +412,7 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
   const auto reached =
       compare_verdicts(program, *merged_semantics(program, reductions), *model, small.kind.has_value(),
                        small.path.size(), {small.coverage().begin(), small.coverage().end()});
-  compare_proof(program, reductions);
+  compare_proof(program, reductions, max_states);
   return {.judged = true,
           .safe = !small.kind,
           .merged_states = std::reduce(small.levels.begin(), small.levels.end()),

@@ -5,9 +5,11 @@
 
 #include "compiler/compile.h"
 #include "compiler/native_model.h"
+#include "compiler/pull/puller.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/event_loops.h"
+#include "random/idlers.h"
 #include "random/ticket_draws.h"
 
 namespace ringcheck {
@@ -32,6 +34,37 @@ TEST(PulledRules, DeferredPollsAgreeWithSmallSteps) {
 
 TEST(PulledRules, OutrunValuesAgreeWithSmallSteps) {
   expect_agreement(random_ticket_draws, &PulledRules::outrun_values);
+}
+
+TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
+  for (int seed = 1; seed <= 30; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_idlers(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+// A time-out can cut the writes in more than 36 ways.
+TEST(PulledRules, AProofLeavesOutTheRestsThatAThreadGoesOnFrom) {
+  const auto rests = [](const char* sequel, uint8_t waived) {
+    const std::string text = fmt::format(R"(
+        fabric {{ link_failures = 1; }}
+        host a {{ mem y: bool; }} host b {{ mem x[8]: bool; }} qp q: a <-> b {{ depth = 16; unplaced = 8; }}
+        process writer on a {{
+          fn two(i: 0..6) {{ write(q, b.x[i], true); write(q, b.x[i + 1], true); }}
+          two(0); two(2); two(4); two(6); {} await (y); poll(q);
+        }}
+        process reader on b {{ for (i in 0..7) {{ await (x[i]); }} write(q, a.y, true); }})",
+                                         sequel);
+    const compiler::NativeModel model(build_program({{{"a.ring", text}}, {}}), {{.waived = waived}}, {});
+    compiler::Stepper stepper(model.table, model.state_words(), model.program.points.count);
+    stepper.kernel = &model.kernel();
+    compiler::Puller puller(model.pulls, stepper, false);
+    puller.expand(model.initial_state().data());
+    return puller.rests().size();
+  };
+  EXPECT_GT(rests("await (!y);", 0), 36U);
+  EXPECT_EQ(rests("await (!y);", Preserved::kLeastDepth), 0U);
+  EXPECT_EQ(rests("await (failed(q));", Preserved::kLeastDepth), 1U);
+  EXPECT_GT(rests("", Preserved::kLeastDepth), 36U);
 }
 
 // After the `close`, the writer times out for free. The rests meet the failure too, so only a successor shows

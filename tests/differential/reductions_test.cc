@@ -37,7 +37,8 @@ TEST(Reductions, NoneIsOffForAPlainVariant) { EXPECT_THAT(reductions_off(writer(
 
 TEST(Reductions, OneThatIsSwitchedOffIsNamedAndThoseOnItAreNot) {
   for (const Reduction reduction : kReductions) {
-    EXPECT_THAT(reductions_off(writer(""), Reductions().without(reduction)),
+    const uint8_t waived = ~kReductions[reduction].preserves & Preserved::kLeastDepth;
+    EXPECT_THAT(reductions_off(writer(""), Reductions{.waived = waived}.without(reduction)),
                 ElementsAre(FieldsAre(kReductions[reduction].name, testing::_, IsEmpty())));
   }
 }

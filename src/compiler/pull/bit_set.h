@@ -40,6 +40,14 @@ class BitSet {
     return bits != 0;
   }
 
+  bool differ_in(const uint64_t* one, const uint64_t* other) const {
+    uint64_t bits = 0;
+    for (const auto& [index, mask] : words_) {
+      bits |= (one[index] ^ other[index]) & mask;
+    }
+    return bits != 0;
+  }
+
  private:
   std::vector<Word> words_;
 };

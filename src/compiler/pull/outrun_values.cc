@@ -15,6 +15,20 @@ OutrunValues::OutrunValues(const PullTable& table) : table_(table) {
   }
 }
 
+std::vector<bool> OutrunValues::variables_of(uint32_t thread) const {
+  std::vector<bool> variables(table_.program.threads[thread].variables.size());
+  for (const Drawer& drawer : drawers_) {
+    for (const Rest& rest : drawer.rests) {
+      for (const Value& value : rest.values) {
+        if (drawer.ticket.thread == thread && value.old.variable != kNone) {
+          variables[value.old.variable] = true;
+        }
+      }
+    }
+  }
+  return variables;
+}
+
 OutrunValues::Rest OutrunValues::describe(const Ticket& ticket, std::span<const EarlierValue> candidates,
                                           Pc pc) const {
   const Plan& plan = table_.plan;

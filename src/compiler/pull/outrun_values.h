@@ -15,6 +15,7 @@ class OutrunValues {
   explicit OutrunValues(const PullTable& table);
 
   bool can_apply() const { return !drawers_.empty(); }
+  std::vector<bool> variables_of(uint32_t thread) const;  // Those that it might blank.
 
   // Says whether it has changed the state.
   bool blank(uint64_t* state) {

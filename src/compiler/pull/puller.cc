@@ -27,7 +27,39 @@ Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths)
       histories_(table, events_, tape_, *this),
       deferred_polls_(table),
       most_events_(kMostWords / stepper.words),
-      candidates_(stepper.candidates) {}
+      candidates_(stepper.candidates) {
+  if (table.plan.reductions.applies(Reduction::kSureSteps)) {
+    headway_.emplace(table);
+  }
+}
+
+// Beside an avoidable end a hang can have steps that leave it, so only a way out will do.
+inline bool Puller::makes_headway(const Move& move, size_t step, const uint64_t* state) const {
+  const uint64_t* next = tape_.steps.state(step);
+  return tape_.steps.status(step) == kTaken &&
+         (table_.plan.may_hide_hangs ? headway_->delivers(state, next)
+                                     : headway_->is_made(move.thread->id, state, next));
+}
+
+// After the pull for an action, which gave the steps from `first_step` on.
+inline void Puller::note_sureness(const Move& move, size_t first_step, const uint64_t* state) {
+  const uint32_t flags = std::exchange(tape_.flags, tape_.flags & Tape::kNeverQuiet);
+  if (!headway_ || goes_on_ || first_step == tape_.steps.size()) {
+    return;
+  }
+  const EndId end = flags >> Tape::kEndShift;
+  bool is_sure = (flags & Tape::kSure) != 0;
+  bool heeds = (flags & Tape::kHeeds) != 0;
+  for (size_t step = first_step; step < tape_.steps.size() && (is_sure || heeds); ++step) {
+    if (!makes_headway(move, step, state)) {
+      is_sure = false;
+      heeds = heeds && tape_.steps.status(step) == kTaken &&
+              table_.layout.directions[end].error.read(tape_.steps.state(step)) == 0;
+    }
+  }
+  goes_on_ = is_sure;
+  heeded_ |= heeds ? bit_of_end(end) : 0;
+}
 
 inline void Puller::take_thread_action(const Move& move, const uint64_t* state) {
   const uint32_t action = move.step.action;
@@ -35,13 +67,16 @@ inline void Puller::take_thread_action(const Move& move, const uint64_t* state) 
     plain_actions_.push_back(action);
     return;
   }
-  if (deferred_polls_.has_arm(action)) {
-    if (const EndId end = deferred_polls_.end_of(action, state, stepping_); end != kNone) {
-      return tape_.pull(action, 2 + end, [&] { defer_polls(move, end, State::kFirst); });
-    }
+  const size_t first_step = tape_.steps.size();
+  const EndId end =
+      deferred_polls_.has_arm(action) ? deferred_polls_.end_of(action, state, stepping_) : kNone;
+  if (end != kNone) {
+    tape_.pull(action, 2 + end, [&] { defer_polls(move, end, State::kFirst); });
+  } else {
+    const bool has_events = backlog_.size() != 0;
+    tape_.pull(action, has_events ? 1 : 0, [&] { pull_for_action(move, has_events, State::kFirst); });
   }
-  const bool has_events = backlog_.size() != 0;
-  tape_.pull(action, has_events ? 1 : 0, [&] { pull_for_action(move, has_events, State::kFirst); });
+  note_sureness(move, first_step, state);
 }
 
 void Puller::take_visible_events() {
@@ -55,6 +90,8 @@ void Puller::take_visible_events() {
 
 inline void Puller::take_steps(const uint64_t* state) {
   plain_actions_.clear();
+  goes_on_ = false;
+  heeded_ = 0;
   tape_.flags = backlog_.is_busy() ? Tape::kNeverQuiet : 0;
   for (size_t word = 0; word < candidates_.size(); ++word) {
     candidates_[word] = stepper_.candidates[word];
@@ -81,6 +118,9 @@ inline void Puller::take_steps(const uint64_t* state) {
     if (const PullTable::OfPosition& rest = thread->positions[position]; rest.eager && backlog_.size() != 0) {
       tape_.pull(root_of_waiter(thread->id), position,
                  [&] { pull_for_waiter(thread->id, *rest.at, State::kFirst); });
+      const uint32_t flags = std::exchange(tape_.flags, tape_.flags & Tape::kNeverQuiet);
+      goes_on_ = goes_on_ || (flags & Tape::kSure) != 0;
+      heeded_ |= (flags & Tape::kHeeds) != 0 ? bit_of_end(flags >> Tape::kEndShift) : 0;
     }
   }
   for_each_action(candidates_, table_.deaths, [&](uint32_t action) {
@@ -100,7 +140,7 @@ void Puller::find_rests(int64_t budget) {
     }
     const auto kept = static_cast<int64_t>(tape_.steps.size() + tape_.rests.size() + tape_.starts.size());
     const int64_t granted = tape_.budget = std::min({budget, left, std::max(budget, most_events_) - kept});
-    tape_.pull(root_of_rests(), 0, [&] { branch_at_errors(State::kFirst); });
+    tape_.pull(root_of_rests(), heeded_, [&] { branch_at_errors(State::kFirst); });
     left -= granted - tape_.budget;
   };
   pull();
@@ -124,9 +164,14 @@ int64_t Puller::expand(const uint64_t* state) {
   tape_.budget += budget;
   is_busy_ = backlog_.is_busy() || !backlog_.visible().empty();
   take_steps(state);
-  if ((tape_.flags & Tape::kNeverQuiet) == 0) {
+  // Each rest is owed to a `final` and to a timer.
+  if (!headway_ || (flags & kDone) != 0 || tape_.has_timers()) {
+    goes_on_ = false;
+    heeded_ = 0;
+  }
+  if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_) {
     find_rests(budget);
-  } else if (backlog_.size() != 0) {
+  } else if (backlog_.size() != 0 && !headway_) {
     // It has no rests, but an event that fails must be met in the first state that has it.
     tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
     tape_.rests.truncate(0);

@@ -4,10 +4,12 @@
 // depends on the state alone. For one thread at a time.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "compiler/pull/deferred_polls.h"
+#include "compiler/pull/headway.h"
 #include "compiler/pull/histories.h"
 
 namespace ringcheck::compiler {
@@ -21,7 +23,8 @@ class Puller final : private Histories::Listener {
   const Runs& steps() const { return tape_.steps; }
   // The actions that pull nothing, and are left to the caller, since one can have millions of choices.
   std::span<const uint32_t> plain_actions() const { return plain_actions_; }
-  // The states that events lead to, and of which `stuck` or `final` must be asked.
+  // The states that events lead to, and of which `stuck` or `final` must be asked. A proof leaves out
+  // those from which a thread is sure to make headway.
   const Runs& rests() const { return tape_.rests; }
   // Whether it may take further steps for the fabric to come to rest.
   bool is_busy() const { return is_busy_ || tape_.rests.size() == 0; }
@@ -36,9 +39,13 @@ class Puller final : private Histories::Listener {
   uint32_t root_of_rests() const { return root_of_waiter(table_.threads.size()); }
   uint32_t root_of_event(EventId id) const { return root_of_rests() + 1 + id; }
 
+  static uint64_t bit_of_end(EndId end) { return end < 63 ? uint64_t{2} << end : 0; }
+
   // Only these go by the state and its backlog themselves (puller.cc).
   void take_steps(const uint64_t* state);
   void take_thread_action(const Move& move, const uint64_t* state);
+  bool makes_headway(const Move& move, size_t step, const uint64_t* state) const;
+  void note_sureness(const Move& move, size_t first_step, const uint64_t* state);
   void take_visible_events();
   void find_rests(int64_t budget);
 
@@ -46,7 +53,10 @@ class Puller final : private Histories::Listener {
 
   void event_failed(int64_t status, State state) override { record(status, state); }
   void thread_woke(State state) override;
-  void history_was_cut(State state) override { go_on(kTaken, state, kNone, 0); }
+  void history_was_cut(State state) override {
+    is_doubtful_ = true;
+    go_on(kTaken, state, kNone, 0);
+  }
   void record(int64_t status, State state, uint32_t waiter = kNone) {
     ++endings_;
     go_on(status, state, waiter, 0);
@@ -61,6 +71,7 @@ class Puller final : private Histories::Listener {
   template <typename Keep>
   Try try_action(const Move& move, State state, const Keep& keep);
   void pull_for_action(const Move& move, bool has_events, State state);
+  void tell_sureness(const Move& move, const Try& first);
   void pull_for_step(const Move& move, const Try& first, State state);
   void pull_for_load(const Move& move, const Try& first, State state);
   void pull_until_ready(const Move& move, const Try& first, State state);
@@ -103,18 +114,23 @@ class Puller final : private Histories::Listener {
   Events events_;
   Histories histories_;
   DeferredPolls deferred_polls_;
+  std::optional<Headway> headway_;  // If sure steps spare a state its rests.
   std::vector<uint32_t> polling_;   // The state's actions of polling arms.
   std::vector<uint32_t> stepping_;  // Its actions of threads that may give a step.
 
   int64_t most_events_;  // That the histories of a state may take, for their memory.
   ActionSet candidates_;
   bool is_busy_ = false;
+  bool goes_on_ = false;  // A thread makes headway from every rest of the state.
+  uint64_t heeded_ = 0;   // A bit for each end after whose time-out one does.
   std::vector<uint32_t> plain_actions_;
   std::vector<uint32_t> explicit_;  // The state's explicit queue pairs, while its starts are open.
 
   // Of one pull.
   bool keeps_wakings_ = false;
-  uint64_t endings_ = 0;  // How many histories have ended, in any way.
+  bool is_doubtful_ = false;  // A history may have left its action without a step.
+  bool was_retried_ = false;  // After a history.
+  uint64_t endings_ = 0;      // How many histories have ended, in any way.
   std::vector<Tape::Note> views_;
   std::vector<EventId> clashes_;
 };

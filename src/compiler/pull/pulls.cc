@@ -5,9 +5,31 @@
 #include "compiler/pull/puller.h"
 
 namespace ringcheck::compiler {
+namespace {
+
+// Each of these is tried after all that could stop it or change what it gives, and all that it takes away.
+bool can_be_sure(Code code) {
+  using enum Code;
+  constexpr std::array kCodes = {kLoad,        kStore,   kCpuFetchAdd, kCpuCompareSwap, kAcquire,
+                                 kPost,        kPoll,    kRecv,        kPostRecv,       kHasCompletion,
+                                 kHasNotice,   kHasRoom, kFailed,      kDeliver,        kFence,
+                                 kBeginSettle, kClose,   kBeginRevoke, kFinishRevoke};
+  return std::ranges::count(kCodes, code) != 0;
+}
+
+// Of the end that it picks, which that time-out puts in error.
+bool is_ready_after_time_out(const Program& program, const Instruction& at) {
+  return (at.code == Code::kPoll || at.code == Code::kHasCompletion || at.code == Code::kFailed) &&
+         at.pick.completion_queue == kNone && std::ranges::none_of(at.pick.ids, [&](EndId end) {
+           return program.queue_pair_of(end).has_pieces();
+         });
+}
+
+}  // namespace
 
 void Puller::thread_woke(State state) {
   ++endings_;
+  is_doubtful_ = true;
   if (keeps_wakings_) {
     record(kTaken, state);
   }
@@ -17,6 +39,10 @@ void Puller::thread_woke(State state) {
 template <typename Keep>
 Puller::Try Puller::try_action(const Move& move, State state, const Keep& keep) {
   const Try outcome = tape_.take(move.step, state);
+  if (state != State::kFirst) {
+    is_doubtful_ = is_doubtful_ || outcome.status != kTaken;
+    was_retried_ = true;
+  }
   if (is_enabled(outcome.status) && keep(outcome)) {
     const bool can_wait = outcome.pc != kNone && move.thread->steps[outcome.pc].can_wait;
     record(outcome.status, outcome.next, can_wait ? move.thread->id : kNone);
@@ -117,16 +143,23 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
     histories_.choose(0, state, try_first);
   }
   list_failures(end);
+  is_doubtful_ = false;
+  was_retried_ = false;
   histories_.choose(0, state, [&](State failed, uint32_t) {
     poll_to_error(move, end, failed);
     return false;
   });
+  if (!is_doubtful_ && was_retried_) {
+    tape_.raise(Tape::kHeeds, end);
+  }
 }
 
 void Puller::poll_to_error(const Move& move, EndId end, State state) {
   const DirectionLayout& direction = table_.layout.directions[end];
   const uint32_t completions = tape_.read_size(direction.completions, state);
   const Tape::Taken poll = tape_.take(move.step, state);
+  is_doubtful_ = is_doubtful_ || poll.status != kTaken;
+  was_retried_ = true;
   if (poll.status == kTaken && completions > tape_.read(direction.failures, state) &&
       tape_.read_size(direction.completions, poll.next) < completions) {
     poll_to_error(move, end, poll.next);
@@ -219,19 +252,37 @@ void Puller::pull_for_action(const Move& move, bool has_events, State state) {
   const auto joins_poll = [&](Pc pc) {
     return pc != kNone && move.thread->steps[pc].can_wait && move.thread->steps[pc].leads_to_poll;
   };
+  is_doubtful_ = false;
+  was_retried_ = false;
   const Try first = try_action(move, state, [&](const Try& outcome) { return !joins_poll(outcome.pc); });
-  if (joins_poll(first.pc)) {
-    return pull_for_shared_poll(move, first.pc, state);
+  if (first.pc == kNone) {
+    return first.status == kTaken ? tape_.raise(Tape::kSure) : void();
   }
-  if (first.pc == kNone || !has_events) {
+  const Code code = move.thread->steps[first.pc].at->code;
+  // An old value is one that an earlier load would have given.
+  if (code == Code::kLoad && move.step.choice >= kPerAge) {
     return;
   }
-  if (const Code code = move.thread->steps[first.pc].at->code; code == Code::kQuiet) {
+  if (joins_poll(first.pc)) {
+    pull_for_shared_poll(move, first.pc, state);
+  } else if (has_events && code == Code::kQuiet) {
     tape_.add_timer(move.step.action);
-  } else if (code != Code::kLoad) {
-    pull_for_step(move, first, state);
-  } else if (move.step.choice < kPerAge) {  // An old value is one that an earlier load would have given.
-    pull_for_load(move, first, state);
+  } else if (has_events) {
+    code == Code::kLoad ? pull_for_load(move, first, state) : pull_for_step(move, first, state);
+  }
+  tell_sureness(move, first);
+}
+
+void Puller::tell_sureness(const Move& move, const Try& first) {
+  const Instruction& at = *move.thread->steps[first.pc].at;
+  if (is_doubtful_ || !can_be_sure(at.code)) {
+    return;
+  }
+  if (first.status == kTaken) {
+    tape_.raise(Tape::kSure);
+  }
+  if (was_retried_ && is_ready_after_time_out(table_.program, at)) {
+    tape_.raise(Tape::kHeeds, at.pick.ids[first.pick]);
   }
 }
 
@@ -275,6 +326,11 @@ void Puller::pull_for_waiter(uint32_t thread, const Instruction& at, State state
   keeps_wakings_ = true;
   histories_.choose(0, state, [](State, uint32_t) { return true; });
   keeps_wakings_ = false;
+  if (is_ready_after_time_out(table_.program, at)) {
+    tape_.raise(Tape::kHeeds, end);
+  } else if (at.code == Code::kFinishSettle) {
+    tape_.raise(Tape::kSure);
+  }
 }
 
 void Puller::take_timers(State state) {
@@ -299,6 +355,7 @@ bool Puller::take_alone(EventId id, State state) {
 
 // Each event of the queue pair, or of all, is a step of its own.
 void Puller::offer(uint32_t queue_pair, State state) {
+  is_doubtful_ = true;
   const auto take_each = [&](EventSpan span) {
     for (EventId id = span.first; id < span.end; ++id) {
       if (histories_.is_free(id) && !events_[id].completes) {

@@ -45,7 +45,8 @@ void Puller::branch_at_errors(State state) {
     }
   }
   for (const EndId end : table_.used_ends) {
-    if (const EventId time_out = events_.lanes(end).time_out; time_out != kNone) {
+    if (const EventId time_out = events_.lanes(end).time_out;
+        time_out != kNone && (heeded_ & bit_of_end(end)) == 0) {
       histories_.take(time_out, state, start);
     }
   }

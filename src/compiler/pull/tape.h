@@ -26,7 +26,10 @@ class Tape {
   // What the pulls of a state tell the puller.
   enum Flag : uint8_t {
     kNeverQuiet = 1,  // Whatever events happen, a step of the fabric is left that is no event.
+    kSure = 2,        // The action that was pulled for has a step in every rest.
+    kHeeds = 4,       // It has one in every rest after a time-out of the end that is in the bits above.
   };
+  static constexpr uint32_t kEndShift = 8;
 
   // One that keeps paths records nothing.
   Tape(const PullTable& table, Stepper& stepper, Backlog& backlog, bool keeps_paths);
@@ -42,6 +45,7 @@ class Tape {
   int64_t open(const uint64_t* state, bool lazily);
   void open_start(size_t start);
   void make_step_of_start(size_t start);
+  bool has_timers() const { return !timers_.empty(); }
   // `pull` may go by nothing but its root, what it is given, the events of shapes, and the operations below.
   // It is not called if they have been recorded. If it calls another than was recorded, the process ends.
   template <typename Pull>
@@ -61,7 +65,7 @@ class Tape {
   // These are for use in a pull.
 
   bool spend();  // Gives false if the budget is spent.
-  void raise(Flag flag) { raised_ |= flag; }
+  void raise(Flag flag, EndId end = 0) { raised_ |= flag | end << kEndShift; }
   // The state's actions that test `quiet()`, and so are taken from every rest.
   void add_timer(uint32_t action) { run({.kind = Kind::kAddTimer, .a = action}); }
   uint32_t timer(uint32_t index) { return run({.kind = Kind::kTimer, .a = index}); }  // kNone past the last.

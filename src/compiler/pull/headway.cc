@@ -1,0 +1,113 @@
+#include "compiler/pull/headway.h"
+
+#include <algorithm>
+
+#include "compiler/pull/outrun_values.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+struct RankedScalar {
+  uint32_t variable = 0;
+  std::vector<Pc> live_at;  // Of the thread's rests, in order.
+  uint32_t raises = 0;
+  uint32_t other_sets = 0;
+};
+
+bool mentions_sum_with(const Program& program, ExprId id, uint32_t variable) {
+  const Expr& value = program.exprs[id];
+  if (value.op != Op::kAdd) {
+    return value.op != Op::kVar && value.a != kNone && mentions_sum_with(program, value.a, variable);
+  }
+  return program.exprs[value.a].op == Op::kVar && program.exprs[value.a].value == variable;
+}
+
+// Counters come first, and among them those of outer loops.
+std::vector<RankedScalar> ranked_scalars(const PullTable& table, uint32_t id,
+                                         const std::vector<bool>& can_be_outrun) {
+  const Thread& thread = table.program.threads[id];
+  const ThreadLayout& layout = table.layout.threads[id];
+  std::vector<RankedScalar> scalars(thread.variables.size());
+  for (uint32_t variable = 0; variable < scalars.size(); ++variable) {
+    scalars[variable].variable = variable;
+    if (layout.scalar_of[variable] != kNone && !can_be_outrun[variable]) {
+      std::ranges::copy_if(layout.rests, std::back_inserter(scalars[variable].live_at),
+                           [&](Pc pc) { return table.plan.liveness.live(id, pc, variable); });
+    }
+  }
+  for (const Instruction& at : thread.code) {
+    if (at.variable != kNone) {
+      const bool raises = at.code == Code::kAssign && mentions_sum_with(table.program, at.value, at.variable);
+      ++(raises ? scalars[at.variable].raises : scalars[at.variable].other_sets);
+    }
+  }
+  std::erase_if(scalars, [](const RankedScalar& scalar) { return scalar.live_at.empty(); });
+  std::ranges::sort(scalars, {}, [](const RankedScalar& scalar) {
+    return std::tuple(scalar.raises == 0, -std::ssize(scalar.live_at), scalar.other_sets, scalar.variable);
+  });
+  return scalars;
+}
+
+}  // namespace
+
+// A rank is the counters, then the position, then the other scalars. A counter that is not live is least
+// before its loop, and greatest after it.
+Headway::OfThread Headway::describe(const PullTable& table, uint32_t thread,
+                                    const std::vector<bool>& can_be_outrun) {
+  constexpr size_t kMostScalars = 16;
+  const ThreadLayout& layout = table.layout.threads[thread];
+  std::vector<RankedScalar> scalars = ranked_scalars(table, thread, can_be_outrun);
+  scalars.resize(std::min(scalars.size(), kMostScalars));
+  OfThread facts{layout.position.place(), {}};
+  for (const Pc pc : layout.rests) {
+    const PullTable::OfPosition& rest = table.threads[thread].positions[facts.positions.size()];
+    OfPosition& position = facts.positions.emplace_back();
+    position.is_anchor = !rest.eager && rest.follows == Follows::kNever;
+    for (const RankedScalar& scalar : scalars) {
+      position.rank.push_back(table.plan.liveness.live(thread, pc, scalar.variable)
+                                  ? layout.scalars[layout.scalar_of[scalar.variable]].place()
+                                  : Place{.low = pc < scalar.live_at.front() ? INT64_MIN : INT64_MAX});
+    }
+    const auto counters = std::ranges::find(scalars, 0, &RankedScalar::raises) - scalars.begin();
+    position.rank.insert(position.rank.begin() + counters, Place{.low = pc});
+  }
+  return facts;
+}
+
+Headway::Headway(const PullTable& table) {
+  const Layout& layout = table.layout;
+  for (const StreamLayout& stream : layout.streams) {
+    delivered_.add(stream.delivered.bit_field());
+  }
+  for_good_ = delivered_;
+  for_good_.add(layout.loss.bit_field());
+  for_good_.add(layout.link_failures.bit_field());
+  for (EndId end = 0; end < table.program.ends(); ++end) {
+    if (!table.plan.usage.ends[end].resets()) {
+      for_good_.add(layout.directions[end].error.bit_field());
+    }
+  }
+  const OutrunValues outrun(table);
+  for (uint32_t thread = 0; thread < table.threads.size(); ++thread) {
+    threads_.push_back(describe(table, thread, outrun.variables_of(thread)));
+  }
+}
+
+bool Headway::raises_rank(uint32_t thread, const uint64_t* state, const uint64_t* next) const {
+  const OfThread& facts = threads_[thread];
+  const OfPosition& from = facts.positions[facts.position.read(state)];
+  const OfPosition& to = facts.positions[facts.position.read(next)];
+  // Each loop has an anchor, and what takes a thread on to one could lower its rank again.
+  if (!from.is_anchor || !to.is_anchor) {
+    return !from.is_anchor;
+  }
+  for (size_t term = 0; term < from.rank.size(); ++term) {
+    if (const int64_t before = from.rank[term].read(state), after = to.rank[term].read(next);
+        before != after) {
+      return before < after;
+    }
+  }
+  return false;
+}
+
+}  // namespace ringcheck::compiler
