@@ -5,6 +5,7 @@
 #include <set>
 
 #include "language/frontend.h"
+#include "random/crashes.h"
 #include "random/reorderings.h"
 #include "reference/checker/checker.h"
 
@@ -28,15 +29,19 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   for (uint64_t seed = 0; seed < 100; ++seed) texts.push_back(random_timed(4 * seed));
   // So have Arm's locks, which are taken by an instruction of their own.
   for (uint64_t seed = 0; seed < 10; ++seed) texts.push_back(random_dated_loads(seed));
-  for (const std::string& text : texts) {
-    SCOPED_TRACE(text);
-    for (const Thread& thread : program_of(text).threads) {
+  const auto note = [&](const Program& program) {
+    for (const Thread& thread : program.threads) {
       for (const Instruction& instruction : thread.code) {
         codes.insert(instruction.code);
         verbs.insert(instruction.post.verb);
       }
     }
+  };
+  for (const std::string& text : texts) {
+    SCOPED_TRACE(text);
+    note(program_of(text));
   }
+  for (uint64_t seed = 0; seed < 50; ++seed) note(build_program(random_crashes(seed)));
   EXPECT_EQ(verbs.size(), 7);
   for (auto code = static_cast<int>(Code::kLoad); code <= static_cast<int>(Code::kChoose); ++code) {
     EXPECT_TRUE(codes.contains(static_cast<Code>(code))) << code;
