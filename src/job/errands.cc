@@ -51,6 +51,11 @@ struct EndlessRequest {
   std::string bound;
 };
 
+struct PilotRequest {
+  Variant written;
+  Bounds raised;
+};
+
 struct SampleRequest {
   Variant variant;
   uint32_t depth = 0;
@@ -75,7 +80,7 @@ struct PassRequest {
 };
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
-                                  ProfileRequest, PassRequest, CycleRequest>;
+                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -97,6 +102,10 @@ bool reply_to(const EndlessRequest& request) {
   } catch (const InputError&) {
     return true;  // A run passes a limit of the language, so the job is not safe either.
   }
+}
+
+Piloted reply_to(const PilotRequest& request) {
+  return fly_pilot(build_program(request.written), request.raised);
 }
 
 std::vector<uint8_t> reply_to(const SampleRequest& request) {
@@ -187,6 +196,12 @@ Replayed Errands::replay(const Search& search, const FoundViolation& found) cons
 
 bool Errands::is_endless(const Variant& written, const std::string& bound) const {
   return wire::decode<bool>(ask("trying a bound", bytes_of(EndlessRequest{written, bound}))).value();
+}
+
+Piloted Errands::fly_pilot(const Variant& written, const Bounds& raised) const {
+  return unless_too_large([&] {
+    return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
+  });
 }
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {

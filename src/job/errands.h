@@ -8,6 +8,7 @@
 
 #include "job/child_process.h"
 #include "job/fair_cycles.h"
+#include "job/pilot.h"
 #include "job/replay.h"
 #include "job/search.h"
 #include "report/profile.h"
@@ -25,6 +26,7 @@ class Errands {
 
   Replayed replay(const Search& search, const FoundViolation& found) const;
   bool is_endless(const Variant& written, const std::string& bound) const;
+  Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
   CyclesJudged judge_cycles(const CycleRequest& request) const;  // This one takes as long as a search.
 

@@ -23,6 +23,8 @@ namespace {
 
 // The search for a hidden hang may have this many states, or as many as the search before it had.
 constexpr uint64_t kStatesForHangs = 1'000'000;
+constexpr uint64_t kStatesOfACompile = 4'000;
+constexpr uint64_t kStatesBeforePilot = 10'000;
 
 // Whether a search with every step could meet a hang before that depth, though this one did not.
 bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, uint32_t depth) {
@@ -294,6 +296,18 @@ std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
   return last;
 }
 
+// A pilot costs as much as a compile or two, so it flies once the searches that were given up have cost that.
+void JobPlan::heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const {
+  if (next.lost_states >= kStatesBeforePilot || has_any_length(*job_) || !next.room.may_suffice(due_)) return;
+  next.lost_states += given_up.states + kStatesOfACompile;
+  if (next.lost_states < kStatesBeforePilot) return;
+  const Piloted piloted = errands.fly_pilot(job_->variant, next.room.raised);
+  for (const auto& [name, value] : piloted.needed) next.room.raised[name] = value;
+  if (piloted.is_large && next.proofs.opening.states == 0)
+    next.proofs.opening = {given_up.states, given_up.depth};
+  if (piloted.met_violation) next.proofs.due = Proofs::kLevels;
+}
+
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
                                        const Errands& errands) const {
   const FoundViolation& found = outcome.violation.value();
@@ -353,6 +367,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   Needs needs = seeks_hang ? Needs() : needs_after(outcome, Claimed::kShortest);
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
+    heed_pilot(next, outcome, errands);
     return go_on(next, std::move(kept));
   }
   if (!shortens && outcome.cause == Cause::kStateLimit && due_.limits.max_states < options_.limits.max_states)
@@ -400,11 +415,13 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
     // The round's earlier searches stand: where no step waited, more room changes nothing.
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
     next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
+    heed_pilot(next, outcome, errands);
     return go_on(next);
   }
   if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
-    if (may_prove()) return go_on(next);  // That was the opening.
-    return undecided(cut_short(outcome), next.waiting);
+    if (!may_prove()) return undecided(cut_short(outcome), next.waiting);
+    if (!next.room.raised.empty()) heed_pilot(next, outcome, errands);
+    return go_on(next);  // That was the opening.
   }
   if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
   Round::Step step = round_->next(outcome, errands);

@@ -97,10 +97,11 @@ class JobPlan {
     Phase phase = Phase::kUsual;
     Room room;
     Proofs proofs;
-    bool every_step = false;  // A hasty search has been undecided.
-    std::string round;        // The round's note.
-    Needs open;               // What the round's safe searches have left open.
-    Bounds waiting;           // What the last round that was safe left open. It is empty if there was none.
+    uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot.
+    bool every_step = false;   // A hasty search has been undecided.
+    std::string round;         // The round's note.
+    Needs open;                // What the round's safe searches have left open.
+    Bounds waiting;            // What the last round that was safe left open. It is empty if there was none.
     std::vector<uint8_t> reached;  // By the safe rounds with other mixes of sizes.
     SearchOutcome
         too_large;  // In the last resort: how far the search with more room got, and why no further.
@@ -123,6 +124,7 @@ class JobPlan {
   Step after_search(const ReferenceResult& found) const;
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
+  void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   Step after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle, Progress next,
                          const Errands& errands) const;

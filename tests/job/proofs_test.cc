@@ -61,6 +61,25 @@ TEST(Proofs, ALargeSafeJobEndsWithItsProof) {
   EXPECT_EQ(tries.result.at("verdict"), "safe");
 }
 
+TEST(Pilot, ItFindsTheRoomThatARingNeeds) {
+  const JobPlan plan = plan_of_ring({{"SLOTS", "40"}, {"WINDOW", "4"}, {"WORDS", "1"}, {"MESSAGES", "100"}});
+  const Piloted piloted = fly_pilot(*plan.due().written, {});
+  const auto is_enough_for = [](uint32_t held) {
+    return testing::AllOf(testing::Gt(held), testing::Lt(2 * held));
+  };
+  EXPECT_THAT(piloted.needed.at("unplaced.credits"), is_enough_for(40));
+  EXPECT_THAT(piloted.needed.at("unplaced.link[0]"), is_enough_for(80));
+  EXPECT_FALSE(piloted.met_violation);
+}
+
+TEST(Pilot, ItRaisesNothingBesideAnEndlessBound) {
+  const Program heartbeat = build_program({{{"t.ring", R"(fabric { } host a { } host b { mem x: bool; }
+    qp q: a <-> b;
+    service beat on a { loop { write(q, b.x, true); poll(q); } }
+    process watch on b { await (x); })"}}});
+  EXPECT_THAT(fly_pilot(heartbeat, {}).needed, testing::IsEmpty());
+}
+
 TEST(Proofs, SoDoesOneForAnyLength) {
   const Tries tries = tries_of(plan_of_one_round({{"MESSAGES", "any"}}));
   EXPECT_EQ(tries.kinds.back(), "proof");

@@ -1,0 +1,175 @@
+#include "job/pilot.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/error.h"
+#include "compiler/compile.h"
+#include "compiler/profile/fullness.h"
+#include "hunt/dice.h"
+#include "job/filling_runs.h"
+
+namespace ringcheck {
+namespace {
+
+// For each kind of queue. It goes on for twice as long as it took that to grow last.
+constexpr uint64_t kLeastPilotWork = 20'000'000;
+constexpr uint64_t kMostPilotWork = 200'000'000;
+constexpr uint64_t kStepsPerPlace = 30;
+constexpr uint32_t kMostPilotRuns = 300;
+constexpr uint64_t kLeastPatience = 64;
+constexpr uint32_t kLeastPilotRoom = 192;
+constexpr uint32_t kMostOldValues = 64;  // The code grows with them.
+constexpr uint32_t kPilotRoomGrowth = 4;
+// A search costs far more than the pilot if one of so many of its steps led to a new state.
+constexpr uint64_t kStepsPerNewState = 4;
+
+class PilotRuns {
+ public:
+  explicit PilotRuns(const Model& model)
+      : model_(model),
+        expander_(model.expander()),
+        initial_(model.initial_state().begin(), model.initial_state().end()) {}
+
+  // The most that runs can bring into one of those placement queues, or with none, into a store buffer. Every
+  // other run goes on from the fullest state so far.
+  uint32_t fill(std::vector<uint32_t> pairs) {
+    filling_ = {std::move(pairs), initial_};
+    for (uint32_t count = 0; count < kMostPilotRuns && has_work(); ++count)
+      run(count % 2 == 0 ? initial_ : filling_.fullest, count == 0 ? UINT64_MAX : dice_.any_scale(1, 7));
+    has_run_dry_ |= has_work();
+    return filling_.most;
+  }
+
+  bool is_large() const { return !has_run_dry_ && seen_.size() * kStepsPerNewState > steps_; }
+  bool met_violation() const { return met_violation_; }
+
+ private:
+  using Words = std::vector<uint64_t>;
+
+  struct Filling {
+    std::vector<uint32_t> pairs;
+    Words fullest;
+    uint32_t most = 0;
+    uint64_t steps = 0;
+    uint64_t work = 0;
+    uint64_t grew_at = 0;
+  };
+
+  bool has_work() const {
+    const bool lacks_steps = filling_.steps < kStepsPerPlace * filling_.most;
+    return filling_.work <
+           std::clamp(lacks_steps ? kMostPilotWork : 2 * filling_.grew_at, kLeastPilotWork, kMostPilotWork);
+  }
+
+  Fullness fullness_of(const uint64_t* state) const {
+    return filling_.pairs.empty() ? stores_in(model_, state) : unplaced_in(model_, state, filling_.pairs);
+  }
+
+  // It ends a while after the queue last grew, or where each step leads back into it.
+  void run(Words state, uint64_t fault_odds) {
+    const uint64_t patience = kLeastPatience + filling_.steps / 2;
+    passed_.clear();
+    for (uint64_t idle = 0; idle < patience && has_work() && !state.empty(); ++idle, ++steps_) {
+      ++filling_.steps;
+      passed_.insert(hash_of_state(state));
+      seen_.insert(hash_of_state(state));
+      if (const uint32_t most = fullness_of(state.data()).most; most > filling_.most) {
+        std::tie(filling_.most, filling_.fullest, filling_.grew_at) = std::tie(most, state, filling_.work);
+        idle = 0;
+      }
+      state = fullest_after(state, dice_.one_in(fault_odds));
+    }
+  }
+
+  Words fullest_after(const Words& state, bool wants_fault) {
+    std::tuple<bool, uint32_t, uint64_t> best;
+    Words next;
+    finish_batch(*expander_, expander_->take_steps(state), [&](const Expansion& part) {
+      filling_.work += part.work;
+      met_violation_ |= !part.findings.empty();
+      for (size_t at = 0; at < part.records.size(); at += state.size()) {
+        const auto successor = part.records.subspan(at, state.size());
+        const std::tuple score(spends_fault(model_, state.data(), successor.data()) == wants_fault,
+                               fullness_of(successor.data()).sum, dice_.roll());
+        if (score < best || passed_.contains(hash_of_state(successor))) continue;
+        best = score;
+        next.assign(successor.begin(), successor.end());
+      }
+    });
+    return next;
+  }
+
+  static uint64_t hash_of_state(std::span<const uint64_t> state) {
+    return XXH3_64bits(state.data(), state.size_bytes());
+  }
+
+  const Model& model_;
+  const std::unique_ptr<Expander> expander_;
+  const Words initial_;
+  hunt::Dice dice_{0};
+  Filling filling_;
+  std::unordered_set<uint64_t> seen_;
+  std::unordered_set<uint64_t> passed_;  // By this run.
+  uint64_t steps_ = 0;
+  bool has_run_dry_ = false;
+  bool met_violation_ = false;
+};
+
+// The elements of one declaration go together, since few runs make much use of a standby.
+std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& written, const Bounds& raised) {
+  std::map<std::string, std::vector<DefaultBound>> families;
+  for (const DefaultBound& bound : default_bounds(written, with_bounds(written, raised))) {
+    if (bound.pair == kNone ||
+        (bound.queue == Points::kPlacementQueue && !written.queue_pairs[bound.pair].has_pieces()))
+      families[bound.name.substr(0, bound.name.find('['))].push_back(bound);
+  }
+  return families;
+}
+
+Piloted fly_with_room(const Program& written, const Bounds& raised) {
+  const auto families = gauged_bounds(written, raised);
+  uint32_t ample = kLeastPilotRoom;
+  for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
+  Bounds room = raised;
+  for (const auto& [name, family] : families) {
+    for (const DefaultBound& bound : family)
+      room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
+  }
+  if (written.cpu == Cpu::kArm && !written.states_stores) room["stores"] = kMostOldValues;
+  const std::shared_ptr<const Model> model =
+      compile(with_bounds(written, room), {careful(for_proof(kHasty))});
+  if (model->initial_violation()) return {};
+  PilotRuns runs(*model);
+  Bounds needed;
+  for (const auto& [name, family] : families) {
+    std::vector<uint32_t> pairs;
+    for (const DefaultBound& bound : family) {
+      if (bound.pair != kNone) pairs.push_back(bound.pair);
+    }
+    const uint32_t most = runs.fill(std::move(pairs));
+    const DefaultBound& least = *std::ranges::min_element(family, {}, &DefaultBound::value);
+    const uint32_t enough = std::min(most + most / 4 + 2, room[least.name]);
+    // With much room, a search would never come to the wait at an endless bound.
+    const bool is_much = enough > larger_value(least.name, least.value).value_or(0);
+    if (most >= enough || (is_much && is_endless(written, least.name))) return {};
+    for (const DefaultBound& bound : family) {
+      if (most > bound.value) needed[bound.name] = enough;
+    }
+  }
+  return {needed, runs.is_large(), runs.met_violation()};
+}
+
+}  // namespace
+
+Piloted fly_pilot(const Program& written, const Bounds& raised) {
+  try {
+    return fly_with_room(written, raised);
+  } catch (const InputError&) {
+    return {};  // That much room passes a limit of the language.
+  }
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,19 @@
+// A few seeded runs with ample room, which tell a job how much room it will need, and whether it is large.
+// They only choose where the effort goes, so no verdict is wrong if they miss. Their work is counted.
+// Thread-safe.
+#pragma once
+
+#include "job/default_bounds.h"
+
+namespace ringcheck {
+
+struct Piloted {
+  Bounds needed;  // Those that seem too small, with values that seem enough.
+  bool is_large = false;
+  bool met_violation = false;
+};
+
+// `written` has a fixed length.
+Piloted fly_pilot(const Program& written, const Bounds& raised);
+
+}  // namespace ringcheck
