@@ -133,6 +133,7 @@ class TimedGroup {
     node.id = config.self;
     node.slowness = slowness;
     node.clock_us = at_us;
+    node.counted_us = processor_us();
     schedule(node, at_us);
     node.member =
         make_member(model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
