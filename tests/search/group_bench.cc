@@ -45,6 +45,7 @@ struct BenchOptions {
   double slowness = 1;
   double spread = 1;
   double jitter = 1;
+  double dilation = 1;
   uint64_t seed = 1;
 };
 
@@ -182,7 +183,7 @@ class TimedGroup {
   void step(Node& node) {
     const double start_us = node.clock_us = node.due_us;
     if (start_us >= node.spell_end_us) {
-      node.spell = random_() % 4 == 0 ? options_.jitter : 1;
+      node.spell = options_.dilation * (random_() % 4 == 0 ? options_.jitter : 1);
       node.spell_end_us = start_us + kSpellUs;
     }
     node.counted_us = processor_us();
@@ -281,6 +282,7 @@ int bench(int argc, char** argv) {
   app.add_option("--direct-members", tuning.direct_members);
   app.add_flag("--verbose", options.verbose, "Tell of each epoch");
   app.add_option("--sample-s", options.sample_s, "Tell so often how busy the group is");
+  app.add_option("--dilation", options.dilation, "Each state stands for so many");
   app.add_option("--seed", options.seed);
   app.add_flag("--proof", options.config.limits.any_order,
                "With a proof's reductions, and by stretches if long");

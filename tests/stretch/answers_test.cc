@@ -36,6 +36,21 @@ TEST(Answers, EverySizeOfGroupGivesTheSame) {
   }
 }
 
+TEST(Answers, SeedsLetAllMembersWorkAtOnce) {
+  const LanesOptions lanes{.lanes = 2, .length = 200, .progress_lanes = 1, .back_edges = true};
+  TestGroup group(lanes_model(lanes), proof_config(lanes));
+  begin_with(group, 8);
+  // No exits arrive.
+  group.tamper = [](MemberId /*from*/, MemberId /*to*/, Message& message) {
+    if (search::header_of(*message).lane == search::Lane::kLevels) message = std::make_shared<std::string>();
+  };
+  group.run_for(150'000);
+  EXPECT_GE(group.leader().status().states, 8 * lanes.length);
+  EXPECT_LE(group.leader().status().level, 2);
+  group.tamper = nullptr;
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+}
+
 TEST(Answers, AWrongGuessAtTheFinalProgressChangesNothing) {
   for (const uint64_t guess : {5, 5'000}) {
     MemberConfig config = proof_config();

@@ -101,6 +101,14 @@ TEST_F(Faults, AStalledOwnersStretchIsDealtAgainWithoutTheScheduler) {
   EXPECT_EQ(group.leader().status().suspects, std::vector{members[2]});
 }
 
+TEST_F(Faults, ACrawlingOwnerIsLeftOut) {
+  const uint64_t first_half_us = group.now_us;
+  group.slow_down(members[2], 100);
+  finish();
+  EXPECT_LT(group.now_us, 3 * first_half_us + 2 * group.config.tuning.suspect_after_us);
+  EXPECT_EQ(group.leader().status().slow, std::vector{members[2]});
+}
+
 void disturb(TestGroup& group) {
   Assignment& assignment = group.assignment;
   const MemberId victim = group.any_member();

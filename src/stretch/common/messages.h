@@ -60,6 +60,18 @@ inline void add_coverage(std::span<const uint8_t> more, std::vector<uint8_t>& co
   for (size_t point = 0; point < more.size(); ++point) coverage[point] |= more[point] != 0 ? kReached : 0;
 }
 
+// States, and their tally as they were made, so that none can change unseen while it waits or travels.
+struct States {
+  std::vector<uint64_t> records;
+  Tally tally;
+};
+
+// The first state with so much progress on a run without faults. Scouts go on from each other's.
+struct Milestone {
+  uint64_t progress = 0;
+  States state;
+};
+
 struct Hello {};  // Begins an epoch.
 
 struct Grant {
@@ -68,6 +80,7 @@ struct Grant {
   uint64_t scout_states = 0;   // About how many states to expand for its seeds.
   uint64_t report_gap_us = 0;  // Reports are rarer in a larger group.
   bool is_large = false;       // As MemberStatus::large.
+  std::optional<Milestone> milestone;
 };
 
 // Where the exits of the stretch that ends at `values.low` go.
@@ -126,9 +139,10 @@ struct Report {
   uint64_t expanded = 0;  // These two are since the last report.
   uint64_t busy_us = 0;
   uint64_t memory_bytes = 0;
-  std::vector<Account> accounts;  // Of the open stretches that have changed.
-  std::vector<Account> audits;    // Of those just closed, as read from their tables.
-  std::vector<uint8_t> coverage;  // With audits, if it has grown.
+  std::vector<Account> accounts;       // Of the open stretches that have changed.
+  std::vector<Account> audits;         // Of those just closed, as read from their tables.
+  std::vector<uint8_t> coverage;       // With audits, if it has grown.
+  std::optional<Milestone> milestone;  // Where its scout's latest beam began.
   std::optional<Setback> setback;
 };
 

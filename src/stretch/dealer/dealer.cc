@@ -69,6 +69,7 @@ void Dealer::begin() {
   const MemberId holder = best_holder(hands_);
   sweep_ = holder == 0 ? Sweep() : Sweep(hands_.at(holder).standing.checkpoint, holder);
   safekeeping_ = std::make_unique<Safekeeping>(tuning_, setup_.now_us());
+  milestone_.reset();
   standstill_us_ = 0;
   has_news_ = true;
 }
@@ -124,6 +125,9 @@ void Dealer::take(MemberId from, const Report& report) {
   hand.is_idle = report.is_idle && report.grants == hand.grants;
   hand.memory_bytes = report.memory_bytes;
   if (report.standing) hand.standing = *report.standing;
+  if (report.milestone && (!milestone_ || report.milestone->progress > milestone_->progress)) {
+    milestone_ = report.milestone;
+  }
   const auto busy_us = static_cast<double>(report.busy_us);
   const double kept = 1 / (1 + busy_us / static_cast<double>(tuning_.stretch_us));
   hand.expanded = hand.expanded * kept + static_cast<double>(report.expanded);
@@ -199,7 +203,7 @@ void Dealer::grant(const Portion& portion) {
   Hand& hand = hands_.at(portion.owner);
   hand.orders.emplace_back(Grant{values, !sweep_.has_begun(), needs_seeds ? portion.scout_states : 0,
                                  (hands_.size() - 1) * tuning_.stretch_us / kReportsPerStretchTime,
-                                 is_large()});
+                                 is_large(), needs_seeds ? milestone_ : std::nullopt});
   ++hand.grants;
   hand.is_idle = false;
   sweep_.deal(portion.high, portion.owner);
@@ -217,8 +221,8 @@ void Dealer::deal() {
   }
   if (suspends_) return;
   for (const Portion& portion : portions_.choose(sweep_, hands_)) grant(portion);
-  // Levels start afresh, which does not pay in the second half.
-  if (portions_.most_states() > static_cast<double>(tuning_.most_value_states) &&
+  // A stretch has no checkpoints of its own. But levels start afresh, which does not pay in the second half.
+  if (setup_.has_log() && portions_.most_states() > static_cast<double>(tuning_.most_value_states) &&
       portions_.values_from(sweep_.totals().line) > sweep_.totals().line) {
     throw Setback{Setback::kTooWide, {}};
   }

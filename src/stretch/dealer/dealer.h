@@ -64,6 +64,7 @@ class Dealer {
   Portions portions_;
   Sweep sweep_;
   std::unique_ptr<Safekeeping> safekeeping_;
+  std::optional<Milestone> milestone_;  // The furthest of this epoch.
   std::string note_;
 
   uint64_t watched_us_;

@@ -46,8 +46,8 @@ Outlet& Holdings::outlet_at(uint64_t line) {
 
 void Holdings::obey(const Grant& grant) {
   Open& open = open_at(grant.values);
-  open.is_granted = true;
-  open.scout_states = grant.scout_states;
+  open.grant = grant;
+  open.needs_seeds = grant.scout_states > 0;
   open.reported.low = grant.values.low;
   if (grant.is_first && grant.values.low == 0) open.stretch.sow(setup_.model->initial_state());
   if (grant.is_first && grant.values.low > 0) open.checkpoint = RecordPlace{grant.values.low};
@@ -105,9 +105,9 @@ void Holdings::load_checkpoint(Open& open, RecordPlace& place) {
 }
 
 void Holdings::scout_for(Open& open) {
-  if (!scout_.is_aimed_at(open.stretch.values)) scout_.aim(open.stretch.values, open.scout_states);
+  if (open.grant && !scout_.is_aimed_at(open.stretch.values)) scout_.aim(*open.grant);
   open.stretch.sow(scout_.advance());
-  if (scout_.is_done()) open.scout_states = 0;
+  open.needs_seeds = !scout_.is_done();
 }
 
 bool Holdings::search() {
@@ -122,15 +122,14 @@ bool Holdings::search() {
     return true;
   }
   // Entries that overtook the grant may be midway.
-  const bool scouts =
-      open.scout_states > 0 && (!steps_.is_midway() || scout_.is_aimed_at(open.stretch.values));
+  const bool scouts = open.needs_seeds && (!steps_.is_midway() || scout_.is_aimed_at(open.stretch.values));
   const uint64_t states = setup_.config.tuning.slice_states / 2 + 1;
   const uint64_t last_state = steps_.expanded + states;
   const uint64_t last_work = steps_.work + states * kWorkPerState;
   const uint64_t begun_us = setup_.now_us();
   do {
     scouts ? scout_for(open) : open.stretch.expand();
-  } while ((scouts ? open.scout_states > 0 : open.stretch.has_work()) && steps_.expanded < last_state &&
+  } while ((scouts ? open.needs_seeds : open.stretch.has_work()) && steps_.expanded < last_state &&
            steps_.work < last_work);
   const uint64_t took_us = setup_.now_us() - begun_us;
   (scouts ? effort_.scouting_us : effort_.searching_us) += took_us;
@@ -156,10 +155,13 @@ bool Holdings::pass_exits_on() {
   return sent;
 }
 
+bool Holdings::yields() const {
+  return setup_.environment.yields_memory != nullptr && *setup_.environment.yields_memory;
+}
+
 bool Holdings::work() {
-  const bool* const yields = setup_.environment.yields_memory;
   bool worked = courier_.work();
-  if (yields == nullptr || !*yields) {
+  if (!yields()) {
     worked = take_entries() || worked;
     worked = search() || worked;
   }
@@ -167,13 +169,14 @@ bool Holdings::work() {
 }
 
 bool Holdings::is_idle() const {
-  return std::ranges::none_of(open_, [](const auto& entry) { return entry.second.has_work(); }) &&
+  return !yields() &&
+         std::ranges::none_of(open_, [](const auto& entry) { return entry.second.has_work(); }) &&
          links_.ready(search::Lane::kLevels) == nullptr;
 }
 
 bool Holdings::has_news() const {
   return !audits_.empty() || std::ranges::any_of(open_, [](const auto& entry) {
-    return entry.second.is_granted && entry.second.account() != entry.second.reported;
+    return entry.second.grant && entry.second.account() != entry.second.reported;
   });
 }
 
@@ -184,9 +187,10 @@ void Holdings::report(Report& report) {
   report.busy_us = std::exchange(busy_us_, 0);
   report.memory_bytes = memory_bytes();
   for (auto& [low, open] : open_) {
-    if (open.is_granted && open.account() != open.reported)
+    if (open.grant && open.account() != open.reported)
       report.accounts.push_back(open.reported = open.account());
   }
+  report.milestone = scout_.take_milestone();
   report.audits = std::exchange(audits_, {});
   if (!report.audits.empty() && steps_.coverage() != reported_coverage_) {
     report.coverage = reported_coverage_ = steps_.coverage();

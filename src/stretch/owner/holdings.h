@@ -50,13 +50,13 @@ class Holdings {
     Open(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet)
         : stretch(values, steps, arena, outlet), outlet(outlet) {}
 
-    bool has_work() const { return stretch.has_work() || scout_states > 0 || checkpoint.has_value(); }
+    bool has_work() const { return stretch.has_work() || needs_seeds || checkpoint.has_value(); }
     Account account() const;
 
     Stretch stretch;
     Outlet& outlet;
-    bool is_granted = false;                // Its first entries may overtake the grant.
-    uint64_t scout_states = 0;              // Until it has its seeds.
+    std::optional<Grant> grant;  // Its first entries may overtake that.
+    bool needs_seeds = false;
     std::optional<RecordPlace> checkpoint;  // Until that is loaded.
     uint64_t sealed_us = 0;
     Account reported;
@@ -64,6 +64,7 @@ class Holdings {
 
   Open& open_at(Values values);
   Outlet& outlet_at(uint64_t line);
+  bool yields() const;
   bool take_entries();
   void load_checkpoint(Open& open, RecordPlace& place);
   void scout_for(Open& open);

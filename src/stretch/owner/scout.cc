@@ -28,9 +28,10 @@ Scout::Scout(const Model& model, Steps& steps) : model_(model), steps_(steps) {
                          {{initial.begin(), initial.end()}, steps.fingerprinter.tally(initial)}});
 }
 
-void Scout::aim(Values values, uint64_t states) {
-  values_ = values;
-  allowance_ = states;
+void Scout::aim(const Grant& grant) {
+  values_ = grant.values;
+  allowance_ = grant.scout_states;
+  if (grant.milestone && grant.milestone->progress > milestones_.back().progress) pass(*grant.milestone);
   phase_ = Phase::kRun;
   front_ = milestones_.back().state;
   expanded_words_ = 0;
@@ -100,12 +101,17 @@ void Scout::extend_run() {
       std::ranges::max(candidates_, {}, [](const Candidate& one) { return std::pair(one.faults, one.rank); });
   choose(next);
   if (next.progress <= milestones_.back().progress) return;
-  milestones_.push_back({next.progress, front_});
+  run_values_ += next.progress - milestones_.back().progress;
+  run_steps_ += steps_in_value_;
+  pass({next.progress, front_});
+}
+
+void Scout::pass(const Milestone& milestone) {
+  milestones_.push_back(milestone);
   if (milestones_.size() > kMilestones) milestones_.pop_front();
-  steps_per_value_ += (static_cast<double>(std::exchange(steps_in_value_, 0)) - steps_per_value_) /
-                      static_cast<double>(milestones_.size() - 1);
-  if (next.progress > furthest_) dead_ends_ = 0;
-  furthest_ = std::max(furthest_, next.progress);
+  steps_in_value_ = 0;
+  if (milestone.progress > furthest_) dead_ends_ = 0;
+  furthest_ = std::max(furthest_, milestone.progress);
 }
 
 // The run has ended, or goes round. Each time, it tries again from further back.
@@ -129,10 +135,11 @@ void Scout::begin_beam() {
   for (const BitField& field : model_.fault_fields()) {
     mixes = std::min(mixes * (1 + read_field(field, model_.initial_state().data())), kMostMixes);
   }
-  const auto generations = static_cast<uint64_t>(kLead * steps_per_value_) + 1;
+  const uint64_t generations = kLead * run_steps_ / std::max<uint64_t>(run_values_, 1) + 1;
   width_ = 1 + allowance_ / generations / mixes;
   generations_left_ = std::min(2 * generations, 4 * allowance_);
   front_ = start->state;
+  beam_start_ = *start;
   seen_.clear();
   phase_ = start->progress + kMilestones >= values_.low ? Phase::kBeam : Phase::kDone;
 }

@@ -8,9 +8,11 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <random>
 #include <span>
 #include <unordered_set>
+#include <utility>
 #include <vector>
 
 #include "stretch/common/messages.h"
@@ -22,26 +24,18 @@ class Scout {
  public:
   Scout(const Model& model, Steps& steps);
 
-  // The stretches must come in ascending order. It will expand about `states`, besides its run.
-  void aim(Values values, uint64_t states);
+  // The stretches must come in ascending order.
+  void aim(const Grant& grant);
   bool is_aimed_at(Values values) const { return values_.low == values.low; }
   // Takes one batch of steps, and gives the seeds that it met. They last until the next call.
   std::span<const uint64_t> advance();
   bool is_done() const { return phase_ == Phase::kDone; }
+  // Where the latest beam began, once.
+  std::optional<Milestone> take_milestone() { return std::exchange(beam_start_, {}); }
 
  private:
   enum class Phase : uint8_t { kRun, kBeam, kDone };
 
-  // States, and their tally as they were made, so that none can change unseen while it waits.
-  struct States {
-    std::vector<uint64_t> records;
-    Tally tally;
-  };
-  // The run's first state with so much progress.
-  struct Milestone {
-    uint64_t progress = 0;
-    States state;
-  };
   struct Candidate {
     uint64_t faults = 0;  // Those that are left: their sum in the top half, and their mix in the other.
     uint64_t rank = 0;
@@ -54,6 +48,7 @@ class Scout {
   void consider(const uint64_t* state);
   void choose(const Candidate& candidate);
   void extend_run();
+  void pass(const Milestone& milestone);
   void back_up();
   void begin_beam();
   void extend_beam();
@@ -74,9 +69,11 @@ class Scout {
   std::deque<Milestone> milestones_;  // The latest.
   uint64_t furthest_ = 0;
   uint64_t steps_in_value_ = 0;
-  double steps_per_value_ = 1;
-  uint32_t dead_ends_ = 0;  // Since the run last got further.
+  uint64_t run_steps_ = 0;   // That it took itself,
+  uint64_t run_values_ = 0;  // to pass so many values.
+  uint32_t dead_ends_ = 0;   // Since the run last got further.
 
+  std::optional<Milestone> beam_start_;
   size_t width_ = 0;
   uint64_t generations_left_ = 0;
   std::unordered_set<uint64_t> seen_;
