@@ -9,8 +9,8 @@
 namespace ringcheck::stretch {
 namespace {
 
-constexpr uint64_t kLead = 16;  // The beam begins so many values before the stretch.
-constexpr size_t kMilestones = 4 * kLead;
+constexpr uint64_t kLead = 8;  // The beam begins so many values before the stretch.
+constexpr size_t kMilestones = 64;
 constexpr uint64_t kMostStepsInValue = 2'000;
 constexpr uint32_t kMostDeadEnds = 12;
 constexpr uint64_t kMostMixes = 16;
