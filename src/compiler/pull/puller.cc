@@ -76,6 +76,7 @@ inline void Puller::take_thread_action(const Move& move, const uint64_t* state) 
     const bool has_events = backlog_.size() != 0;
     tape_.pull(action, has_events ? 1 : 0, [&] { pull_for_action(move, has_events, State::kFirst); });
   }
+  has_older_ = (tape_.flags & Tape::kOldest) == 0;
   note_sureness(move, first_step, state);
 }
 
@@ -101,6 +102,10 @@ inline void Puller::take_steps(const uint64_t* state) {
   stepping_.clear();
   for_each_action(candidates_, table_.of_threads, [&](uint32_t action) {
     const Move& move = table_.actions[action];
+    if (move.step.choice >= kPerAge && !has_older_) {
+      return;
+    }
+    has_older_ = true;
     const size_t before = tape_.steps.size();
     deferred_polls_.has_arm(action) ? polling_.push_back(action) : take_thread_action(move, state);
     if (tape_.steps.size() != before || move.more_choices || deferred_polls_.has_arm(action)) {

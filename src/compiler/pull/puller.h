@@ -104,6 +104,8 @@ class Puller final : private Histories::Listener {
   void list_commits(uint32_t thread);
 
   // Rest (rest_states.cc).
+  EventSpan plain_placings(EndId end);
+  void branch_at_vanishing(EndId end, State state);
   void branch_at_errors(State state);
   void finish_events(size_t part, EventId from, State state);
 
@@ -121,6 +123,7 @@ class Puller final : private Histories::Listener {
   int64_t most_events_;  // That the histories of a state may take, for their memory.
   ActionSet candidates_;
   bool is_busy_ = false;
+  bool has_older_ = true;  // The ages of a load come one after another, and the next may have a value.
   bool goes_on_ = false;  // A thread makes headway from every rest of the state.
   uint64_t heeded_ = 0;   // A bit for each end after whose time-out one does.
   std::vector<uint32_t> plain_actions_;

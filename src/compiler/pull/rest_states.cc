@@ -36,12 +36,44 @@ void Puller::finish_events(size_t part, EventId from, State state) {
   }
 }
 
+// The pending placings of the direction that are sure to happen, and in whose order nothing else has a say.
+EventSpan Puller::plain_placings(EndId end) {
+  const Lanes& lanes = events_.lanes(end);
+  EventSpan span{lanes.places.first, lanes.places.first};
+  const auto is_plain = [&](EventId id) {
+    return !events_[id].is_update && !events_[id].is_notice && events_.is_done(lanes.accept_of(id)) &&
+           (tape_.traits_of(id) & (kVisible | kUnordered | kOnDevice)) == 0;
+  };
+  while (span.end < lanes.places.end && (events_.is_done(span.end) || is_plain(span.end))) {
+    ++span.end;
+  }
+  return span;
+}
+
+// Any start of the packets can arrive before the others vanish. Each is placed once for all longer ones.
+void Puller::branch_at_vanishing(EndId end, State state) {
+  const Lanes& lanes = events_.lanes(end);
+  histories_.take_all(plain_placings(end), state, [&](State placed) {
+    const size_t first = histories_.list.size();
+    events_.list_pending(lanes.accepts, histories_.list);
+    histories_.list.resize(std::min(histories_.list.size(), first + 1));
+    histories_.list.push_back(lanes.vanish);
+    histories_.choose(first, placed, [&](State next, uint32_t) {
+      events_.is_done(lanes.vanish) ? tape_.add_start(next) : branch_at_vanishing(end, next);
+      return false;
+    });
+  });
+}
+
 // An error changes what events there are, so each one begins a new start.
 void Puller::branch_at_errors(State state) {
   const auto start = [&](State next) { tape_.add_start(next); };
   for (const EndId end : table_.used_ends) {
     if (const EventId vanish = events_.lanes(end).vanish; vanish != kNone) {
-      return histories_.take(vanish, state, start);
+      const bool keeps_order = events_[vanish].kind == ActionKind::kVanish &&
+                               table_.plan.directions[end].word_places == 0 &&
+                               events_.lanes(end).atomics.empty() && !table_.program.queue_pair_of(end).has_pieces();
+      return keeps_order ? branch_at_vanishing(end, state) : histories_.take(vanish, state, start);
     }
   }
   for (const EndId end : table_.used_ends) {

@@ -28,6 +28,7 @@ class Tape {
     kNeverQuiet = 1,  // Whatever events happen, a step of the fabric is left that is no event.
     kSure = 2,        // The action that was pulled for has a step in every rest.
     kHeeds = 4,       // It has one in every rest after a time-out of the end that is in the bits above.
+    kOldest = 8,      // It has no step that loads an older value.
   };
   static constexpr uint32_t kEndShift = 8;
 
