@@ -5,6 +5,7 @@
 #include "compiler/code/crash_code.h"
 #include "compiler/code/kernel.h"
 #include "compiler/code/native_rule.h"
+#include "compiler/code/open_arms.h"
 #include "compiler/code/wide_code.h"
 
 namespace ringcheck::compiler {
@@ -120,7 +121,7 @@ class ScanWriter {
     for (const auto& [thread, masks] : by_position) {
       bits = bits | code_.table(masks, layout_.threads[thread].position.get(code_));
     }
-    return bits;
+    return without_closed_arms(codegen_, actions, bits);
   }
 
   // True only if a step of the fabric or of a store buffer is enabled.

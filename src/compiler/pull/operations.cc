@@ -6,6 +6,7 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr size_t kMostStepsToFollow = 4096;  // Once a state has so many steps, none takes another with it.
+constexpr size_t kFewStarts = 256;  // A table of more is too dear to clear for each state.
 constexpr uint32_t kPackedUsers = 3;
 constexpr uint32_t kBitsOfAUser = 21;
 
@@ -44,15 +45,17 @@ uint64_t Tape::users_of(uint32_t word) {
 uint64_t Tape::keep_start(const Call& call) {
   uint64_t* added = add_run(starts, kTaken, call.offset);
   stepper_.forget(added);
-  stepper_.count_work(starts.size());
-  start_ranks_.resize(starts.size());
-  start_ranks_.back() = StateHash({added, words_}).rank;
-  for (size_t start = 0; start + 1 < starts.size(); ++start) {
-    if (start_ranks_[start] == start_ranks_.back() &&
-        std::equal(added, added + words_, starts.state(start))) {
-      starts.truncate(starts.size() - 1);
-      break;
-    }
+  stepper_.count_calls(1);
+  const uint32_t last = starts.size() - 1;
+  if (last == 0) {
+    start_of_rank_.size() > kFewStarts ? void(start_of_rank_ = decltype(start_of_rank_)()) : start_of_rank_.clear();
+  }
+  // A pull that was taken back can have left entries behind.
+  uint32_t& first = start_of_rank_.try_emplace(StateHash({added, words_}).rank, last).first->second;
+  if (first < last && std::equal(added, added + words_, starts.state(first))) {
+    starts.truncate(last);
+  } else {
+    first = last;
   }
   return 0;
 }

@@ -15,6 +15,7 @@ constexpr uint32_t kPullsOfAnAudit = 1021;      // One in so many is called even
 constexpr uint32_t kMostEventsOfAState = 4096;  // Each can take a few frames of the stack.
 constexpr size_t kMostWordsOfEvents = 1 << 21;  // Each event on a path takes a whole state.
 constexpr size_t kMostThreadSteps = 64 + kMostDeferredPolls;  // On a path.
+constexpr size_t kEventsOfALongShape = 64;
 constexpr uint64_t kOpenWork = 64;                            // And 2 for each event.
 
 std::atomic<size_t> tapes_in_use = 0;
@@ -69,7 +70,9 @@ void Tape::begin() {
 
 int64_t Tape::open(const uint64_t* state, bool lazily) {
   const int64_t scanned = stepper_.scan(state);
+  const size_t known_events = backlog_.shapes.events.size();
   backlog_.read(*stepper_.kernel, state, stepper_.candidates, lazily);
+  has_new_long_shape_ = backlog_.shapes.events.size() > known_events + kEventsOfALongShape;
   stepper_.count_work(kOpenWork + 2 * uint64_t{backlog_.size()});
   if (backlog_.size() > most_events_) [[unlikely]] {
     budget = INT32_MIN;
@@ -109,7 +112,8 @@ void Tape::record(uint32_t root, uint64_t given, const Progress& before, Callbac
   notes_used_ = steps_taken_ = spent_ = raised_ = 0;
   operations_run_ = 0;
   outcomes_.clear();
-  recording_ = keeps_paths_ || budget < kSpentAtOnce ? Recording::kOff : Recording::kFollowing;
+  // A long queue has so many shapes that most are forgotten before they come again.
+  recording_ = keeps_paths_ || budget < kSpentAtOnce || has_new_long_shape_ ? Recording::kOff : Recording::kFollowing;
   next_ = script_.root(root);
   if (next_ == 0 && recording_ != Recording::kOff) {
     script_.add_root(root, {{Kind::kGiven}, given});

@@ -171,11 +171,12 @@ class Tape {
   KeyIndex users_;  // The longer lists of the events on a word.
   std::vector<uint64_t> key_;
   uint32_t until_audit_ = 1;
+  bool has_new_long_shape_ = false;  // The state that is open.
 
   std::vector<uint64_t> states_;  // The path's.
   std::vector<SmallStep> path_;
   std::vector<SmallStep> path_to_start_;
-  std::vector<uint64_t> start_ranks_;  // A hash of each start.
+  boost::unordered_flat_map<uint64_t, uint32_t> start_of_rank_;  // By its hash.
   std::vector<Noted> notes_;
   std::vector<uint32_t> timers_;
 
