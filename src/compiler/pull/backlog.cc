@@ -31,9 +31,11 @@ Backlog::Backlog(const PullTable& table)
   }
 }
 
-void Backlog::forget_shapes() {
-  shapes = {};
-  touches_ = std::vector<Touch>();
+void Backlog::forget_shapes(bool keeps_room) {
+  std::vector<Event> events = std::exchange(shapes, {}).events;
+  events.clear();
+  touches_.clear();
+  keeps_room ? shapes.events.swap(events) : touches_.shrink_to_fit();
   std::ranges::fill(shape_of_, &kIdleShape);
 }
 

@@ -27,10 +27,10 @@ class Backlog {
   // `candidates` is what `scan` gave for the state. With `lazily` false, there are no events and all is
   // explicit.
   void read(const Kernel& kernel, const uint64_t* state, std::span<const uint64_t> candidates, bool lazily);
-  void forget_shapes();  // The next state's events then have new ids.
+  void forget_shapes(bool keeps_room);  // The next state's events then have new ids.
   size_t bytes() const {
     return shapes.bytes() + touches_.capacity() * sizeof(Touch);
-  }  // That it then frees.
+  }  // That it can free.
 
   const Shape& shape(uint32_t part) const { return *shape_of_[part]; }
   uint32_t size() const { return size_; }  // Of all parts.

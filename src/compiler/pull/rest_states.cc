@@ -55,8 +55,9 @@ void Puller::branch_at_vanishing(EndId end, State state) {
   const Lanes& lanes = events_.lanes(end);
   histories_.take_all(plain_placings(end), state, [&](State placed) {
     const size_t first = histories_.list.size();
-    events_.list_pending(lanes.accepts, histories_.list);
-    histories_.list.resize(std::min(histories_.list.size(), first + 1));
+    for (EventId id = lanes.accepts.first; id < lanes.accepts.end && histories_.list.size() == first; ++id) {
+      events_.list_pending({id, id + 1}, histories_.list);
+    }
     histories_.list.push_back(lanes.vanish);
     histories_.choose(first, placed, [&](State next, uint32_t) {
       events_.is_done(lanes.vanish) ? tape_.add_start(next) : branch_at_vanishing(end, next);

@@ -54,8 +54,13 @@ size_t Tape::bytes() const {
 }
 
 void Tape::begin() {
-  if (bytes() > most_bytes_of_a_tape()) [[unlikely]] {
-    backlog_.forget_shapes();
+  const size_t most = most_bytes_of_a_tape();
+  // Long shapes fill their room again and again, and new pages would cost as much as listing their events.
+  const std::vector<Event>& events = backlog_.shapes.events;
+  const bool fits = bytes() <= most;
+  const bool would_grow = events.capacity() * sizeof(Event) > most / 3 && events.size() > events.capacity() / 8 * 7;
+  if (!fits || would_grow) [[unlikely]] {
+    backlog_.forget_shapes(fits);
     script_ = {};
     users_ = {};
     traits_seen_ = std::vector<uint64_t>();
