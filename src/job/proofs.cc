@@ -21,15 +21,13 @@ bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
          has_reached_stop(proof.limits, outcome);
 }
 
-// By levels, a time-out can cut a send queue anywhere, so a state costs by the square of its depth.
+// By levels, each state empties its send queues, and each of those steps copies them. So it costs at least by
+// the square of their depth.
 uint64_t states_of_opening(const Program& program, const ProofOptions& options) {
   constexpr uint64_t kUsualDepth = 8;
   constexpr uint64_t kDearest = 250;
   uint64_t depth = 0;
-  for (const QueuePair& pair : program.queue_pairs) {
-    if (!pair.reliable && program.loss + program.link_failures + program.nic_failures > 0)
-      depth = std::max<uint64_t>(depth, pair.depth);
-  }
+  for (const QueuePair& pair : program.queue_pairs) depth = std::max<uint64_t>(depth, pair.depth);
   return options.states_before / std::clamp<uint64_t>(depth * depth / kUsualDepth / kUsualDepth, 1, kDearest);
 }
 

@@ -36,7 +36,9 @@ std::vector<LocalTest> local_tests(const Program& program, const Action& action)
   std::vector<LocalTest> tests;
   const Instruction* at = past_jumps(code[action.pc].arms[arm_of(action.choice)]);
   while (at->code == Code::kBranch && at->in_guard && only_gives_value(program, at->value)) {
-    const auto retries = [&](Pc pc) { return past_jumps(pc)->code == Code::kRetry && past_jumps(pc)->next == action.pc; };
+    const auto retries = [&](Pc pc) {
+      return past_jumps(pc)->code == Code::kRetry && past_jumps(pc)->next == action.pc;
+    };
     if (!retries(at->next) && !retries(at->other)) {
       break;
     }

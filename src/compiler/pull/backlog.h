@@ -28,9 +28,7 @@ class Backlog {
   // explicit.
   void read(const Kernel& kernel, const uint64_t* state, std::span<const uint64_t> candidates, bool lazily);
   void forget_shapes(bool keeps_room);  // The next state's events then have new ids.
-  size_t bytes() const {
-    return shapes.bytes() + touches_.capacity() * sizeof(Touch);
-  }  // That it can free.
+  size_t bytes() const { return shapes.bytes() + touches_.capacity() * sizeof(Touch); }  // That it can free.
 
   const Shape& shape(uint32_t part) const { return *shape_of_[part]; }
   uint32_t size() const { return size_; }  // Of all parts.

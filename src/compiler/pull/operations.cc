@@ -6,7 +6,7 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr size_t kMostStepsToFollow = 4096;  // Once a state has so many steps, none takes another with it.
-constexpr size_t kFewStarts = 256;  // A table of more is too dear to clear for each state.
+constexpr size_t kFewStarts = 256;           // A table of more is too dear to clear for each state.
 constexpr uint32_t kPackedUsers = 3;
 constexpr uint32_t kBitsOfAUser = 21;
 
@@ -48,7 +48,8 @@ uint64_t Tape::keep_start(const Call& call) {
   stepper_.count_calls(1);
   const uint32_t last = starts.size() - 1;
   if (last == 0) {
-    start_of_rank_.size() > kFewStarts ? void(start_of_rank_ = decltype(start_of_rank_)()) : start_of_rank_.clear();
+    start_of_rank_.size() > kFewStarts ? void(start_of_rank_ = decltype(start_of_rank_)())
+                                       : start_of_rank_.clear();
   }
   // A pull that was taken back can have left entries behind.
   uint32_t& first = start_of_rank_.try_emplace(StateHash({added, words_}).rank, last).first->second;

@@ -124,8 +124,8 @@ class Puller final : private Histories::Listener {
   ActionSet candidates_;
   bool is_busy_ = false;
   bool has_older_ = true;  // The ages of a load come one after another, and the next may have a value.
-  bool goes_on_ = false;  // A thread makes headway from every rest of the state.
-  uint64_t heeded_ = 0;   // A bit for each end after whose time-out one does.
+  bool goes_on_ = false;   // A thread makes headway from every rest of the state.
+  uint64_t heeded_ = 0;    // A bit for each end after whose time-out one does.
   std::vector<uint32_t> plain_actions_;
   std::vector<uint32_t> explicit_;  // The state's explicit queue pairs, while its starts are open.
 

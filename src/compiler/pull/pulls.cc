@@ -256,7 +256,8 @@ void Puller::pull_for_action(const Move& move, bool has_events, State state) {
   was_retried_ = false;
   const Try first = try_action(move, state, [&](const Try& outcome) { return !joins_poll(outcome.pc); });
   // A load that leaves an older value behind is a step even if its guard fails.
-  if (first.status == kNotEnabled && (first.pc == kNone || move.thread->steps[first.pc].at->code == Code::kLoad)) {
+  if (first.status == kNotEnabled &&
+      (first.pc == kNone || move.thread->steps[first.pc].at->code == Code::kLoad)) {
     tape_.raise(Tape::kOldest);
   }
   if (first.pc == kNone) {

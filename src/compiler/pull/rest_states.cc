@@ -71,9 +71,9 @@ void Puller::branch_at_errors(State state) {
   const auto start = [&](State next) { tape_.add_start(next); };
   for (const EndId end : table_.used_ends) {
     if (const EventId vanish = events_.lanes(end).vanish; vanish != kNone) {
-      const bool keeps_order = events_[vanish].kind == ActionKind::kVanish &&
-                               table_.plan.directions[end].word_places == 0 &&
-                               events_.lanes(end).atomics.empty() && !table_.program.queue_pair_of(end).has_pieces();
+      const bool keeps_order =
+          events_[vanish].kind == ActionKind::kVanish && table_.plan.directions[end].word_places == 0 &&
+          events_.lanes(end).atomics.empty() && !table_.program.queue_pair_of(end).has_pieces();
       return keeps_order ? branch_at_vanishing(end, state) : histories_.take(vanish, state, start);
     }
   }

@@ -16,7 +16,7 @@ constexpr uint32_t kMostEventsOfAState = 4096;  // Each can take a few frames of
 constexpr size_t kMostWordsOfEvents = 1 << 21;  // Each event on a path takes a whole state.
 constexpr size_t kMostThreadSteps = 64 + kMostDeferredPolls;  // On a path.
 constexpr size_t kEventsOfALongShape = 64;
-constexpr uint64_t kOpenWork = 64;                            // And 2 for each event.
+constexpr uint64_t kOpenWork = 64;  // And 2 for each event.
 
 std::atomic<size_t> tapes_in_use = 0;
 
@@ -58,7 +58,8 @@ void Tape::begin() {
   // Long shapes fill their room again and again, and new pages would cost as much as listing their events.
   const std::vector<Event>& events = backlog_.shapes.events;
   const bool fits = bytes() <= most;
-  const bool would_grow = events.capacity() * sizeof(Event) > most / 3 && events.size() > events.capacity() / 8 * 7;
+  const bool would_grow =
+      events.capacity() * sizeof(Event) > most / 3 && events.size() > events.capacity() / 8 * 7;
   if (!fits || would_grow) [[unlikely]] {
     backlog_.forget_shapes(fits);
     script_ = {};
@@ -118,7 +119,8 @@ void Tape::record(uint32_t root, uint64_t given, const Progress& before, Callbac
   operations_run_ = 0;
   outcomes_.clear();
   // A long queue has so many shapes that most are forgotten before they come again.
-  recording_ = keeps_paths_ || budget < kSpentAtOnce || has_new_long_shape_ ? Recording::kOff : Recording::kFollowing;
+  recording_ =
+      keeps_paths_ || budget < kSpentAtOnce || has_new_long_shape_ ? Recording::kOff : Recording::kFollowing;
   next_ = script_.root(root);
   if (next_ == 0 && recording_ != Recording::kOff) {
     script_.add_root(root, {{Kind::kGiven}, given});
