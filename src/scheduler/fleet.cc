@@ -74,7 +74,7 @@ void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
 }
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
-  auto& [stage, holder, bookmark, reader, orphan_until_ms] = links_.at(link);
+  auto& [stage, holder, bookmark, reader, orphan_until_ms, last_group] = links_.at(link);
   const auto first_line = [&](size_t most_bytes = kLongestNameBytes) {
     const net::ByteView start = frame.first(std::min(frame.size(), most_bytes));
     return std::string(start.begin(), std::ranges::find(start, '\n'));
@@ -115,7 +115,13 @@ void Fleet::on_close(net::LinkId link, const std::string& /*why*/) {
 }
 
 void Fleet::send(fleet::LinkId link, const fleet::ToWorker& message) {
-  fleet::send_in_fragments(endpoint_, link, fleet::encode(message));
+  const auto state = links_.find(link);
+  if (state == links_.end()) return;
+  const auto* assign = std::get_if<fleet::Assign>(&message);
+  fleet::send_in_fragments(endpoint_, link,
+                           assign == nullptr
+                               ? fleet::encode(message)
+                               : fleet::encode(abridger_.abridge(*assign, state->second.last_group)));
 }
 
 void Fleet::close(fleet::LinkId link) {

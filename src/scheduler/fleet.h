@@ -9,6 +9,7 @@
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/fragments.h"
+#include "scheduler/group_changes.h"
 #include "scheduler/scheduler.h"
 
 namespace ringcheck {
@@ -53,6 +54,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
     std::string bookmark;
     fleet::FragmentReader reader;
     int64_t orphan_until_ms = 0;
+    fleet::LastGroup last_group;
   };
 
   void tick();
@@ -72,6 +74,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   const FleetOptions coordinator_;
   uint32_t token_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
+  fleet::GroupAbridger abridger_;
   net::Endpoint endpoint_;
   net::Ticker ticker_;
   net::Ticker beater_;

@@ -88,8 +88,9 @@ struct Hello {
   bool overflows = true;  // Its searches can move states to its disk.
   // What it would take if no other program held any; 0 if its limit is fixed.
   uint64_t most_memory_bytes = 0;
-  std::string secret;  // Its own, which only coordinators see.
-  std::string domain;  // As in MemberConfig.
+  std::string secret;      // Its own, which only coordinators see.
+  std::string domain;      // As in MemberConfig.
+  uint64_t processor = 0;  // As from processor_kind().
 };
 
 WorkerIdentity identity_of(const Hello& hello);
@@ -156,18 +157,21 @@ struct Beat {
   std::optional<TetherEnds> ended{};  // Asks for a Testimony.
 };
 
+struct Peer {
+  MemberId member = 0;
+  WorkerId worker = 0;
+  std::string address;
+
+  bool operator==(const Peer&) const = default;
+};
+
 // Makes the worker a new member of the job, in place of any that it was. An Assign follows.
 struct Start {
   std::shared_ptr<const JobSpec> job;
   MemberId member = 0;
   std::optional<SearchOutcome> found;  // From a Searched. The worker only makes the result.
   bool recruit = false;  // The Assign waits until it reports that it has compiled, and so it optimises first.
-};
-
-struct Peer {
-  MemberId member = 0;
-  WorkerId worker = 0;
-  std::string address;
+  std::optional<Peer> code_source{};  // A member that has its native code, or soon will.
 };
 
 struct Group {
@@ -186,6 +190,12 @@ struct Assign {
   bool guest = false;  // It is on this worker for a moment, perhaps beside another job, and goes first there.
 };
 
+// An Assign on its way: see group_changes.h. Its group lists no members, and only the new peers.
+struct Reassign {
+  Assign assign;
+  std::vector<MemberId> gone;
+};
+
 // Ends the worker's member. Its logs and any result stay.
 struct Stop {
   JobId job = 0;
@@ -202,7 +212,7 @@ struct Refusal {
   bool revoked = false;  // Nothing that it holds will be wanted again.
 };
 
-using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal>;
+using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal, Reassign>;
 
 // Only programs of one build exchange these bytes. Decoding throws InputError.
 std::vector<uint8_t> encode(const FromWorker& message);

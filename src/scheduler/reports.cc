@@ -66,6 +66,10 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   }
   if (!status.by_stretches) sample_level(job, status);
   if (job.progress_term != job.term || job.changed()) return;
+  // Members of a search by stretches are released one by one, and most of them soon.
+  if (status.by_stretches && state.now_ms - job.assigned_ms < state.move_ms(job, job.size()) &&
+      2 * std::ssize(status.released) <= std::ranges::count_if(job.members, &MemberEntry::leaving))
+    return;
   for (const MemberId id : status.released) {
     if (const MemberEntry* member = job.member(id); member != nullptr && member->leaving) {
       WorkerEntry& worker = *member->worker;
@@ -189,6 +193,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   worker.lasting_id = identity.id;
   worker.address = hello.address;
   worker.domain = hello.domain;
+  worker.processor = hello.processor;
   if (!state.shrunk(worker)) {
     worker.usual_memory_bytes = worker.memory_limit_bytes;
     worker.shrunk_ms = state.now_ms;

@@ -33,7 +33,10 @@ bool is_counted_on(const State& state, const WorkerEntry& worker) {
 // or add little, are better made as one.
 bool growth_pays(const State& state, const Allotment& share, uint32_t more) {
   const JobEntry& job = *share.job;
-  if (kLeastGrowth * more < job.size() && more < short_of(job, share.most)) return false;
+  const bool is_little = kLeastGrowth * more < job.size();
+  if (job.progress.by_stretches)
+    return state.now_ms - job.assigned_ms >= state.move_ms(job, job.size()) / (is_little ? 1 : kLeastGrowth);
+  if (!job.is_steady() || (is_little && more < short_of(job, share.most))) return false;
   const uint32_t size = std::max(job.size(), 1U);
   const double ahead_ms = std::max(job.progress.ahead_s * 1000, static_cast<double>(job.note.served_ms));
   const double saved_ms = ahead_ms / size * more / (size + more);
@@ -141,7 +144,9 @@ class Resizer {
   void take(JobEntry& job, uint32_t count, const auto& suits) {
     std::erase_if(free_, [&](WorkerEntry* worker) {
       if (count == 0 || !state_.suits(job, *worker) || !suits(*worker)) return false;
-      is_forming(job) || has_part(job, *worker) ? state_.settle(job, *worker) : state_.recruit(job, *worker);
+      // In a search by stretches, nobody waits for a member that compiles.
+      const bool joins_now = is_forming(job) || job.progress.by_stretches || has_part(job, *worker);
+      joins_now ? state_.settle(job, *worker) : state_.recruit(job, *worker);
       --count;
       return true;
     });
@@ -258,10 +263,7 @@ class Resizer {
       take(job, std::min(short_of(job, share.target), spare()), may_be_swift);
     const uint32_t step = std::min(short_of(job, share.target), spare_and_swift());
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
-    const bool deals = job.progress.by_stretches && job.progress.phase == MemberPhase::kSearching;
-    if (is_forming(job) || recruiting || deals || (job.is_steady() && growth_pays(state_, share, step))) {
-      take_swift(job, step);
-    }
+    if (is_forming(job) || recruiting || growth_pays(state_, share, step)) take_swift(job, step);
     if (2 * short_of(job, share.target) > job.size() + 1) wished_ += short_of(job, share.target);
   }
 
@@ -304,8 +306,7 @@ class Resizer {
     }
   }
 
-  // Recruits join a search by levels together, and those that take thrice as long as the first are not waited
-  // for. They join one by stretches as they get ready.
+  // Recruits join together. Those that take thrice as long as the first are not waited for.
   void enlist(JobEntry& job) {
     const auto is_ready = [](const WorkerEntry* worker) { return worker->recruit.ready_ms > 0; };
     const auto is_late = [&](const WorkerEntry* worker) {
@@ -313,18 +314,12 @@ class Resizer {
                                      kBeatMs / 4 + 3 * (worker->recruit.ready_ms - job.recruited_ms);
     };
     const bool all = is_forming(job) || std::ranges::all_of(job.recruits, is_ready);
-    const bool trickles = job.progress.by_stretches && !is_forming(job);
-    if (trickles ? state_.now_ms - job.assigned_ms < state_.move_ms(job, job.size())
-                 : !all && std::ranges::none_of(job.recruits, is_late))
-      return;
+    if (!all && std::ranges::none_of(job.recruits, is_late)) return;
     for (WorkerEntry* worker : std::vector(job.recruits)) {
-      const bool is_fit = state_.ready(*worker) && state_.suits(job, *worker);
-      if (is_fit && (all || is_ready(worker))) {
+      if ((all || is_ready(worker)) && state_.ready(*worker) && state_.suits(job, *worker))
         state_.settle(job, *worker);
-      } else if (!is_fit || !trickles) {
-        state_.dismiss_recruit(*worker);
-      }
     }
+    state_.dismiss_recruits(job);
   }
 
   // Guests and members on draining workers leave once the rest can do without them.

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/wire.h"
 #include "report/result.h"
+#include "scheduler/code_sources.h"
 #include "shard/shard.h"
 
 namespace ringcheck::fleet {
@@ -16,6 +17,7 @@ namespace {
 constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
 constexpr int64_t kSearchPerShrink = 10;
+constexpr int64_t kChangeGapMsPerMember = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr size_t kLongestNotedOutcomeBytes = 128 << 10;  // A note is one value in the store.
 
@@ -138,7 +140,7 @@ int64_t State::elapsed_ms(const JobEntry& job) const {
 }
 
 int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
-  if (job.progress.by_stretches) return options.regroup_ms + size;
+  if (job.progress.by_stretches) return options.regroup_ms + kChangeGapMsPerMember * job.size();
   const uint64_t few = std::max(std::min(size, job.size()), 1U);
   const uint64_t many = std::max({size, job.size(), 1U});
   // Waypoints move too, and are most of what a deep job has.
@@ -222,7 +224,10 @@ void State::recruit(JobEntry& job, WorkerEntry& worker) {
   worker.recruit = {&job, next_number()};
   job.recruits.push_back(&worker);
   job.recruited_ms = now_ms;
-  order(worker, Start{.job = job.spec, .member = worker.recruit.member, .recruit = true});
+  order(worker, Start{.job = job.spec,
+                      .member = worker.recruit.member,
+                      .recruit = true,
+                      .code_source = take_code_source(job, worker)});
 }
 
 void State::dismiss_recruit(WorkerEntry& worker) {
@@ -337,7 +342,7 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   group->elapsed_ms = elapsed_ms(job);
   for (const MemberEntry& member : job.members) {
     (member.leaving ? assignment.leaving : assignment.members).push_back(member.id);
-    group->peers.push_back({member.id, member.worker->id, member.worker->address});
+    group->peers.push_back(member.peer());
     job.note.searched_by.insert(member.worker->identity());
   }
   job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
@@ -357,12 +362,15 @@ void State::publish(JobEntry& job) {
   if (std::exchange(job.change, GroupChange::kNone) != GroupChange::kNone)
     job.unsent = job.members.empty() ? nullptr : next_group(job, losses);
   if (job.unsent == nullptr) return;
-  const bool shares_work = job.members.size() > 1 || job.only_describes();
+  const bool shares_work = job.members.size() > 1 || job.only_describes() || job.has_shared_code;
   const bool waits = shares_work && job.saved_names < job.note.searched_by.size();
   job.unsent->saved_names = job.saved_names;
   for (MemberEntry& member : job.members) {
-    if (!std::exchange(member.started, true))
-      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt});
+    if (!member.started) {
+      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt, false,
+                                  take_code_source(job, *member.worker)});
+      member.started = true;
+    }
     if (!waits) order(*member.worker, Assign{job.id(), job.unsent, member.guest});
   }
   if (waits) awaited_notes.insert(job.id());

@@ -57,7 +57,8 @@ struct WorkerEntry {
   std::string name;
   std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
   std::string address;
-  std::string domain;  // As in Hello.
+  std::string domain;  // These two are as in Hello.
+  uint64_t processor = 0;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
   uint64_t room_bytes = 0;          // For states, in memory and on disk. 0 if its size is unknown.
@@ -120,9 +121,11 @@ struct MemberEntry {
   bool guest = true;
   bool started = false;  // It has been sent the job.
   bool leaving = false;
-  int64_t compiled_ms = 0;  // When it was first seen to run.
-  TaskReport report;        // The latest.
+  int64_t compiled_ms = 0;   // When it was first seen to run.
+  TaskReport report;         // The latest.
+  uint32_t code_takers = 0;  // See code_sources.h.
 
+  Peer peer() const { return {id, worker->id, worker->address}; }
   bool drains() const { return worker->drains(); }
   bool stays() const { return !guest && !leaving && !drains(); }
 };
@@ -197,6 +200,7 @@ struct SearchEntry {
   uint64_t progress_term = 0;   // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
   std::optional<SearchOutcome> found;  // It is over, and only its result is left to make.
+  bool has_shared_code = false;
 
   std::optional<int64_t> suspicion_ms;
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
@@ -368,7 +372,7 @@ struct State {
     return job.phase != Phase::kGathering || now_ms - started_ms >= kBeatMs;
   }
   // How long the search would stop while its group changed to this size. One by stretches does not stop,
-  // and for it this is the least gap between changes, since each goes to every member.
+  // and for it this is the least gap between small changes, since each goes to every member.
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
   bool may_shrink(const JobEntry& job) const;

@@ -131,6 +131,7 @@ void Uplink::drop(Coordinator& coordinator, const std::string& why) {
     spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;
   coordinator.reader = {};
+  coordinator.last_group = {};
   coordinator.was_told_orphan = false;
   events_.closed(std::exchange(coordinator.link, 0));
 }
@@ -160,6 +161,7 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   const auto bytes = coordinator.reader.take(frame);
   if (!bytes) return;
   ToWorker message = decode_to_worker(*bytes);
+  restore_group(message, coordinator.last_group);
   const auto* beat = std::get_if<Beat>(&message);
   if (beat == nullptr || beat->token != 0) {
     led_ms_ = now_ms;

@@ -15,6 +15,7 @@
 #include "net/endpoint.h"
 #include "net/loop.h"
 #include "scheduler/fragments.h"
+#include "scheduler/group_changes.h"
 #include "scheduler/protocol.h"
 #include "worker/helper.h"
 
@@ -48,6 +49,7 @@ class Uplink final : private net::LinkHandler {
     int64_t steady_since_ms = 0;  // It has been heard without a break since then.
     bool was_told_orphan = false;
     std::string complaint;
+    LastGroup last_group;
     FragmentReader reader;
   };
 

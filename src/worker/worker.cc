@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "worker/task.h"
 
 namespace ringcheck::fleet {
@@ -47,6 +48,8 @@ void Worker::receive(LinkId link, const ToWorker& message) {
       [&]<typename T>(const T& chosen) {
         if constexpr (std::is_same_v<T, Beat> || std::is_same_v<T, Refusal>) {
           hear(link, chosen);
+        } else if constexpr (std::is_same_v<T, Reassign>) {
+          die("a link restores each group");
         } else if (link == link_) {
           refusal_.clear();
           ++orders_seen_;
@@ -68,7 +71,7 @@ void Worker::hear(LinkId link, const Beat& beat) {
   reported_us_ = host_.now_us();
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
                           std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                          config_.most_memory_bytes, config_.secret, config_.domain});
+                          config_.most_memory_bytes, config_.secret, config_.domain, config_.processor});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());

@@ -154,7 +154,9 @@ std::vector<size_t> ModelFleet::group_of(JobId job) const {
 void ModelFleet::timed(const std::function<void()>& call) {
   const auto start = std::chrono::steady_clock::now();
   call();
-  scheduler_cpu_s += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  const double took_s = std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+  scheduler_cpu_s += took_s;
+  longest_turn_s = std::max(longest_turn_s, took_s);
 }
 
 void ModelFleet::step() {
@@ -322,8 +324,48 @@ uint64_t ModelFleet::disk_used(const Node& node) const {
   return static_cast<uint64_t>(kSavedBytesPerState * states);
 }
 
+// Each member searches at its own pace, so all that is lost is the scheduler's doing. One that leaves needs a
+// second.
+void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
+  const ModelJob& job = search.job;
+  MemberStatus& status = search.status;
+  if (std::exchange(status.term, group.assignment.term) < group.assignment.term) {
+    if (group.assignment.leaving.size() > search.assignment.leaving.size()) search.regrouped_ms = now_ms_;
+    search.assignment = group.assignment;
+    search.active = group.assignment.members.size();
+    search.peak_members = std::max(search.peak_members, search.active);
+    ++search.moves;
+  }
+  double cores = 0;
+  for (const Peer& peer : group.peers) {
+    Node& node = nodes[processes_.at(peer.worker)];
+    const auto run = node.tasks.find(search.spec.id);
+    if (run == node.tasks.end() || run->second.group == nullptr || now_ms_ < run->second.compiled_ms)
+      continue;
+    node.logs.insert(search.spec.id);
+    double weights = 0;
+    for (const auto& [other, task] : node.tasks) weights += weight_of(task);
+    if (std::ranges::count(group.assignment.leaving, peer.member) == 0)
+      cores += node.speed * weight_of(run->second) / weights / (now_ms_ < run->second.optimised_ms ? 2 : 1);
+  }
+  const double messages_left = job.messages * (1 - search.states / job.states);
+  const double gained = std::min(job.states - search.states, cores * job.states_per_second * kStepMs / 1000);
+  search.states += gained;
+  search.searched += gained;
+  status.by_stretches = true;
+  status.phase = search.states < job.states ? MemberPhase::kSearching : MemberPhase::kFinished;
+  status.states = static_cast<uint64_t>(search.states);
+  status.level = status.closed_levels = static_cast<uint32_t>(job.messages - messages_left);
+  status.width = static_cast<uint64_t>(std::min(search.states, job.states / job.messages));
+  status.ahead_s = messages_left * static_cast<double>(status.width) / job.states_per_second;
+  status.useful_members = static_cast<uint32_t>(std::max(1.0, std::min(messages_left / 3, status.ahead_s)));
+  status.released = now_ms_ - search.regrouped_ms < 1000 ? std::vector<MemberId>() : group.assignment.leaving;
+  if (status.phase == MemberPhase::kFinished) nodes[leader].results.insert(search.spec.id);
+}
+
 void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   Search& search = searches.at(id);
+  if (search.job.messages > 0) return deal(search, group, leader);
   std::map<MemberId, size_t> members;
   double share = 1;
   for (const Peer& peer : group.peers) {
@@ -470,6 +512,7 @@ void ModelFleet::speak(size_t index) {
 }
 
 void ModelFleet::send(LinkId link, const ToWorker& message) {
+  ++orders;
   if (links_.contains(link)) nodes[links_[link]].inbox.push_back(message);
 }
 

@@ -28,6 +28,7 @@ struct ModelJob {
   bool unsavable = false;            // Its checkpoints do not fit on its disks.
   bool is_long = false;              // As in MemberStatus.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
+  double messages = 0;               // If it has any, it goes by stretches.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {
@@ -119,12 +120,15 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
   double moved_states_per_second = 1.5e7;  // For each worker that sends or receives.
   int64_t compile_ms = 0;                  // Optimising takes five times as long.
   double scheduler_cpu_s = 0;
+  double longest_turn_s = 0;
+  uint64_t orders = 0;
   const uint64_t disk_bytes;
 
  private:
   void step();
   void obey(Node& node, const ToWorker& order);
   void advance(JobId id, const Group& group, size_t leader);
+  void deal(Search& search, const Group& group, size_t leader);
   void regroup(Search& search, const Group& group, const std::map<MemberId, size_t>& members);
   void checkpoint(Search& search, const Assignment& assignment);
   double pace_of(Search& search);

@@ -73,6 +73,13 @@ std::vector<ModelJob> night_of_rings(int count, double fewest, double most, std:
   return jobs;
 }
 
+// The same, as proofs by stretches.
+std::vector<ModelJob> night_of_proofs(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = night_of_rings(count, fewest, most, random);
+  for (ModelJob& job : jobs) job.messages = std::max(64.0, job.levels / 6);
+  return jobs;
+}
+
 enum class Trouble : uint8_t { kNone, kLosses, kSlowWorkers };
 
 struct Night {
@@ -87,7 +94,8 @@ struct Night {
 // Means over the seeds, but for the slowest visitors.
 struct Figures {
   double seconds = 0, efficiency = 0, repeated = 0, moves = 0, reloads = 0, cpu = 0;
-  double small_s = 0, short_s = 0;
+  double orders_per_s = 0;
+  double small_s = 0, short_s = 0, turn_s = 0;
 };
 
 constexpr uint32_t kSeeds = 6;
@@ -96,7 +104,9 @@ constexpr uint32_t kSeeds = 6;
 // destroyed is replaced half a minute later.
 void run_night(const Night& night, uint32_t seed, double drag, Figures& figures) {
   std::mt19937 random(seed);
-  const auto make = night.name.starts_with("rings") ? night_of_rings : uneven_night;
+  const auto make = night.name.starts_with("rings")    ? night_of_rings
+                    : night.name.starts_with("proofs") ? night_of_proofs
+                                                       : uneven_night;
   std::vector<ModelJob> jobs =
       night.jobs == 0 ? wide_night() : make(night.jobs, night.fewest_states, night.most_states, random);
   std::ranges::shuffle(jobs, random);
@@ -153,6 +163,8 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
   figures.efficiency += 100 * floor_s / static_cast<double>(night.workers) / seconds / kSeeds;
   figures.repeated += 100 * (searched_s / floor_s - 1) / kSeeds;
   figures.cpu += 100 * fleet.scheduler_cpu_s / seconds / kSeeds;
+  figures.orders_per_s += static_cast<double>(fleet.orders) / seconds / kSeeds;
+  figures.turn_s = std::max(figures.turn_s, fleet.longest_turn_s);
 }
 
 }  // namespace
@@ -178,14 +190,21 @@ int main(int count, char** arguments) {
       {"rings-uneven", 24, 39, 1e6, 2e9},
       {"rings-backlog", 24, 100, 1e7, 5e8},
       {"rings-128", 128, 38},
-      {"rings-1000", 1000, 300}};
-  fmt::print("night        workers seconds efficiency repeated  moves reloads small_s short_s   cpu\n");
+      {"rings-1000", 1000, 300},
+      {"proofs-128", 128, 38},
+      {"proofs-1000", 1000, 300},
+      {"proofs-5000", 5000, 300},
+      {"proofs-many", 5000, 3000, 1e6, 5e8}};
+  fmt::print(
+      "night        workers seconds efficiency repeated  moves reloads small_s short_s   cpu orders/s "
+      "turn_s\n");
   for (const auto& night : nights) {
     if (count > 2 && night.name != arguments[2]) continue;
     ringcheck::fleet::Figures all;
     for (uint32_t seed = 1; seed <= ringcheck::fleet::kSeeds; ++seed) run_night(night, seed, drag, all);
-    fmt::print("{:12} {:7} {:7.0f} {:9.1f}% {:7.1f}% {:6.0f} {:7.0f} {:7.2f} {:7.0f} {:4.1f}%\n", night.name,
-               night.workers, all.seconds, all.efficiency, all.repeated, all.moves, all.reloads, all.small_s,
-               all.short_s, all.cpu);
+    fmt::print(
+        "{:12} {:7} {:7.0f} {:9.1f}% {:7.1f}% {:6.0f} {:7.0f} {:7.2f} {:7.0f} {:4.1f}% {:8.0f} {:6.2f}\n",
+        night.name, night.workers, all.seconds, all.efficiency, all.repeated, all.moves, all.reloads,
+        all.small_s, all.short_s, all.cpu, all.orders_per_s, all.turn_s);
   }
 }

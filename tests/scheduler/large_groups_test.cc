@@ -1,0 +1,131 @@
+// What lets one proof use hundreds of workers.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/error.h"
+#include "scheduler/code_sources.h"
+#include "scheduler/group_changes.h"
+#include "scheduler/model_fleet.h"
+#include "scheduler/scripted.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+ModelJob long_proof() { return {.states = 5e9, .states_per_second = 5e5, .messages = 2000}; }
+
+TEST(LongProof, TakesAllSpareWorkersWithinSecondsAndEachThatComesLater) {
+  ModelFleet fleet(300);
+  const JobId job = fleet.submit(long_proof());
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].active == 300; }, 3));
+  fleet.add_node();
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].active == 301; }, 4));
+}
+
+TEST(LongProof, SharesItsWorkersWithTheNextAndLosesNothing) {
+  ModelFleet fleet(100);
+  const JobId first = fleet.submit(long_proof());
+  fleet.run_for(5);
+  const JobId second = fleet.submit(long_proof());
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[second].active >= 45; }, 5));
+  EXPECT_TRUE(fleet.finish(200));
+  EXPECT_LT(fleet.searches[first].moves, 20);
+}
+
+class ScriptedProof : public Scripted {
+ protected:
+  void grow() {
+    add_workers({4, 4, 4, 4});
+    submit();
+    task().outgrown = true;
+    reach({.phase = MemberPhase::kSearching, .by_stretches = true, .width = 9, .useful_members = 4});
+  }
+};
+
+TEST_F(ScriptedProof, LeavesItsSparesWhenItEnds) {
+  grow();
+  run_for(500);
+  ASSERT_EQ(assignment.members.size(), 4);
+  EXPECT_EQ(scheduler->status(job)->depth, std::nullopt);
+  go_on();
+  run_for(500);
+  EXPECT_EQ(assignment.members.size(), 1);
+}
+
+TEST_F(ScriptedProof, NobodySearchesWithAnothersCodeUntilThatOnesNameIsSaved) {
+  grow();
+  ASSERT_EQ(placed.size(), 4);
+  ASSERT_EQ(placed.back().start.code_source.value().worker, 1);
+  for (const LinkId link : {1, 2, 3}) {
+    scheduler->receive(link, Goodbye{});
+    scheduler->closed(link);
+  }
+  scheduler->tick();
+  ASSERT_EQ(scheduler->status(job)->workers, 1);
+  EXPECT_EQ(task().term, 0);
+  run_for(300);
+  EXPECT_NE(task().term, 0);
+}
+
+TEST(CodeSources, MakeOneTreeForEachKindOfProcessor) {
+  std::deque<WorkerEntry> workers;
+  JobEntry job;
+  int compiles = 0;
+  for (uint64_t id = 1; id <= 300; ++id) {
+    workers.push_back({.processor = id % 3, .id = id, .link = id});
+    const std::optional<Peer> source = take_code_source(job, workers.back());
+    compiles += source ? 0 : 1;
+    EXPECT_EQ(source.value_or(Peer{id, id}).worker % 3, id % 3);
+    job.members.push_back({.worker = &workers.back(), .id = id, .started = true});
+  }
+  EXPECT_EQ(compiles, 3);
+  EXPECT_THAT(job.members, testing::Each(testing::Field(&MemberEntry::code_takers, testing::Le(8))));
+  job.note.crashes = 1;
+  EXPECT_EQ(take_code_source(job, workers.back()), std::nullopt);
+}
+
+class AbridgedGroups : public testing::Test {
+ protected:
+  // Gives its size on the link.
+  size_t send(const std::vector<MemberId>& ids) {
+    auto group = std::make_shared<Group>();
+    group->assignment.term = random();
+    for (const MemberId id : ids) {
+      (random() % 200 == 0 ? group->assignment.leaving : group->assignment.members).push_back(id);
+      group->peers.push_back({id, id + 7, std::to_string(id << 20)});
+    }
+    const Assign assign{random(), group, random() % 2 == 0};
+    const std::vector<uint8_t> bytes = encode(abridger.abridge(assign, sent));
+    ToWorker message = decode_to_worker(bytes);
+    restore_group(message, received);
+    EXPECT_EQ(encode(message), encode(ToWorker(assign)));
+    return bytes.size();
+  }
+
+  std::mt19937 random{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  GroupAbridger abridger;
+  LastGroup sent;
+  LastGroup received;
+};
+
+TEST_F(AbridgedGroups, ComeBackWholeWhateverCameBefore) {
+  std::vector<MemberId> all = {1, 2, 3, 4, 5, 6, 7};
+  for (int round = 0; round < 2000; ++round) {
+    std::ranges::shuffle(all, random);
+    send({all.begin(), all.begin() + static_cast<ptrdiff_t>(random() % all.size())});
+  }
+}
+
+TEST_F(AbridgedGroups, CostOnlyWhatHasChanged) {
+  std::vector<MemberId> ids;
+  while (ids.size() < 1000) ids.push_back(ids.size() + 1);
+  EXPECT_GT(send(ids), 10'000);
+  std::erase(ids, 400);
+  ids.push_back(2000);
+  EXPECT_LT(send(ids), 100);
+  received = {};
+  EXPECT_THROW(send(ids), InputError);
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
