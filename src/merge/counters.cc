@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 #include "language/traverse.h"
 
@@ -99,7 +100,79 @@ bool only_grows(const Program& program, const Usage& usage, const WordRef& word)
   return true;
 }
 
+bool is_scalar(const Program& program, ExprId id, uint32_t variable) {
+  return id != kNone && program.exprs[id].op == Op::kVar && program.exprs[id].value == variable;
+}
+
+bool are_same(const Program& program, ExprId one, ExprId other) {
+  if (one == kNone || other == kNone) {
+    return one == other;
+  }
+  const Expr& x = program.exprs[one];
+  const Expr& y = program.exprs[other];
+  return x.op == y.op && x.value == y.value && are_same(program, x.a, y.a) && are_same(program, x.b, y.b) &&
+         are_same(program, x.c, y.c);
+}
+
+// Whether that outcome of the test means that the value is no less than the variable.
+bool bounds(const Program& program, ExprId test, bool holds, ExprId value, uint32_t variable) {
+  const Expr& expr = program.exprs[test];
+  if (expr.op == (holds ? Op::kAnd : Op::kOr)) {
+    return bounds(program, expr.a, holds, value, variable) || bounds(program, expr.b, holds, value, variable);
+  }
+  const auto compares = [&](ExprId greater, ExprId less) {
+    return are_same(program, greater, value) && (is_scalar(program, less, variable) || adds_to(program, less, variable));
+  };
+  const bool is_equal = expr.op == (holds ? Op::kEq : Op::kNe);
+  const bool is_greater = expr.op == Op::kGt || expr.op == Op::kGe;
+  const bool is_less = expr.op == Op::kLt || expr.op == Op::kLe;
+  return ((is_equal || (holds ? is_greater : is_less)) && compares(expr.a, expr.b)) ||
+         ((is_equal || (holds ? is_less : is_greater)) && compares(expr.b, expr.a));
+}
+
+// Whether every way to `pc` has just tested that.
+bool is_guarded(const Program& program, const Thread& thread, Pc pc, ExprId value, uint32_t variable) {
+  bool guarded = pc != 0;
+  for (Pc before = 0; before < thread.code.size(); ++before) {
+    const Instruction& at = thread.code[before];
+    for_each_target(at, [&](const Pc& next) {
+      if (next == pc && at.code == Code::kBranch) {
+        guarded = guarded && bounds(program, at.value, &next == &at.next, value, variable);
+      } else if (next == pc) {
+        guarded = guarded && (at.code == Code::kReach || at.code == Code::kJump) &&
+                  is_guarded(program, thread, before, value, variable);
+      }
+    });
+  }
+  return guarded;
+}
+
+bool may_lower(const Program& program, const Thread& thread, Pc pc, uint32_t variable) {
+  const Instruction& at = thread.code[pc];
+  if (at.code != Code::kAssign || at.variable != variable) {
+    return at.variable == variable || at.id_variable == variable || at.which_variable == variable;
+  }
+  const ExprId value = program.exprs[at.value].op == Op::kFit ? program.exprs[at.value].a : at.value;
+  const Expr& expr = program.exprs[value];
+  return !adds_to(program, value, variable) &&
+         !(expr.op == Op::kMax && (is_scalar(program, expr.a, variable) || is_scalar(program, expr.b, variable))) &&
+         !is_guarded(program, thread, pc, value, variable);
+}
+
 }  // namespace
+
+std::vector<bool> where_it_never_falls(const Program& program, const Thread& thread, uint32_t variable) {
+  std::vector<bool> rises(thread.code.size());
+  for (Pc pc = 0; pc < rises.size(); ++pc) {
+    rises[pc] = !may_lower(program, thread, pc, variable);
+  }
+  for (std::vector<bool> before; std::exchange(before, rises) != rises;) {
+    for (Pc pc = rises.size(); pc-- > 0;) {
+      for_each_target(thread.code[pc], [&](Pc next) { rises[pc] = rises[pc] && rises[next]; });
+    }
+  }
+  return rises;
+}
 
 bool raises_for_good(const Program& program, const Thread& thread, Pc pc) {
   const Instruction& at = thread.code[pc];
@@ -107,9 +180,7 @@ bool raises_for_good(const Program& program, const Thread& thread, Pc pc) {
       !adds_to(program, at.value, at.variable) || trend_after(program, thread, pc, at.variable) != kRises) {
     return false;
   }
-  const auto is_count = [&](ExprId id) {
-    return id != kNone && program.exprs[id].op == Op::kVar && program.exprs[id].value == at.variable;
-  };
+  const auto is_count = [&](ExprId id) { return is_scalar(program, id, at.variable); };
   // It stays live if the sum is checked, or if every way here tests it.
   const Expr& value = program.exprs[at.value];
   bool is_tested = pc != 0;

@@ -7,6 +7,7 @@
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
 #include "merge/failing_ends.h"
+#include "merge/phases.h"
 
 namespace ringcheck {
 namespace {
@@ -175,8 +176,8 @@ uint32_t Plan::ages(uint32_t thread, Pc pc, uint32_t arm) const {
 bool Plan::result_is_dead(uint32_t remote_array, uint32_t local_array) const {
   const Type& from = program.arrays[remote_array].type;
   const Type& to = program.arrays[local_array].type;
-  return from.excess <= to.excess && !usage.arrays[local_array].read && !program.arrays[local_array].device &&
-         to.low <= from.low && from.high <= to.high;
+  const bool fits = is_sink(to) || (from.excess <= to.excess && to.low <= from.low && from.high <= to.high);
+  return fits && !usage.arrays[local_array].read && !program.arrays[local_array].device;
 }
 
 }  // namespace ringcheck

@@ -89,7 +89,7 @@ Value Codegen::fit(Value value, const Range& from, const Type& to) const {
   }
   const Cell held = code.cell(value);
   code.when(outside, [&] {
-    code.reach(program.points.wrapped(to.mod));
+    code.reach_if(to.high != 0, program.points.wrapped(to.mod));
     held.set(divide(value, Value(to.high) + 1, from.low >= 0).second);
   });
   return held.get();

@@ -101,6 +101,13 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
     });
   });
   forget_ids(forgetting, end);
+  const DirectionLayout& state = forgetting.codegen.layout.directions[end];
+  const bool has_ids = rules.completions && state.requests.range(Part::kId).bits() != 0;
+  code.when(has_ids && !forgetting.prospects.may_use(end, Use::kSendQueue), [&] {
+    for (const Queue* queue : {&state.requests, &state.completions}) {
+      code.for_range(0, queue->size(code), [&](Value index) { blank_id_if(code, *queue, index, 1); });
+    }
+  });
 }
 
 }  // namespace
@@ -115,6 +122,12 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
     }
     for (EndId end = 0; end < directions.size(); ++end) {
       forget_queues(forgetting, end);
+    }
+    forget_leftovers(forgetting);
+    for (EndId end = 0; end < directions.size(); ++end) {
+      if (codegen.plan.dead().ends[end].placement_order) {
+        sort_placement(codegen, end);
+      }
     }
     forget_faults(forgetting);
     forget_words(forgetting);

@@ -22,6 +22,7 @@ class ProspectCode {
 
   Value of(uint32_t thread, const std::function<uint64_t(const Prospect&)>& part) const;
   Value may_use(EndId end, Use use) const;
+  Value may_read(uint32_t address) const;
 
  private:
   const Codegen& codegen_;
@@ -34,9 +35,23 @@ struct Forgetting {
   Emitter& code;
   const std::vector<DirectionCode>& directions;
   ProspectCode prospects;
+
+  Value may_post(EndId end) const { return directions[end].buffered_places() || prospects.may_use(end, Use::kPost); }
 };
 
+// How the values of a source are replaced by others of it.
+struct Replacement {
+  Value low;  // Only the values from this one to the next can change. Both are values of the source.
+  Value high;
+  std::function<Value(Value)> stand_in;
+  bool everywhere = false;  // Otherwise words are followed only through the ends where they can linger.
+};
+
+// In memory or in a notice queue, and on their way there.
+void replace_values(const Codegen& codegen, const ValueSource& source, const Replacement& replacement);
+
 void forget_values(const Forgetting& forgetting);
+void forget_leftovers(const Forgetting& forgetting);
 void forget_packets(const Forgetting& forgetting, EndId end);
 void forget_faults(const Forgetting& forgetting);
 void forget_words(const Forgetting& forgetting);

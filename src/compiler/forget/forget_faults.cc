@@ -8,16 +8,12 @@ Value stays_in_error(const Forgetting& forgetting, EndId end) {
   return !forgetting.codegen.plan.usage.ends[end].resets() && forgetting.directions[end].error();
 }
 
-Value may_post(const Forgetting& forgetting, EndId end) {
-  return forgetting.directions[end].buffered_places() || forgetting.prospects.may_use(end, Use::kPost);
-}
-
 // Whether the end has, or may yet have, a request that only a fault makes time out.
 Value may_wait(const Forgetting& forgetting, EndId end) {
   const DirectionCode& direction = forgetting.directions[end];
   return !stays_in_error(forgetting, end) &&
          (direction.denied() || !stays_in_error(forgetting, peer_of(end))) &&
-         (direction.has_requests() || may_post(forgetting, end));
+         (direction.has_requests() || forgetting.may_post(end));
 }
 
 // A silent end keeps no count of the places that unsignaled requests hold, so one that may be silent must
@@ -25,7 +21,7 @@ Value may_wait(const Forgetting& forgetting, EndId end) {
 void forget_silence(const Forgetting& forgetting, EndId end) {
   const DirectionLayout& state = forgetting.codegen.layout.directions[end];
   forgetting.code.when(state.silent.total_bits() != 0 && forgetting.directions[end].error() &&
-                           !forgetting.directions[end].has_failed_requests() && !may_post(forgetting, end),
+                           !forgetting.directions[end].has_failed_requests() && !forgetting.may_post(end),
                        [&] {
                          Column::set_all(forgetting.code,
                                          {{&state.silent, 0}, {&state.fading, 0}, {&state.unsignaled, 0}});
@@ -43,7 +39,7 @@ void forget_deaths(const Forgetting& forgetting) {
       over = over && stays_in_error(forgetting, end) && !forgetting.directions[end].has_failed_requests() &&
              !forgetting.directions[peer_of(end)].placing() &&
              !forgetting.directions[peer_of(end)].delayed() &&
-             !forgetting.directions[peer_of(end)].unexecuted() && !may_post(forgetting, end);
+             !forgetting.directions[peer_of(end)].unexecuted() && !forgetting.may_post(end);
     }
   }
   forgetting.code.when(over, [&] { forgetting.codegen.layout.nic_failures.set(forgetting.code, 0); });

@@ -17,6 +17,7 @@ class PacketForgetter {
         peer_(codegen_.layout.directions[peer_of(end)]) {}
 
   void write() const {
+    code_.when(rules_.requests && direction_.responder_error() && direction_.has_requests(), [&] { forget_requests(); });
     if (rules_.pieces) {
       const Cell first = code_.cell(0);
       code_.repeat_while([&] { return first.get() < direction_.pieces(); },
@@ -37,6 +38,19 @@ class PacketForgetter {
   }
 
  private:
+  // They can only get completions. If nothing could tell which, they time out.
+  void forget_requests() const {
+    const Cell stages = code_.cell(0);
+    code_.for_range(0, codegen_.program.queue_pair_of(end_).notes_mistakes ? direction_.pieces() : 0,
+                    [&](Value index) { stages.set(stages.get() | stage_bit(index)); });
+    const Value shows = (codegen_.plan.directions[end_].shows_time_outs && !direction_.has_failed()) ||
+                        has(stages.get(), {PieceStage::kRefused}) || forgetting_.prospects.may_use(end_, Use::kSendQueue);
+    code_.when(!shows, [&] {
+      state_.requests.truncate(code_, 0);
+      state_.pieces.truncate(code_, 0);
+    });
+  }
+
   // Whether nothing could tell if the responder went into error.
   Value peer_is_abandoned() const {
     const DirectionCode& peer = forgetting_.directions[peer_of(end_)];

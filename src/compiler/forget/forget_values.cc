@@ -1,117 +1,96 @@
 // Values that their reader cannot tell from others are replaced by those.
+#include <algorithm>
+#include <numeric>
+
 #include "compiler/forget/forget.h"
 
 namespace ringcheck::compiler {
 namespace {
 
-class ClassWriter {
- public:
-  ClassWriter(const Forgetting& forgetting, uint32_t thread, const ValueClasses& classes)
-      : codegen_(forgetting.codegen),
-        code_(forgetting.code),
-        source_(classes.source),
-        span_(source_.values.high - source_.values.low + 1),
-        row_(look_up(codegen_, thread, classes.lookups)),
-        rows_(classes.leaders) {
-    for (const std::vector<uint16_t>& leaders : rows_) {
-      leaders_.insert(leaders_.end(), leaders.begin(), leaders.end());
+// The values that are not their own leaders. If there is none, it ends before it begins, or has one value.
+Type followers_of(const Type& values, const auto& leader_of) {
+  Type found{values.high, values.low};
+  for (int64_t offset = 0; offset <= values.high - values.low; ++offset) {
+    if (const int64_t value = values.low + offset; leader_of(offset) != value) {
+      found = {std::min(found.low, value), value};
     }
   }
+  return found;
+}
 
-  void write() const { source_.end == kNone ? replace_word() : replace_notices(); }
-
- private:
-  // A word on its way need not fit its type yet.
-  Value leader_if(Value applies, Value value) const {
-    const Value offset = value - source_.values.low;
-    const Value has_class = applies && below(offset, span_);
-    return select(has_class,
-                  code_.table(leaders_, row_ * span_ + select(has_class, offset, 0)) + source_.values.low,
-                  value);
+void forget_classes(const Codegen& codegen, uint32_t thread, const ValueClasses& classes) {
+  Emitter& code = codegen.code;
+  const Type& values = classes.source.values;
+  std::vector<uint64_t> leaders;
+  std::vector<uint64_t> lows;
+  std::vector<uint64_t> highs;
+  for (const std::vector<uint16_t>& row : classes.leaders) {
+    leaders.insert(leaders.end(), row.begin(), row.end());
+    const Type followers = followers_of(values, [&](int64_t offset) { return values.low + row[offset]; });
+    lows.push_back(followers.low);
+    highs.push_back(followers.high);
   }
+  const Value row = look_up(codegen, thread, classes.lookups);
+  const auto leader_of = [&](Value value) {
+    return code.table(leaders, row * (values.high - values.low + 1) + (value - values.low)) + values.low;
+  };
+  replace_values(codegen, classes.source, {code.table(lows, row), code.table(highs, row), leader_of, true});
+}
 
-  // A range that has each value which is not its own leader. There is seldom one, since the last state had
-  // none.
-  RangeTest followers(const Range& range) const {
-    std::vector<uint64_t> lows;
-    std::vector<uint64_t> highs;
-    for (const std::vector<uint16_t>& leaders : rows_) {
-      Range found;
-      for (int64_t offset = 0; offset < span_; ++offset) {
-        const int64_t value = source_.values.low + offset;
-        if (leaders[offset] != offset && range.has(value)) {
-          found.include(value, value);
-        }
-      }
-      lows.push_back(found.empty ? range.high : found.low);
-      highs.push_back(found.empty ? range.low : found.high);
-    }
-    return {code_.table(lows, row_), code_.table(highs, row_)};
+void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
+  const Codegen& codegen = forgetting.codegen;
+  Emitter& code = codegen.code;
+  const ThreadLayout& state = codegen.layout.threads[passed.thread];
+  const Type& values = passed.source.values;
+  std::vector<uint64_t> rises;
+  std::vector<uint64_t> seems_live;
+  for (const Pc pc : state.rests) {
+    rises.push_back(passed.rises[pc] ? 1 : 0);
+    seems_live.push_back(codegen.plan.liveness.live(passed.thread, pc, passed.cursor) ? 1 : 0);
   }
-
-  // The entries that it applies to must pass `tests`.
-  void replace_in(const Queue& queue, std::vector<std::pair<Part, RangeTest>> tests,
-                  const std::function<Value(Value)>& applies) const {
-    code_.when(queue.size(code_), [&] {
-      tests.emplace_back(Part::kValue, followers(queue.range(Part::kValue)));
-      queue.for_each_passing(code_, tests, [&](Value index) {
-        queue.set(code_, index, Part::kValue,
-                  leader_if(applies(index), queue.get(code_, index, Part::kValue)));
-      });
-    });
-  }
-
-  void replace_word() const {
-    const Column& memory = codegen_.layout.memory[source_.array];
-    memory.set(code_, source_.element, leader_if(1, memory.get(code_, source_.element)));
-    for (EndId end = 0; end < codegen_.program.ends(); ++end) {
-      const DirectionLayout& state = codegen_.layout.directions[end];
-      if (codegen_.program.queue_pair_of(end).has_pieces() || !state.targets.has(source_.array)) {
-        continue;
-      }
-      for (const Queue* queue : {&state.items, &state.stale}) {
-        const int64_t address = state.targets.base(source_.array) + source_.element;
-        replace_in(*queue, {{Part::kAddress, {address, address}}}, [&](Value index) {
-          return state.item_kinds.is(queue->get(code_, index, Part::kKind), Item::kWord) &&
-                 queue->get(code_, index, Part::kAddress) == address;
-        });
-      }
-    }
-  }
-
-  void replace_notices() const {
-    const DirectionLayout& state = codegen_.layout.directions[peer_of(source_.end)];
-    replace_in(state.notices, {}, [](Value /*index*/) { return Value(1); });
-    if (codegen_.program.queue_pair_of(source_.end).has_pieces()) {
-      return;
-    }
-    Range kinds;
-    for (const Item kind : {Item::kNotice, Item::kImmediate}) {
-      if (state.item_kinds.has(kind)) {
-        kinds.include(state.item_kinds.code(kind), state.item_kinds.code(kind));
-      }
-    }
-    for (const Queue* queue : {&state.items, &state.stale}) {
-      replace_in(*queue, {{Part::kKind, {kinds.low, kinds.high}}}, [&](Value index) {
-        const Value kind = queue->get(code_, index, Part::kKind);
-        return state.item_kinds.is(kind, Item::kNotice) || state.item_kinds.is(kind, Item::kImmediate);
-      });
-    }
-  }
-
-  const Codegen& codegen_;
-  Emitter& code_;
-  const ValueSource& source_;
-  int64_t span_;
-  Value row_;  // This state's.
-  const std::vector<std::vector<uint16_t>>& rows_;
-  std::vector<uint64_t> leaders_;
-};
+  const Value is_dead = forgetting.prospects.of(
+      passed.thread, [&](const Prospect& prospect) { return prospect.dead_variables.count({passed.cursor, 0}); });
+  code.when(rises.empty() ? 0 : code.table(rises, state.position.get(code)), [&] {
+    const Type& type = codegen.program.threads[passed.thread].variables[passed.cursor].type;
+    const uint32_t column = state.scalar_of[passed.cursor];
+    const Value cursor = column == kNone ? type.high
+        : select(code.table(seems_live, state.position.get(code)) && !is_dead, state.scalars[column].get(code) + type.low, type.high);
+    const auto entry = [&](const std::vector<int64_t>& table, Value value) {
+      return code.table(std::vector<uint64_t>(table.begin(), table.end()), value - values.low);
+    };
+    const Type followers = followers_of(values, [&](int64_t offset) { return passed.leaders[offset]; });
+    replace_values(codegen, passed.source, {followers.low, followers.high, [&](Value value) {
+      return select(cursor >= entry(passed.passed_at, value), entry(passed.leaders, value), value);
+    }});
+  });
+}
 
 Value is_delivered(const Codegen& codegen, uint32_t stream, Value number) {
   const StreamLayout& state = codegen.layout.streams[stream];
   return codegen.program.streams[stream].ordered ? number <= state.delivered.get(codegen.code)
                                                  : state.seen.get(codegen.code, number - 1);
+}
+
+// No greater value is a delivered message.
+Value last_spent(const Codegen& codegen, const Slots& slots) {
+  const int64_t low = codegen.program.arrays[slots.array].type.low;
+  std::map<uint32_t, std::vector<uint64_t>> lasts;  // By stream and count of deliveries, less `low`.
+  for (const auto& [value, message] : slots.messages) {
+    if (!codegen.program.streams[message.stream].ordered || message.number > PassedValues::kMostValues) {
+      return slots.messages.rbegin()->first;
+    }
+    std::vector<uint64_t>& by_count = lasts[message.stream];
+    by_count.resize(std::max<size_t>(by_count.size(), message.number + 1));
+    by_count[message.number] = value - low;
+  }
+  Value last = 0;
+  for (auto& [stream, by_count] : lasts) {
+    std::inclusive_scan(by_count.begin(), by_count.end(), by_count.begin(), std::ranges::max);
+    const Value count = codegen.layout.streams[stream].delivered.get(codegen.code);
+    const Value own = codegen.code.table(by_count, select(count < std::ssize(by_count), count, std::ssize(by_count) - 1));
+    last = select(own > last, own, last);
+  }
+  return last + low;
 }
 
 void forget_slots(const Codegen& codegen, const Slots& slots) {
@@ -127,20 +106,17 @@ void forget_slots(const Codegen& codegen, const Slots& slots) {
     numbers.try_emplace(message.stream, array.type.high - array.type.low + 1)
         .first->second[value - array.type.low] = message.number;
   }
-  const Column& memory = codegen.layout.memory[slots.array];
-  std::vector<Value> unspent = {stand_in};
-  if (!slots.messages.contains(array.initial)) {
-    unspent.emplace_back(array.initial);
-  }
-  memory.for_each_unlike(code, unspent, [&](Value element) {
-    const Value value = memory.get(code, element);
+  const auto replace = [&](Value value) {
     Value spent = 0;
     for (const auto& [stream, by_value] : numbers) {
       const Value number = code.table(by_value, value - array.type.low);
       spent = spent || (number && is_delivered(codegen, stream, select(number, number, 1)));
     }
-    code.when(spent && value != stand_in, [&] { memory.set(code, element, stand_in); });
-  });
+    return select(spent, stand_in, value);
+  };
+  const int64_t first = slots.messages.begin()->first;
+  replace_values(codegen, {slots.array, 0, kNone, array.type, array.size},
+                 {(stand_in == first) + first, last_spent(codegen, slots), replace});
 }
 
 }  // namespace
@@ -149,11 +125,29 @@ void forget_values(const Forgetting& forgetting) {
   const DeadValues& dead = forgetting.codegen.plan.dead();
   for (uint32_t thread = 0; thread < dead.threads.size(); ++thread) {
     for (const ValueClasses& classes : dead.threads[thread].classes) {
-      ClassWriter(forgetting, thread, classes).write();
+      forget_classes(forgetting.codegen, thread, classes);
     }
+  }
+  for (const PassedValues& passed : dead.passed) {
+    forget_passed(forgetting, passed);
   }
   for (const Slots& slots : dead.slots) {
     forget_slots(forgetting.codegen, slots);
+  }
+}
+
+void forget_leftovers(const Forgetting& forgetting) {
+  const Codegen& codegen = forgetting.codegen;
+  for (const Leftover& leftover : codegen.plan.dead().leftovers) {
+    const ValueSource& source = leftover.source;
+    Value is_live = source.end != kNone ? forgetting.prospects.may_use(source.end, Use::kNotices)
+        : forgetting.prospects.may_read(codegen.program.arrays[source.array].first + source.element);
+    for (const EndId end : leftover.readers) {
+      is_live = is_live || forgetting.directions[end].is_active() || forgetting.may_post(end);
+    }
+    forgetting.code.when(source.values.low != source.values.high && !is_live, [&] {
+      replace_values(codegen, source, {source.values.low + 1, source.values.high, [&](Value /*value*/) { return Value(source.values.low); }});
+    });
   }
 }
 

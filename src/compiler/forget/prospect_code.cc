@@ -41,6 +41,14 @@ Value ProspectCode::of(uint32_t thread, const std::function<uint64_t(const Prosp
   return codegen_.code.table(entries, indices_[thread]);
 }
 
+Value ProspectCode::may_read(uint32_t address) const {
+  Value found = 0;
+  for (uint32_t thread = 0; thread < indices_.size(); ++thread) {
+    found = found || of(thread, [&](const Prospect& prospect) { return prospect.words.count(address); });
+  }
+  return found;
+}
+
 Value ProspectCode::may_use(EndId end, Use use) const {
   Value found = 0;
   for (uint32_t thread = 0; thread < indices_.size(); ++thread) {

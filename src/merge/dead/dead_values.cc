@@ -1,6 +1,7 @@
 #include "merge/dead/dead_values.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "language/doorbells.h"
 
@@ -12,9 +13,9 @@
 namespace ringcheck {
 namespace {
 
-constexpr uint64_t kMostValues = 1024;
+constexpr uint64_t kMostValues = 1024;  // That are divided into classes.
 
-bool has_few_values(const Type& type) { return static_cast<uint64_t>(type.high) - type.low < kMostValues; }
+bool has_few_values(const Type& type, uint64_t most) { return static_cast<uint64_t>(type.high) - type.low < most; }
 
 // Those whose values show only where a step reads them from memory.
 std::vector<bool> find_plain_arrays(const Plan& plan) {
@@ -45,8 +46,7 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
   return arrays;
 }
 
-// Those that only their own host's threads and requests name. A word that others write is not blanked, since
-// coverage tells whether it was written twice.
+// Those that only their own host's threads and requests name.
 std::vector<bool> private_among(const Plan& plan, std::vector<bool> arrays) {
   const Program& program = plan.program;
   for (EndId end = 0; end < program.ends(); ++end) {
@@ -77,7 +77,7 @@ std::vector<bool> only_loaded_among(const Program& program, std::vector<bool> ar
     }
   }
   for (uint32_t array = 0; array < arrays.size(); ++array) {
-    arrays[array] = arrays[array] && has_few_values(program.arrays[array].type);
+    arrays[array] = arrays[array] && has_few_values(program.arrays[array].type, PassedValues::kMostValues);
   }
   return arrays;
 }
@@ -105,44 +105,118 @@ bool can_blank_ids(const Plan& plan, EndId end) {
          });
 }
 
-// For each thread, the words that only it loads, at fixed indexes, and the ends on which only it receives.
-std::vector<std::vector<ValueSource>> find_value_sources(const Plan& plan, std::vector<bool> arrays) {
+std::optional<Type> notices_to(const Plan& plan, EndId end) {
+  std::optional<Type> values;
+  for (const Post* post : plan.usage.ends[peer_of(end)].posts) {
+    if (post->notice != kNone) {
+      const Type& range = plan.program.exprs[post->notice].range;
+      values = language::join(values.value_or(range), range);
+    }
+  }
+  return values;
+}
+
+// What the loads of an array name: each word, if all have fixed indexes, and else all from the first to the last.
+std::set<std::pair<uint32_t, uint32_t>> loaded_spans(const Program& program, const Thread& thread, uint32_t array) {
+  std::set<std::pair<uint32_t, uint32_t>> spans;
+  for (const Instruction& at : thread.code) {
+    if (at.code == Code::kLoad && at.word.array == array) {
+      spans.insert(addresses_of(program, at.word, 1));
+    }
+  }
+  if (std::ranges::any_of(spans, [](const auto& span) { return span.first != span.second; })) {
+    return {{spans.begin()->first, std::ranges::max(spans | std::views::values)}};
+  }
+  return spans;
+}
+
+// The words that only the thread loads, and the ends on which only it receives.
+std::vector<ValueSource> find_value_sources(const Plan& plan, const Phases& phases, const std::vector<bool>& arrays,
+                                            const Thread& thread) {
   const Program& program = plan.program;
-  std::map<std::pair<uint32_t, uint32_t>, ThreadSet> loaders;
-  std::map<EndId, ThreadSet> receivers;
-  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    for (const Instruction& at : program.threads[thread].code) {
-      if (at.code == Code::kLoad) {
-        const Type index = at.word.index == kNone ? Type() : program.exprs[at.word.index].range;
-        arrays[at.word.array] = arrays[at.word.array] && index.low == index.high && index.low >= 0 &&
-                                index.low < program.arrays[at.word.array].size;
-        loaders[{at.word.array, index.low}].insert(thread);
-      } else if (at.code == Code::kRecv) {
-        std::ranges::for_each(at.pick.ids, [&](EndId end) { receivers[end].insert(thread); });
-      }
+  std::vector<ValueSource> sources;
+  for (uint32_t array = 0; array < arrays.size(); ++array) {
+    for (const auto& [first, last] : loaded_spans(program, thread, arrays[array] && !phases.arrays[array] ? array : kNone)) {
+      sources.push_back({array, first - program.arrays[array].first, kNone, program.arrays[array].type, last - first + 1});
     }
   }
-  std::vector<std::vector<ValueSource>> sources(program.threads.size());
-  const Phases phases(program);  // The least value of a class would not turn with a form.
-  for (const auto& [word, threads] : loaders) {
-    if (arrays[word.first] && !phases.arrays[word.first] && threads.size() == 1) {
-      sources[*threads.begin()].push_back({word.first, word.second, kNone, program.arrays[word.first].type});
-    }
-  }
-  for (const auto& [end, threads] : receivers) {
-    std::optional<Type> values;
-    for (const Post* post : plan.usage.ends[peer_of(end)].posts) {
-      if (post->notice != kNone) {
-        values = language::join(values.value_or(program.exprs[post->notice].range),
-                                program.exprs[post->notice].range);
-      }
-    }
-    if (values && has_few_values(*values) && !phases.notices[peer_of(end)] && threads.size() == 1) {
+  for (EndId end = 0; end < program.ends(); ++end) {
+    const std::optional<Type> values = notices_to(plan, end);
+    if (values && has_few_values(*values, PassedValues::kMostValues) && !phases.notices[peer_of(end)]) {
       const Type accepted = accepted_by_all(program, Code::kRecv, &Instruction::variable, end);
-      sources[*threads.begin()].push_back({.end = end, .values = language::clamp(*values, accepted)});
+      sources.push_back({.end = end, .values = language::clamp(*values, accepted)});
     }
   }
+  std::erase_if(sources, [&](const ValueSource& source) {
+    const auto takes = [&](const Thread& each) {
+      return std::ranges::any_of(each.code, [&](const Instruction& at) { return takes_from(program, at, source); });
+    };
+    return !takes(thread) || std::ranges::count_if(program.threads, takes) != 1;
+  });
   return sources;
+}
+
+bool can_linger(const Plan& plan, EndId end) {
+  return plan.can_fail[end] || plan.program.queue_pair_of(end).has_pieces();
+}
+
+// Whether an old value can be left there, or on its way there, while the messages go on. Forms have their own rules.
+bool can_be_left_behind(const Plan& plan, const ValueSource& source) {
+  for (EndId end = 0; plan.program.sequences.empty() && end < plan.program.ends(); ++end) {
+    const auto writes = [&](const Post* post) { return has_target(post->verb) && post->remote.array == source.array; };
+    if (can_linger(plan, end) && (peer_of(end) == source.end || std::ranges::any_of(plan.usage.ends[end].posts, writes))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Two rules on one source could undo each other. Classes can join more, but only if their flow follows the cursor.
+bool replaces_classes(const PassedValues& passed, std::vector<ValueClasses>& all) {
+  const auto same = std::ranges::find_if(all, [&](const ValueClasses& classes) {
+    const auto name = [](const ValueSource& source) { return std::tuple(source.array, source.element, source.end); };
+    return name(classes.source) == name(passed.source);
+  });
+  if (same == all.end()) {
+    return true;
+  }
+  const auto follows = [&](const Lookup& lookup) { return std::ranges::count(lookup.digits, passed.cursor, &Digit::variable) != 0; };
+  if (std::ranges::any_of(same->lookups, follows)) {
+    return false;
+  }
+  all.erase(same);
+  return true;
+}
+
+void add_thread(const Plan& plan, const std::vector<Followed>& followed, const std::vector<ValueSource>& sources,
+                DeadValues& dead) {
+  const auto thread = static_cast<uint32_t>(dead.threads.size());
+  std::vector<ValueSource> small;
+  std::ranges::copy_if(sources, std::back_inserter(small), [](const ValueSource& source) {
+    return source.words == 1 && has_few_values(source.values, kMostValues);
+  });
+  dead.threads.push_back(find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed, small, thread));
+  for (const ValueSource& source : sources) {
+    auto passed = can_be_left_behind(plan, source) ? find_passed_values(plan, thread, source) : std::nullopt;
+    if (passed && replaces_classes(*passed, dead.threads.back().classes)) {
+      dead.passed.push_back(std::move(*passed));
+    }
+  }
+}
+
+void add_leftovers(const Plan& plan, const std::vector<Followed>& followed, DeadValues& dead) {
+  for (uint32_t array = 0; array < followed.size(); ++array) {
+    if (followed[array] == Followed::kShared) {
+      std::ranges::move(find_leftovers(plan, dead.threads, array), std::back_inserter(dead.leftovers));
+    }
+  }
+  // Prospects tell only of queue pairs that can fail, and only up to a reset.
+  for (EndId end = 0; end < plan.program.ends(); ++end) {
+    const std::optional<Type> values = notices_to(plan, end);
+    if (values && plan.can_fail[peer_of(end)] && !plan.usage.ends[end].resets() && can_be_left_behind(plan, {.end = end})) {
+      dead.leftovers.push_back({{.end = end, .values = *values}, {}});
+    }
+  }
 }
 
 DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndId end) {
@@ -166,7 +240,11 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .pieces = unseen && queue_pair.is_srd(),
                   .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
-                                !denial_shows && (pool == kNone || !program.pools[pool].is_private())};
+                                !denial_shows && (pool == kNone || !program.pools[pool].is_private()),
+  .can_linger = can_linger(plan, end)};
+  // A read can still return, and a fetch shows its adapter the doorbells.
+  rules.requests = rules.completions && rules.pieces && !usage.posts_any(is_read) &&
+                   !(usage.posts_any(has_source) && is_behind_a_doorbell(program, end));
   for (const Ending ending : {Ending::kOk, Ending::kRefused, Ending::kError}) {
     if (can_blank_ids(plan, end) && std::ranges::none_of(threads, [&](const Prospects& each) {
           return each.used_ids.contains({end, ending});
@@ -199,13 +277,18 @@ DeadValues::DeadValues(const Plan& plan) {
       only_loaded[array] = false;  // Two rules on one word could undo each other.
     }
   }
-  const std::vector<std::vector<ValueSource>> sources = find_value_sources(plan, only_loaded);
+  std::vector<Followed> followed;
+  for (uint32_t array = 0; array < plain.size(); ++array) {
+    const bool is_shared = plain[array] && can_be_left_behind(plan, {array});
+    followed.push_back(arrays[array] ? Followed::kPrivate : is_shared ? Followed::kShared : Followed::kNot);
+  }
+  const Phases phases(program);  // The least value of a class would not turn with a form.
   std::vector<int64_t> revocations(program.regions.size());
-  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    threads.push_back(
-        find_prospects(program, plan.liveness, plan.usage, plan.can_fail, arrays, sources[thread], thread));
+  for (const Thread& thread : program.threads) {
+    add_thread(plan, followed, find_value_sources(plan, phases, only_loaded, thread), *this);
     std::ranges::transform(revocations, threads.back().revocations, revocations.begin(), std::plus());
   }
+  add_leftovers(plan, followed, *this);
   for (const int64_t most : revocations) {
     keys_rise.push_back(most < Region::kKeys);
   }

@@ -33,6 +33,13 @@ KnownScalars with_result(const Instruction& step, int64_t result, KnownScalars k
 
 }  // namespace
 
+bool is_private_work(const Thread& thread, const Instruction& at) {
+  const bool sets = at.code == Code::kAssign && thread.variables[at.variable].size == 1;
+  const bool only_goes_on = at.code == Code::kJump || at.code == Code::kReach || at.code == Code::kEnterLoop ||
+                            at.code == Code::kRound || at.code == Code::kEvaluate;
+  return sets || only_goes_on || at.code == Code::kBranch || at.code == Code::kAssert;
+}
+
 LocalRun::LocalRun(const Program& program, const Thread& thread, Pc pc, int64_t result, KnownScalars known)
     : LocalRun(program, thread, thread.code[pc].next,
                with_result(thread.code[pc], result, std::move(known))) {}
@@ -41,17 +48,11 @@ LocalRun::LocalRun(const Program& program, const Thread& thread, Pc pc, KnownSca
     : path{pc}, values(std::move(known)) {
   while (path.size() < kMostInstructions) {
     const Instruction& at = thread.code[path.back()];
-    const bool sets = at.code == Code::kAssign && thread.variables[at.variable].size == 1;
-    const bool only_goes_on = at.code == Code::kJump || at.code == Code::kReach ||
-                              at.code == Code::kEnterLoop || at.code == Code::kRound ||
-                              at.code == Code::kEvaluate;
-    const bool tests = at.code == Code::kBranch || at.code == Code::kAssert;
-    const std::optional<int64_t> found =
-        sets || tests || only_goes_on ? value(program, at.value) : std::nullopt;
+    const std::optional<int64_t> found = is_private_work(thread, at) ? value(program, at.value) : std::nullopt;
     if (!found || (at.code == Code::kAssert && *found == 0)) {
       return;
     }
-    if (sets) {
+    if (at.code == Code::kAssign) {
       values[at.variable] = found;
     }
     path.push_back(at.code == Code::kBranch && *found == 0 ? at.other : at.next);

@@ -10,6 +10,9 @@ namespace ringcheck {
 
 using KnownScalars = std::vector<std::optional<int64_t>>;  // By variable.
 
+// Whether the instruction only sets a scalar, tests its `value`, or goes on.
+bool is_private_work(const Thread& thread, const Instruction& at);
+
 // Nothing if it is not known, or if it fails or wraps. kNone gives 0.
 std::optional<int64_t> exact_value(const Program& program, ExprId expr, const KnownScalars& values);
 

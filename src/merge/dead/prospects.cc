@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
 
+#include "language/intervals.h"
 #include "language/traverse.h"
 #include "merge/dead/awaited.h"
 #include "merge/dead/lookup.h"
@@ -15,23 +16,24 @@ constexpr uint32_t kUses = static_cast<uint32_t>(Use::kAnything) + 1;
 constexpr uint32_t kMostElements = 64;  // A larger array of a thread is one fact.
 constexpr size_t kMostProspects = 4096;
 constexpr int64_t kStatusRefused = 3;
+constexpr int64_t kMostRails = 16;  // A variable with more values counts messages, and picks no rail.
 
 using Facts = boost::dynamic_bitset<>;
 
 // The word that the instruction reads or writes on its own host.
 const WordRef& own_word(const Instruction& at) { return at.code == Code::kPost ? at.post.local : at.word; }
 
-bool gives_private_result(const Instruction& at, const std::vector<bool>& arrays) {
-  return at.code == Code::kPost && has_result(at.post.verb) && arrays[at.post.local.array];
+bool gives_private_result(const Instruction& at, const std::vector<Followed>& arrays) {
+  return at.code == Code::kPost && has_result(at.post.verb) && arrays[at.post.local.array] == Followed::kPrivate;
 }
 
-std::array<std::vector<ExprId>, 3> wanted_values(const Thread& thread, const std::vector<bool>& arrays) {
+std::array<std::vector<ExprId>, 3> wanted_values(const Thread& thread, const std::vector<Followed>& arrays) {
   const bool awaits = std::ranges::any_of(
       thread.code, [&](const Instruction& at) { return gives_private_result(at, arrays); });
   std::array<std::vector<ExprId>, 3> wanted;
   for (const Instruction& at : thread.code) {
     wanted[0].push_back(is_on_end(at.code) ? at.pick.index : kNone);
-    wanted[1].push_back(own_word(at).array != kNone && arrays[own_word(at).array] ? own_word(at).index
+    wanted[1].push_back(own_word(at).array != kNone && arrays[own_word(at).array] == Followed::kPrivate ? own_word(at).index
                                                                                   : kNone);
     wanted[2].push_back(awaits ? at.post.signaled : kNone);
   }
@@ -56,17 +58,18 @@ std::vector<ExprId> welcome_values(const Program& program, const Thread& thread,
 class Analysis {
  public:
   Analysis(const Program& program, const Liveness& liveness, const Usage& usage,
-           const std::vector<bool>& can_fail, const std::vector<bool>& arrays,
+           const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
            std::span<const ValueSource> sources, uint32_t thread)
       : program_(program),
         liveness_(liveness),
         can_fail_(can_fail),
+ arrays_(arrays),
         id_(thread),
         thread_(program.threads[thread]),
         sources_(sources),
         flow_(program, liveness, thread, wanted_values(thread_, arrays),
               welcome_values(program, thread_, sources)) {
-    number_facts(arrays);
+    number_facts();
     solve();
     if (std::ranges::any_of(thread_.code,
                             [&](const Instruction& at) { return gives_private_result(at, arrays); })) {
@@ -78,7 +81,8 @@ class Analysis {
 
   Prospects result() const {
     Prospects found{.lookups = std::vector<Lookup>(thread_.code.size()),
-                    .passed_budget = flow_.passed_budget()};
+                    .adapter_reads = adapter_reads(),
+.passed_budget = flow_.passed_budget()};
     std::vector<std::vector<uint32_t>> points_at(thread_.code.size());
     for (uint32_t point = 0; point < facts_.size(); ++point) {
       points_at[flow_.points()[point].pc].push_back(point);
@@ -107,7 +111,7 @@ class Analysis {
   }
 
  private:
-  void number_facts(const std::vector<bool>& arrays) {
+  void number_facts() {
     for (const Variable& variable : thread_.variables) {
       first_of_variable_.push_back(count_);
       count_ += elements(variable);
@@ -121,7 +125,7 @@ class Analysis {
         }
       }
       if (const uint32_t array = own_word(at).array;
-          array != kNone && arrays[array] && first_of_array_.try_emplace(array, count_).second) {
+          array != kNone && arrays_[array] != Followed::kNot && first_of_array_.try_emplace(array, count_).second) {
         count_ += program_.arrays[array].size;
       }
     }
@@ -206,6 +210,45 @@ class Analysis {
     return found;
   }
 
+  // It goes only by the small variables, since each slot of a last lap would make prospects of its own.
+  Type range_at(uint32_t point, ExprId id) const {
+    if (id == kNone) {
+      return {};
+    }
+    const Expr& expr = program_.exprs[id];
+    if (expr.op != Op::kVar) {
+      return language::range_of(expr, range_at(point, expr.a), range_at(point, expr.b), range_at(point, expr.c));
+    }
+    const Type& type = thread_.variables[expr.value].type;
+    const std::optional<int64_t> known = flow_.variable(point, expr.value);
+    return known && type.high - type.low < kMostRails ? Type{*known, *known} : type;
+  }
+
+  // The first and last element that a span of shared words may touch.
+  Type elements_at(uint32_t point, const WordRef& word, uint32_t words) const {
+    const Type all{0, program_.arrays[word.array].size - 1};
+    const Type starts = language::clamp(range_at(point, word.index), all);
+    return language::clamp({starts.low, starts.high + words - 1}, all);
+  }
+
+  std::set<AdapterRead> adapter_reads() const {
+    std::set<AdapterRead> reads;
+    for (uint32_t point = 0; point < facts_.size(); ++point) {
+      const Instruction& at = flow_.instruction(point);
+      const WordRef& word = has_source(at.post.verb) ? at.post.local : at.post.remote;
+      if (at.code != Code::kPost || !(has_source(at.post.verb) || has_result(at.post.verb)) ||
+          arrays_[word.array] != Followed::kShared) {
+        continue;
+      }
+      const Type touched = elements_at(point, word, at.post.words);
+      const uint32_t first = program_.arrays[word.array].first;
+      for (const EndId end : flow_.picked(point)) {
+        reads.insert({end, static_cast<uint32_t>(first + touched.low), static_cast<uint32_t>(first + touched.high)});
+      }
+    }
+    return reads;
+  }
+
   void step_back_on_word(uint32_t point, bool result_used, Facts& facts) const {
     const Instruction& at = flow_.instruction(point);
     const auto first = first_of_array_.find(own_word(at).array);
@@ -214,6 +257,14 @@ class Analysis {
     }
     const Array& array = program_.arrays[first->first];
     const uint32_t words = at.code == Code::kPost ? at.post.words : 1;
+    const bool reads = at.code == Code::kPost   ? has_source(at.post.verb)
+        : at.code == Code::kLoad ? result_used
+                                 : reads_word(at.code);
+    if (arrays_[first->first] == Followed::kShared) {
+      const Type touched = elements_at(point, own_word(at), words);
+      facts.set(first->second + touched.low, reads ? touched.high - touched.low + 1 : 0, true);
+      return;
+    }
     const std::optional<uint32_t> element = known_element(point, own_word(at).index, words, array.size);
     if (at.code == Code::kStore && element) {
       facts.reset(first->second + *element);
@@ -221,9 +272,7 @@ class Analysis {
         facts[fact] = facts[fact] && word.second != array.first + *element;
       }
     }
-    if (at.code == Code::kPost   ? has_source(at.post.verb)
-        : at.code == Code::kLoad ? result_used
-                                 : reads_word(at.code)) {
+    if (reads) {
       facts.set(first->second + element.value_or(0), element ? words : array.size, true);
     }
   }
@@ -403,6 +452,7 @@ class Analysis {
   Prospects knowing_nothing() const {
     Prospects found = no_prospects(program_, thread_);
     found.all = {prospect_of(Facts(count_).set().reset(0, variable_facts_))};
+    found.adapter_reads = adapter_reads();
     found.passed_budget = true;
     return found;
   }
@@ -433,6 +483,7 @@ class Analysis {
   const Program& program_;
   const Liveness& liveness_;
   const std::vector<bool>& can_fail_;
+  const std::vector<Followed>& arrays_;
   uint32_t id_;
   const Thread& thread_;
   std::span<const ValueSource> sources_;
@@ -465,7 +516,7 @@ Prospects no_prospects(const Program& program, const Thread& thread) {
 }
 
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
-                         const std::vector<bool>& can_fail, const std::vector<bool>& arrays,
+                         const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
                          std::span<const ValueSource> sources, uint32_t thread) {
   return Analysis(program, liveness, usage, can_fail, arrays, sources, thread).result();
 }

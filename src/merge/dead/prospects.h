@@ -22,7 +22,7 @@ enum class Use : uint8_t {
 struct Prospect {
   std::set<std::pair<EndId, Use>> uses;  // Only of queue pairs that can fail.
   // Addresses, only of the arrays that were asked about.
-  std::set<uint32_t> words;                      // It may read these before it writes them.
+  std::set<uint32_t> words;  // It may read these; a private one, before it writes it.
   std::set<std::pair<EndId, uint32_t>> awaited;  // And these, if its last request on that end gives `OK`.
   // Variables and their elements that Liveness takes to be live, though nothing can depend on them.
   std::set<std::pair<uint32_t, uint32_t>> dead_variables;
@@ -31,10 +31,22 @@ struct Prospect {
 // The outcomes of a request, as far as the rules tell them apart.
 enum class Ending : uint8_t { kOk, kRefused, kError };  // Only `srd` refuses one request alone.
 
+// How the words of an array are followed. A store ends only the life of a private one.
+enum class Followed : uint8_t { kNot, kPrivate, kShared };
+
+// The first and last address of the shared words that some request of an end may read.
+struct AdapterRead {
+  EndId end = 0;
+  uint32_t first = 0;
+  uint32_t last = 0;
+  auto operator<=>(const AdapterRead&) const = default;
+};
+
 struct Prospects {
   std::vector<Prospect> all;
   std::vector<Lookup> lookups;  // By pc.
   std::vector<ValueClasses> classes;
+  std::set<AdapterRead> adapter_reads;
 
   std::set<std::pair<EndId, Ending>> used_ids;  // The completions whose id can matter to the thread.
   std::vector<uint32_t> revocations;            // For each region: the most in a run, or Region::kKeys.
@@ -43,7 +55,7 @@ struct Prospects {
 
 // `arrays` says which of them to follow word by word, and `sources` what only this thread reads.
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
-                         const std::vector<bool>& can_fail, const std::vector<bool>& arrays,
+                         const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
                          std::span<const ValueSource> sources, uint32_t thread);
 
 // Those of a thread that may yet do anything, where no array is followed.

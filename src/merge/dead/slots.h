@@ -18,9 +18,7 @@ struct Delivery {
 
 struct Slots {
   uint32_t array = 0;
-  // What a load of each value leads to. The initial value is left out, because coverage tells whether a write
-  // found another.
-  std::map<int64_t, Delivery> messages;
+  std::map<int64_t, Delivery> messages;  // What a load of each value leads to.
   // A word that holds a delivered message gets the first of these values that is one too.
   std::vector<int64_t> stand_ins;
 };

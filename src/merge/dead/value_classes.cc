@@ -21,14 +21,6 @@ constexpr size_t kMostPartitions = 2048;
 using Partition = std::vector<uint16_t>;
 using Known = std::vector<std::optional<int64_t>>;
 
-bool takes_from(const Program& program, const Instruction& at, const ValueSource& source) {
-  if (source.end != kNone) {
-    return at.code == Code::kRecv && std::ranges::count(at.pick.ids, source.end) != 0;
-  }
-  return at.code == Code::kLoad && at.word.array == source.array &&
-         (at.word.index == kNone ? 0 : program.exprs[at.word.index].range.low) == source.element;
-}
-
 // The variables that are read between the step and the next, but for those that are only set there.
 std::vector<ExprId> read_after(const Program& program, const Thread& thread, const Instruction& step) {
   std::set<uint32_t> set_there = {step.variable};
@@ -88,17 +80,14 @@ class Classifier {
   }
 
  private:
-  // A word's classes are intervals, so that a word that only rises still does. Its initial value is alone in
-  // its class, because coverage tells whether a write found another.
+  // A word's classes are intervals, so that a word that only rises still does.
   template <typename Key>
   Partition partition_by(const Key& key_of) const {
     std::map<decltype(key_of(0)), uint16_t> firsts;
-    const int64_t initial =
-        source_.end == kNone ? program_.arrays[source_.array].initial - source_.values.low : 0;
     Partition leaders;
     for (uint16_t value = 0; value < span_; ++value) {
       auto key = key_of(value);
-      if (source_.end == kNone && (!firsts.contains(key) || value == initial || value == initial + 1)) {
+      if (source_.end == kNone && !firsts.contains(key)) {
         firsts.clear();
       }
       leaders.push_back(firsts.try_emplace(std::move(key), value).first->second);
@@ -208,6 +197,15 @@ class Classifier {
 };
 
 }  // namespace
+
+bool takes_from(const Program& program, const Instruction& at, const ValueSource& source) {
+  if (source.end != kNone) {
+    return at.code == Code::kRecv && std::ranges::count(at.pick.ids, source.end) != 0;
+  }
+  const Type index = at.word.index == kNone ? Type() : program.exprs[at.word.index].range;
+  return at.code == Code::kLoad && at.word.array == source.array && index.low < source.element + source.words &&
+         source.element <= index.high;
+}
 
 std::vector<ExprId> compared_with(const Program& program, const Thread& thread,
                                   std::span<const ValueSource> sources) {

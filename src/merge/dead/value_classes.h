@@ -12,12 +12,13 @@
 
 namespace ringcheck {
 
-// A word, or the notices that an end receives.
+// A run of words, or the notices that an end receives.
 struct ValueSource {
   uint32_t array = kNone;
   uint32_t element = 0;
   EndId end = kNone;
   Type values;
+  uint32_t words = 1;
 };
 
 struct ValueClasses {
@@ -27,6 +28,8 @@ struct ValueClasses {
   std::vector<std::vector<uint16_t>> leaders;
   std::vector<Lookup> lookups;  // By pc: which of those holds.
 };
+
+bool takes_from(const Program& program, const Instruction& at, const ValueSource& source);
 
 // The variables that decide what the thread makes of values from the sources.
 std::vector<ExprId> compared_with(const Program& program, const Thread& thread,

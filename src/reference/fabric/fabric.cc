@@ -46,7 +46,7 @@ std::optional<int64_t> Move::fitted(uint32_t address, int64_t value, std::string
             fmt::format("{} gives {}, but {} holds {}", source, value, word_name(fabric, address),
                         to_string(type)),
             where);
-  } else if (*held != value) {
+  } else if (*held != value && !program.points.mods[type.mod].is_sink) {
     reach(program.points.wrapped(type.mod));
   }
   return held;

@@ -425,7 +425,7 @@ class ThreadRun {
     if (result.failure) {
       move_.violate(ViolationKind::kRange, std::move(result.failure->message), result.failure->where);
     }
-    if (result.wrapped != kNone) {
+    if (result.wrapped != kNone && !move_.program.points.mods[result.wrapped].is_sink) {
       move_.reach(move_.program.points.wrapped(result.wrapped));
     }
     return result.value;

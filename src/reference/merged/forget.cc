@@ -70,6 +70,10 @@ void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId i
     end.notices.assign(end.delayed, 0);
   }
   forget_ids(plan, end, id);
+  if (plan.dead().ends[id].completions && !may_use(plan, fabric, state, id, Use::kSendQueue)) {
+    std::ranges::for_each(end.requests, [](Request& request) { request.id = 0; });
+    std::ranges::for_each(end.completions, [](Completion& completion) { completion.id = 0; });
+  }
 }
 
 }  // namespace
@@ -99,6 +103,10 @@ bool may_use(const Plan& plan, const Fabric& fabric, const State& state, EndId e
   return false;
 }
 
+bool may_post(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
+  return state.ends[end].buffered != 0 || may_use(plan, fabric, state, end, Use::kPost);
+}
+
 bool completions_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
   return plan.dead().ends[end].completions && (state.ends[end].error || fails_alone(plan.program, end)) &&
          !may_use(plan, fabric, state, end, Use::kSendQueue);
@@ -111,6 +119,12 @@ State without_dead_values(const Plan& plan, const Fabric& fabric, State state) {
   }
   for (EndId end = 0; end < state.ends.size(); ++end) {
     forget_queues(plan, fabric, state, end);
+  }
+  forget_leftovers(plan, fabric, state);
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    if (plan.dead().ends[end].placement_order) {
+      forget_placement_order(plan, state, end);
+    }
   }
   forget_faults(plan, fabric, state);
   forget_words(plan, fabric, state);

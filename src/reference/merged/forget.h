@@ -23,15 +23,18 @@ bool a_reset_will_drop_packets(const Plan& plan, const State& state, EndId end);
 
 // The items of the placement queue that the end fills, in the order of their key and of the choices that
 // place them.
-std::vector<uint32_t> placement_order(const Plan& plan, const State& state, EndId end);
+std::vector<uint32_t> placement_order(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 
 // The parts of without_dead_values().
 uint16_t look_up(const Plan& plan, const Fabric& fabric, const State& state, uint32_t thread,
                  std::span<const Lookup> by_pc);
 const Prospect& prospect_of(const Plan& plan, const Fabric& fabric, const State& state, uint32_t thread);
 bool may_use(const Plan& plan, const Fabric& fabric, const State& state, EndId end, Use use);
+bool may_post(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 bool completions_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 void forget_values(const Plan& plan, const Fabric& fabric, State& state);
+void forget_leftovers(const Plan& plan, const Fabric& fabric, State& state);
+void forget_placement_order(const Plan& plan, State& state, EndId end);
 void forget_words(const Plan& plan, const Fabric& fabric, State& state);
 void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId id);
 void forget_faults(const Plan& plan, const Fabric& fabric, State& state);

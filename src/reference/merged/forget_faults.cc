@@ -11,10 +11,6 @@ bool stays_in_error(const Plan& plan, const State& state, EndId end) {
   return state.ends[end].error && !plan.usage.ends[end].resets();
 }
 
-bool may_post(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
-  return state.ends[end].buffered != 0 || may_use(plan, fabric, state, end, Use::kPost);
-}
-
 // Whether the end has, or may yet have, a request that only a fault makes time out.
 bool may_wait(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   const EndState& end = state.ends[id];

@@ -62,6 +62,15 @@ bool is_abandoned(const Plan& plan, const Fabric& fabric, const State& state, En
          !may_use(plan, fabric, state, id, Use::kAnything);
 }
 
+// Whether its requests can only get completions, and nothing could tell which.
+bool requests_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
+  const EndState& end = state.ends[id];
+  const bool can_err = plan.program.queue_pair_of(id).notes_mistakes &&
+                       std::ranges::count(end.pieces, kRefused, &SrdPiece::stage) != 0;
+  return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].error && !can_err &&
+         (end.timed_out || !plan.directions[id].shows_time_outs) && completions_are_dead(plan, fabric, state, id);
+}
+
 // What is left of one request's pieces.
 void add_live_pieces(const Plan& plan, const State& state, EndId id, std::span<const SrdPiece> request,
                      std::vector<SrdPiece>& kept) {
@@ -113,6 +122,9 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
       completions_are_dead(plan, fabric, state, id)) {
     return Step{StepKind::kCompleteInError, id};
   }
+  if (!end.requests.empty() && requests_are_dead(plan, fabric, state, id)) {
+    return Step{StepKind::kTimeOut, id};
+  }
   if (!end.error || is_sending(end) || (end.in_flight.empty() && end.pieces.empty())) {
     return std::nullopt;
   }
@@ -134,13 +146,6 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
   const bool is_over = end.error && !is_sending(end);
   if (rules.pieces) {
     end.pieces = live_pieces(plan, state, id);
-  }
-  if (rules.placement_order) {
-    std::vector<Pending> sorted;
-    for (const uint32_t item : placement_order(plan, state, id)) {
-      sorted.push_back(state.ends[peer_of(id)].placement[item]);
-    }
-    state.ends[peer_of(id)].placement = sorted;
   }
   if (is_over && rules.late_probes) {
     std::erase_if(end.in_flight, is_late_probe);

@@ -216,7 +216,7 @@ class MergedSteps {
 
   // Choice 0 is the oldest item. The rest count the words behind it.
   void list_unordered_placements(EndId end) const {
-    const std::vector<uint32_t> order = merged::placement_order(plan_, state_, end);
+    const std::vector<uint32_t> order = merged::placement_order(plan_, fabric_, state_, end);
     uint32_t words = 0;
     for (uint32_t item = 0; item < order.size(); ++item) {
       if (const Step place = start_.placing(end, order[item]); fabric_.enabled(state_, place)) {

@@ -6,8 +6,10 @@
 #include "reference/merged/forget.h"
 
 namespace ringcheck::merged {
+namespace {
 
-std::vector<uint32_t> placement_order(const Plan& plan, const State& state, EndId end) {
+// The state must have lost its dead values.
+std::vector<uint32_t> sorted_items(const Plan& plan, const State& state, EndId end) {
   const std::vector<Pending>& queue = state.ends[peer_of(end)].placement;
   std::vector<uint32_t> order(queue.size());
   std::iota(order.begin(), order.end(), 0);
@@ -37,6 +39,26 @@ std::vector<uint32_t> placement_order(const Plan& plan, const State& state, EndI
     std::rotate(order.begin() + place, order.begin() + least, order.begin() + least + 1);
   }
   return order;
+}
+
+}  // namespace
+
+std::vector<uint32_t> placement_order(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
+  if (!plan.dead().ends[end].placement_order || state.ends[peer_of(end)].placement.size() < 2) {
+    return sorted_items(plan, state, end);
+  }
+  State blanked = state;
+  forget_values(plan, fabric, blanked);
+  forget_leftovers(plan, fabric, blanked);
+  return sorted_items(plan, blanked, end);
+}
+
+void forget_placement_order(const Plan& plan, State& state, EndId end) {
+  std::vector<Pending> sorted;
+  for (const uint32_t item : sorted_items(plan, state, end)) {
+    sorted.push_back(state.ends[peer_of(end)].placement[item]);
+  }
+  state.ends[peer_of(end)].placement = sorted;
 }
 
 }  // namespace ringcheck::merged
