@@ -141,7 +141,7 @@ class KernelWriter {
     if (action.kind != ActionKind::kThread && native_rule_of(action.kind).reorders_placement &&
         codegen_.plan.dead().ends[action.actor].placement_order) {
       leave_unless_taken(result);
-      sort_placement(codegen_, action.actor);
+      code_.when((choice() & kByIndex) == 0, [&] { sort_placement(codegen_, action.actor); });
     }
     code_.when(result == kTaken || (result & kStatusMask), [&] { finish_step(result); });
     finish_step(code_.call(take_eager_steps_, result));

@@ -5,21 +5,24 @@
 
 namespace ringcheck {
 
-bool are_atomics_alike(const Plan& plan, EndId end) {
+Likeness likeness_of_atomics(const Plan& plan, EndId end) {
+  if (!plan.directions[end].defers_atomics || plan.usage.resets_either_end(end)) {
+    return Likeness::kNoTwo;
+  }
   const auto range = [&](ExprId expr) { return expr == kNone ? Type() : plan.program.exprs[expr].range; };
-  std::set<std::array<int64_t, 3>> kinds;
+  std::set<std::array<int64_t, 3>> operands;
   for (const Post* post : plan.usage.ends[end].posts) {
     if (is_atomic(post->verb)) {
+      if (post->verb != Verb::kFetchAdd || !plan.result_is_dead(post->remote.array, post->local.array)) {
+        return Likeness::kNoTwo;
+      }
       const Type index = range(post->remote.index);
       const Type addend = range(post->values.back());
-      if (post->verb != Verb::kFetchAdd || index.low != index.high || addend.low != addend.high ||
-          !plan.result_is_dead(post->remote.array, post->local.array)) {
-        return false;
-      }
-      kinds.insert({post->remote.array, index.low, addend.low});
+      operands.insert(
+          {{post->remote.array, index.low, addend.low}, {post->remote.array, index.high, addend.high}});
     }
   }
-  return kinds.size() == 1 && plan.directions[end].defers_atomics;
+  return operands.size() == 1 ? Likeness::kAll : Likeness::kByOperands;
 }
 
 }  // namespace ringcheck

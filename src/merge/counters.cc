@@ -121,7 +121,8 @@ bool bounds(const Program& program, ExprId test, bool holds, ExprId value, uint3
     return bounds(program, expr.a, holds, value, variable) || bounds(program, expr.b, holds, value, variable);
   }
   const auto compares = [&](ExprId greater, ExprId less) {
-    return are_same(program, greater, value) && (is_scalar(program, less, variable) || adds_to(program, less, variable));
+    return are_same(program, greater, value) &&
+           (is_scalar(program, less, variable) || adds_to(program, less, variable));
   };
   const bool is_equal = expr.op == (holds ? Op::kEq : Op::kNe);
   const bool is_greater = expr.op == Op::kGt || expr.op == Op::kGe;
@@ -155,7 +156,8 @@ bool may_lower(const Program& program, const Thread& thread, Pc pc, uint32_t var
   const ExprId value = program.exprs[at.value].op == Op::kFit ? program.exprs[at.value].a : at.value;
   const Expr& expr = program.exprs[value];
   return !adds_to(program, value, variable) &&
-         !(expr.op == Op::kMax && (is_scalar(program, expr.a, variable) || is_scalar(program, expr.b, variable))) &&
+         !(expr.op == Op::kMax &&
+           (is_scalar(program, expr.a, variable) || is_scalar(program, expr.b, variable))) &&
          !is_guarded(program, thread, pc, value, variable);
 }
 

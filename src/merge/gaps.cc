@@ -22,18 +22,18 @@ Gaps among(const std::vector<Part>& parts, const auto& why_not) {
   return gaps;
 }
 
-// The events do not describe these. A send that revokes can make any key wrong while no thread moves, and a
-// late `post_recv` can fill a pool. What an adapter sends or reads can show it a doorbell.
+// The events do not describe these. A send that revokes can make any key wrong while no thread moves. An
+// adapter that reads a word has seen every receive, so it matters whether that comes before a `post_recv`.
 const char* why_not_pulled(const Plan& plan, EndId end) {
   const Program& program = plan.program;
   const EndUsage& usage = plan.usage.ends[end];
-  const uint32_t pool = plan.directions[end].pool;
-  if (program.queue_pair_of(end).has_pieces()) {
-    return "it is `srd` or `ud`";
+  if (program.queue_pair_of(end).has_pieces() && (plan.directions[end].uses_device || program.crashes > 0)) {
+    return "it is `srd` or `ud`, and writes device memory or can meet a crash";
   }
-  if (is_behind_a_doorbell(program, end) ||
-      (pool != kNone && std::ranges::count(program.arrays, pool, &Array::doorbell_of) != 0)) {
-    return "a `post_recv` for it can take effect late";
+  const bool is_read =
+      !program.queue_pair_of(end).is_srd() && plan.usage.ends[peer_of(end)].posts_any(has_result);
+  if (is_behind_a_doorbell(program, end) && (usage.posts_any(has_source) || is_read)) {
+    return "what it reads shows its adapter a doorbell";
   }
   if (can_overrun(program, program.completion_queue_of(end))) {
     return "its shared completion queue can overrun";

@@ -238,7 +238,9 @@ class Futures {
   Future label(const Words& state) const {
     for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
       const auto& rest = rest_of(thread, state);
-      const auto is_alike = [&](EndId end) { return are_atomics_alike(model_.plan, end); };
+      const auto is_alike = [&](EndId end) {
+        return likeness_of_atomics(model_.plan, end) != Likeness::kNoTwo;
+      };
       if ((!rest.eager && !rest.loop_head && is_step(rest.at->code)) ||
           (rest.eager && is_on_end(rest.at->code) && std::ranges::any_of(rest.at->pick.ids, is_alike)) ||
           rest.at->code == Code::kFinishSettle ||

@@ -8,6 +8,10 @@
 
 namespace ringcheck::compiler {
 
+// Only within a pull, under `srd` or `ud`: the rest of such a choice is the index of a piece or an item, and
+// its step does not sort the placement queue.
+inline constexpr uint32_t kByIndex = 1U << 24U;
+
 struct Action {
   ActionKind kind = ActionKind::kThread;
   uint32_t actor = 0;

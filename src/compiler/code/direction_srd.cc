@@ -235,7 +235,7 @@ void DirectionCode::move_piece(ActionKind kind, Value choice) const {
   const Cell done = code_.cell(1);
   code_.for_range(0, pieces(), [&](Value index) {
     const Value can = can_move(kind, index, arrived.get(), done.get());
-    code_.when(can && passed.get() == choice, [&] {
+    code_.when(can && (passed.get() == choice || (index | kByIndex) == choice), [&] {
       if (kSteps[kind].actor == StepRow::kPeer) {
         see_earlier_doorbells(state_.pieces, index);
       }
@@ -306,7 +306,8 @@ Offered offers_outrunning_notice(const Site& at) {
 
 Value may_move_piece(const Writing& at) {
   return at.direction().pieces() > at.action.choice &&
-         (is_fault(at.action.kind) ? at.layout.loss.get(at.code) : 1);
+         (is_fault(at.action.kind) ? at.layout.loss.get(at.code) : 1) &&
+         (at.action.kind == ActionKind::kNoticeOutruns ? at.direction().can_miss_receives() : 1);
 }
 
 constexpr NativeRule piece_rule(ActionKind kind, Offered (*exists)(const Site&)) {
@@ -314,6 +315,7 @@ constexpr NativeRule piece_rule(ActionKind kind, Offered (*exists)(const Site&))
           .exists = exists,
           .may_be_enabled = may_move_piece,
           .fire = [](const Writing& at, Value choice) { at.direction().move_piece(at.action.kind, choice); },
+          .is_pulled = kind != ActionKind::kResendWord,
           .reorders_placement = kind == ActionKind::kPieceAtResponder || kind == ActionKind::kRepeatWord};
 }
 

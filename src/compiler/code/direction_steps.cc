@@ -516,7 +516,7 @@ void fire_accept(const Writing& at, Value /*choice*/) {
 
 void fire_place(const Writing& at, Value choice) {
   if (at.queue_pair().has_pieces()) {
-    return at.direction().place_any(choice);
+    return at.direction().place_any(choice & (kByIndex - 1));
   }
   at.planned().word_places == 0 ? at.direction().place(choice) : at.direction().place_unordered(choice);
 }

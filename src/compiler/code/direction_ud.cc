@@ -68,7 +68,8 @@ Offered offers_outrunning_datagram(const Site& at) {
   return only_if(at.queue_pair().is_ud() && can_outrun_doorbell(at.program, at.actor), true);
 }
 
-void fire_outrunning_datagram(const Writing& at, Value index) {
+void fire_outrunning_datagram(const Writing& at, Value choice) {
+  const Value index = choice & (kByIndex - 1);
   at.code.leave_if(index >= at.direction().pieces(), kNoMoreChoices);
   at.direction().see_earlier_doorbells(at.state().pieces, index);
   at.direction().note_missed_receives();
@@ -76,15 +77,16 @@ void fire_outrunning_datagram(const Writing& at, Value index) {
 }
 
 constexpr NativeRule datagram_rule(ActionKind kind, Offered (*exists)(const Site&)) {
-  return {
-      .kind = kind,
-      .exists = exists,
-      .may_be_enabled =
-          [](const Writing& at) {
-            return at.direction().can_move_datagram(at.action.kind, at.action.choice);
-          },
-      .fire = [](const Writing& at, Value choice) { at.direction().move_datagram(at.action.kind, choice); },
-      .reorders_placement = kSteps[kind].actor == StepRow::kPeer};
+  return {.kind = kind,
+          .exists = exists,
+          .may_be_enabled =
+              [](const Writing& at) {
+                return at.direction().can_move_datagram(at.action.kind, at.action.choice);
+              },
+          .fire = [](const Writing& at,
+                     Value choice) { at.direction().move_datagram(at.action.kind, choice & (kByIndex - 1)); },
+          .is_pulled = true,
+          .reorders_placement = kSteps[kind].actor == StepRow::kPeer};
 }
 
 constexpr auto kUdTable = std::to_array<NativeRule>({
@@ -99,7 +101,8 @@ constexpr auto kUdTable = std::to_array<NativeRule>({
          [](const Writing& at) {
            return at.direction().pieces() > at.action.choice && at.direction().can_miss_receives();
          },
-     .fire = fire_outrunning_datagram},
+     .fire = fire_outrunning_datagram,
+     .is_pulled = true},
 });
 
 }  // namespace

@@ -36,7 +36,9 @@ struct Forgetting {
   const std::vector<DirectionCode>& directions;
   ProspectCode prospects;
 
-  Value may_post(EndId end) const { return directions[end].buffered_places() || prospects.may_use(end, Use::kPost); }
+  Value may_post(EndId end) const {
+    return directions[end].buffered_places() || prospects.may_use(end, Use::kPost);
+  }
 };
 
 // How the values of a source are replaced by others of it.

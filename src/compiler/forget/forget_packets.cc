@@ -17,7 +17,8 @@ class PacketForgetter {
         peer_(codegen_.layout.directions[peer_of(end)]) {}
 
   void write() const {
-    code_.when(rules_.requests && direction_.responder_error() && direction_.has_requests(), [&] { forget_requests(); });
+    code_.when(rules_.requests && direction_.responder_error() && direction_.has_requests(),
+               [&] { forget_requests(); });
     if (rules_.pieces) {
       const Cell first = code_.cell(0);
       code_.repeat_while([&] { return first.get() < direction_.pieces(); },
@@ -44,7 +45,8 @@ class PacketForgetter {
     code_.for_range(0, codegen_.program.queue_pair_of(end_).notes_mistakes ? direction_.pieces() : 0,
                     [&](Value index) { stages.set(stages.get() | stage_bit(index)); });
     const Value shows = (codegen_.plan.directions[end_].shows_time_outs && !direction_.has_failed()) ||
-                        has(stages.get(), {PieceStage::kRefused}) || forgetting_.prospects.may_use(end_, Use::kSendQueue);
+                        has(stages.get(), {PieceStage::kRefused}) ||
+                        forgetting_.prospects.may_use(end_, Use::kSendQueue);
     code_.when(!shows, [&] {
       state_.requests.truncate(code_, 0);
       state_.pieces.truncate(code_, 0);

@@ -48,20 +48,24 @@ void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
     rises.push_back(passed.rises[pc] ? 1 : 0);
     seems_live.push_back(codegen.plan.liveness.live(passed.thread, pc, passed.cursor) ? 1 : 0);
   }
-  const Value is_dead = forgetting.prospects.of(
-      passed.thread, [&](const Prospect& prospect) { return prospect.dead_variables.count({passed.cursor, 0}); });
+  const Value is_dead = forgetting.prospects.of(passed.thread, [&](const Prospect& prospect) {
+    return prospect.dead_variables.count({passed.cursor, 0});
+  });
   code.when(rises.empty() ? 0 : code.table(rises, state.position.get(code)), [&] {
     const Type& type = codegen.program.threads[passed.thread].variables[passed.cursor].type;
     const uint32_t column = state.scalar_of[passed.cursor];
-    const Value cursor = column == kNone ? type.high
-        : select(code.table(seems_live, state.position.get(code)) && !is_dead, state.scalars[column].get(code) + type.low, type.high);
+    const Value cursor = column == kNone
+                             ? type.high
+                             : select(code.table(seems_live, state.position.get(code)) && !is_dead,
+                                      state.scalars[column].get(code) + type.low, type.high);
     const auto entry = [&](const std::vector<int64_t>& table, Value value) {
       return code.table(std::vector<uint64_t>(table.begin(), table.end()), value - values.low);
     };
     const Type followers = followers_of(values, [&](int64_t offset) { return passed.leaders[offset]; });
     replace_values(codegen, passed.source, {followers.low, followers.high, [&](Value value) {
-      return select(cursor >= entry(passed.passed_at, value), entry(passed.leaders, value), value);
-    }});
+                                              return select(cursor >= entry(passed.passed_at, value),
+                                                            entry(passed.leaders, value), value);
+                                            }});
   });
 }
 
@@ -87,7 +91,8 @@ Value last_spent(const Codegen& codegen, const Slots& slots) {
   for (auto& [stream, by_count] : lasts) {
     std::inclusive_scan(by_count.begin(), by_count.end(), by_count.begin(), std::ranges::max);
     const Value count = codegen.layout.streams[stream].delivered.get(codegen.code);
-    const Value own = codegen.code.table(by_count, select(count < std::ssize(by_count), count, std::ssize(by_count) - 1));
+    const Value own =
+        codegen.code.table(by_count, select(count < std::ssize(by_count), count, std::ssize(by_count) - 1));
     last = select(own > last, own, last);
   }
   return last + low;
@@ -140,13 +145,17 @@ void forget_leftovers(const Forgetting& forgetting) {
   const Codegen& codegen = forgetting.codegen;
   for (const Leftover& leftover : codegen.plan.dead().leftovers) {
     const ValueSource& source = leftover.source;
-    Value is_live = source.end != kNone ? forgetting.prospects.may_use(source.end, Use::kNotices)
-        : forgetting.prospects.may_read(codegen.program.arrays[source.array].first + source.element);
+    Value is_live =
+        source.end != kNone
+            ? forgetting.prospects.may_use(source.end, Use::kNotices)
+            : forgetting.prospects.may_read(codegen.program.arrays[source.array].first + source.element);
     for (const EndId end : leftover.readers) {
       is_live = is_live || forgetting.directions[end].is_active() || forgetting.may_post(end);
     }
     forgetting.code.when(source.values.low != source.values.high && !is_live, [&] {
-      replace_values(codegen, source, {source.values.low + 1, source.values.high, [&](Value /*value*/) { return Value(source.values.low); }});
+      replace_values(codegen, source, {source.values.low + 1, source.values.high, [&](Value /*value*/) {
+                                         return Value(source.values.low);
+                                       }});
     });
   }
 }

@@ -21,7 +21,8 @@ class Replacer {
       return replace(source_.element);
     }
     const RangeTest stored{replacement_.low - memory.low(), replacement_.high - memory.low()};
-    memory.for_each_passing(code_, source_.element + source_.words, {{{.bits = memory.bit_field().bits}, stored}}, replace);
+    memory.for_each_passing(code_, source_.element + source_.words,
+                            {{{.bits = memory.bit_field().bits}, stored}}, replace);
   }
 
   void in_writes_of(EndId end) const {
@@ -30,8 +31,9 @@ class Replacer {
     for (const Queue* queue : {&state.items, &state.stale, &state.pieces}) {
       in_queue(*queue, {{Part::kAddress, {first, first + source_.words - 1}}}, [&](Value index) {
         const Value kind = queue->get(code_, index, Part::kKind);
-        const Value is_word = queue == &state.pieces ? is(kind, PieceStage::kWord) || is(kind, PieceStage::kArrived)
-                                                     : state.item_kinds.is(kind, Item::kWord);
+        const Value is_word = queue == &state.pieces
+                                  ? is(kind, PieceStage::kWord) || is(kind, PieceStage::kArrived)
+                                  : state.item_kinds.is(kind, Item::kWord);
         return is_word && below(queue->get(code_, index, Part::kAddress) - first, source_.words);
       });
     }

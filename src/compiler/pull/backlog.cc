@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "compiler/pull/direction_reader.h"
+#include "compiler/pull/piece_reader.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -17,7 +18,7 @@ const Shape kExplicitShape{.is_explicit = true};
 Backlog::Backlog(const PullTable& table)
     : table_(table),
       word_traits_(1),
-      key_(table.layout.words + table.of_threads.size() + table.program.stores + 1),
+      key_(table.layout.words + table.of_threads.size() + table.program.stores + 1 + most_ties(table)),
       shape_of_(table.parts(), &kIdleShape),
       on_word_(table.array_of.size() + 1),
       orders_(table.array_of.size()),
@@ -117,12 +118,19 @@ inline const Shape& Backlog::shape_of_direction(EndId end, const uint64_t* words
     key.add(word);
   }
   key.add(facts.errors, candidates_.data());
+  const size_t untied = key.words().size();
+  if (facts.has_ties) {
+    add_ties(table_, end, state_, key);
+  }
   return shapes.find_or_add(key, [&](Shape& shape) {
     std::vector<uint64_t> state(table_.layout.words);
     for (const auto& [index, mask] : facts.shape.words()) {
       state[index] = state_[index] & mask;
     }
-    DirectionReader(table_, shapes, state.data(), end, shape).read(candidates_);
+    const Ties ties = key.words().subspan(untied);
+    table_.program.queue_pair_of(end).has_pieces()
+        ? PieceReader(table_, shapes, state.data(), end, shape).read(candidates_, ties)
+        : DirectionReader(table_, shapes, state.data(), end, shape).read(candidates_, ties);
   });
 }
 
@@ -145,7 +153,27 @@ void Backlog::note_explicit(uint32_t queue_pair) {
   }
 }
 
-// Where a pool can run out, it matters who comes first.
+// Of the receives for that end's notices.
+int64_t Backlog::unseen(EndId end) const {
+  const uint32_t doorbell = table_.directions[end].doorbell;
+  return doorbell == kNone ? 0 : table_.layout.unseen_receives[doorbell].read(state_);
+}
+
+// The `post_recv`s that are still in store buffers.
+int64_t Backlog::late_receives(uint32_t pool) const {
+  int64_t late = 0;
+  for (const uint32_t thread : table_.storers) {
+    const Queue& stores = table_.layout.threads[thread].stores;
+    for (uint32_t store = stores.read_size(state_); store-- > 0;) {
+      const uint32_t word = table_.threads[thread].stored[stores.read(state_, store, Part::kAddress)];
+      late += word != kNone && table_.program.arrays[table_.array_of[word]].doorbell_of == pool ? 1 : 0;
+    }
+  }
+  return late;
+}
+
+// Where a pool can run out of the receives that its adapter has seen, it matters who comes first. It does too
+// where late ones would overfill it.
 void Backlog::find_short_pools() {
   for (const EndId end : active_parts_) {
     const uint32_t pool = table_.plan.directions[end].pool;
@@ -156,9 +184,22 @@ void Backlog::find_short_pools() {
     for (const EndId other : active_parts_) {
       due += table_.plan.directions[other].pool == pool ? shape(other).notices_due : 0;
     }
-    if (due > table_.layout.receives[pool].read(state_)) {
-      note_explicit(end / 2);
+    const int64_t posted = table_.layout.receives[pool].read(state_);
+    if (due > posted - unseen(end) || posted + late_receives(pool) > table_.program.pools[pool].size) {
+      table_.program.queue_pair_of(end).has_pieces() ? contested_.push_back(end) : note_explicit(end / 2);
     }
+  }
+}
+
+// A piece's notice needs a place too, which without a pool is its receive.
+void Backlog::show_pieces(EndId end) {
+  const Shape& own = shape(end);
+  const auto show = [&](EventId id) { make_visible(id); };
+  std::ranges::for_each(own.options, show);
+  const int64_t unsure = table_.plan.directions[end].pool == kNone ? unseen(end) : 0;
+  if (own.is_contested || own.notices + unsure > table_.layout.directions[end].notices.capacity() ||
+      std::ranges::count(contested_, end) != 0) {
+    std::ranges::for_each(own.receivers, show);
   }
 }
 
@@ -169,7 +210,8 @@ inline bool Backlog::lacks_buffered_receive(EndId end, const Shape& shape) const
     return false;
   }
   const int64_t buffered = table_.taken_on(peer_of(end), Code::kRecv, state_);
-  return buffered != 0 && shape.notices + buffered > table_.layout.directions[end].notices.capacity();
+  return buffered != 0 &&
+         shape.notices + buffered + unseen(end) > table_.layout.directions[end].notices.capacity();
 }
 
 // A receive that no event needs can as well come later.
@@ -178,6 +220,7 @@ bool Backlog::can_commit_show_call(uint32_t thread) const {
   for (uint32_t call = 0; call < calls.size(); ++call) {
     const uint32_t pair = calls[call].end / 2;
     const bool is_watched = calls[call].is_shared || table_.queue_pairs[pair].never_lazy ||
+                            table_.directions[peer_of(calls[call].end)].doorbell != kNone ||
                             std::ranges::count(explicit_queue_pairs_, pair) != 0;
     if (is_watched && table_.taken_by(thread, call, state_) != 0) return true;
   }
@@ -308,6 +351,7 @@ inline void Backlog::forget_last_state() {
   explicit_queue_pairs_.clear();
   explicit_actions_.clear();
   visible_.clear();
+  contested_.clear();
 }
 
 void Backlog::read(const Kernel& kernel, const uint64_t* state, std::span<const uint64_t> candidates,
@@ -322,6 +366,9 @@ void Backlog::read(const Kernel& kernel, const uint64_t* state, std::span<const 
   find_shapes();
   for (const EndId end : std::views::reverse(active_parts_)) {
     put_first(shape(end));
+    if (!shape(end).lanes.pieces.empty()) {
+      show_pieces(end);
+    }
   }
   if (table_.watches || !explicit_queue_pairs_.empty()) {
     std::ranges::for_each(active_parts_, [&](EndId end) { find_visible(end); });

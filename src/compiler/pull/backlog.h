@@ -74,7 +74,10 @@ class Backlog {
   void forget_last_state();
   const Shape& shape_of_direction(EndId end, const uint64_t* words);
   void find_shapes();
+  int64_t unseen(EndId end) const;
+  int64_t late_receives(uint32_t pool) const;
   void find_short_pools();
+  void show_pieces(EndId end);
   bool lacks_buffered_receive(EndId end, const Shape& shape) const;
   bool can_commit_show_call(uint32_t thread) const;
   void note_explicit(uint32_t queue_pair);
@@ -114,6 +117,7 @@ class Backlog {
   std::vector<Link> on_word_;   // As `word_traits_`.
   std::vector<Link> orders_;    // By word, once it has been asked: whether it is ordered.
   std::vector<EventId> visible_;
+  std::vector<EndId> contested_;  // They have pieces, and their pool is short.
   std::vector<uint32_t> explicit_actions_;
   bool busy_ = false;
 

@@ -6,13 +6,14 @@
 namespace ringcheck::compiler {
 namespace {
 
-// `item` is its index times kMostEnds, plus its end. Stale packets count as further items.
+// `item` is its index times kMostEnds, plus its end. Stale packets and pieces count as further items.
 int64_t value_of_item(const PullTable& table, const uint64_t* state, uint32_t item) {
   const DirectionLayout& direction = table.layout.directions[item % kMostEnds];
   const PullTable::OfDirection& facts = table.directions[item % kMostEnds];
   const uint32_t index = item / kMostEnds;
   if (const uint32_t size = direction.items.read_size(state); index >= size) {
-    return direction.stale.read(state, index - size, Part::kValue);
+    const bool has_pieces = table.program.queue_pair_of(item % kMostEnds).has_pieces();
+    return (has_pieces ? direction.pieces : direction.stale).read(state, index - size, Part::kValue);
   }
   const int64_t value = direction.items.read(state, index, Part::kValue);
   if (facts.item_kinds[direction.items.read(state, index, Part::kKind)] != Item::kSource) {
@@ -85,7 +86,7 @@ bool Events::places_known_value(EventId id) const {
   const Lanes& lanes = this->lanes(event.actor);
   const EventId fetch = lanes.fetches.first + (id - lanes.places.first);
   if (!lanes.fetches.contains(fetch) || at(fetch).kind != ActionKind::kFetch) {
-    return true;
+    return !lanes.fetches.contains(fetch) || !at(fetch).is_of_piece;
   }
   for (EventId user = tape_.first_on_word(fetch); user != kNone; user = next_on_word(user)) {
     if (at(user).writes) {
@@ -163,7 +164,7 @@ void Events::list_held_up(const Event& atomic, std::vector<EventId>& list) const
 // A word that fills the placement queue, and stays there, shuts out those that could have passed through it.
 void Events::list_shut_out(EventId accept, std::vector<EventId>& list) const {
   const Lanes& lanes = this->lanes(at(accept).actor);
-  const EventId own = lanes.place_of(accept);
+  const EventId own = at(accept).is_optional ? kNone : lanes.place_of(accept);
   const size_t first = list.size();
   int64_t held = 1;
   for (EventId place = lanes.places.first; place < lanes.places.end; ++place) {
@@ -176,8 +177,24 @@ void Events::list_shut_out(EventId accept, std::vector<EventId>& list) const {
       list.push_back(place);
     }
   }
-  if (stage(own) == Stage::kWanted || held < table_.plan.directions[at(accept).actor].word_places) {
+  if ((own != kNone && stage(own) == Stage::kWanted) ||
+      held < table_.plan.directions[at(accept).actor].word_places) {
     list.resize(first);
+  }
+}
+
+void Events::list_clashes_of_piece(const Event& event, std::vector<EventId>& list) const {
+  const bool times_out = event.kind == ActionKind::kTimeOut && !event.automatic;
+  if (times_out || event.kind == ActionKind::kVanish) {
+    list_pending(event.results, list);
+  }
+  for (EventId rival = event.rivals.first; event.mark.wanted_by == kNone && rival < event.rivals.end;
+       ++rival) {
+    list_pending(at(rival).rivals.empty() ? EventSpan() : EventSpan{rival, rival + 1}, list);
+  }
+  // Afterwards, what is late already could vanish only with this request.
+  if (const EventId vanish = lanes(event.actor).vanish; times_out && vanish != kNone) {
+    list_pending({vanish, vanish + 1}, list);
   }
 }
 
@@ -201,8 +218,12 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
   }
   if (event.update != kNone && !updates_at_once(id)) {
     list_held_up(event, list);
-  } else if (event.kind == ActionKind::kOvertake) {
+  } else if (event.kind == ActionKind::kOvertake || event.adds_word()) {
     list_shut_out(id, list);
+  } else if (event.is_of_piece) {
+    list_clashes_of_piece(event, list);
+  } else if (event.kind == ActionKind::kDropAtomics) {
+    list_service(event.actor, list);
   } else if (event.completes) {
     list_pending(lanes(event.actor).returns, list);
     list_service(peer_of(event.actor), list);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "merge/alike_atomics.h"
-
 namespace ringcheck::compiler {
 namespace {
 
@@ -47,9 +45,9 @@ bool DirectionReader::is_refused() const {
 bool DirectionReader::needs_explicit_steps() {
   const Layout& layout = table_.layout;
   if ((stale_ != 0 && (!facts_.stale_in_order || has_wrong_key(layout, state_, layout_.stale))) ||
-      layout_.denied.read(state_) != 0 || layout_.abandoned.read(state_) != 0 ||
-      layout_.displaced.read(state_) != 0 || layout_.answered.read(state_) != 0 ||
-      has_wrong_key(layout, state_, layout_.items) || has_wrong_key(layout, state_, layout_.requests)) {
+      layout_.denied.read(state_) != 0 || layout_.displaced.read(state_) != 0 ||
+      layout_.answered.read(state_) != 0 || has_wrong_key(layout, state_, layout_.items) ||
+      has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
   // An accept could then have to wait for an atomic to run.
@@ -191,11 +189,19 @@ void DirectionReader::add_execute(EventSpan accept, uint32_t ahead, BitField add
   execute.needs = {places(0, ahead), accept};
   execute.counted = {lanes_.atomics.first, id};
   add_atomic(id, id + 1, address);
-  // The oldest can do all that a later one could.
-  if (are_atomics_alike(table_.plan, end_) && !table_.plan.usage.resets_either_end(end_)) {
-    execute.needs[2] = {std::max(id, lanes_.atomics.first + 1) - 1, id};
-    execute.follows = {lanes_.atomics.first, id};
-    shapes_.events[id + 1].follows = {lanes_.atomics.first, id + 1};
+  // The older of two that are alike can do all that the later could.
+  const uint32_t earlier = (id - lanes_.atomics.first) / 2;
+  const uint32_t back = facts_.likeness == Likeness::kAll ? std::min(earlier, 1U)
+                        : ties_.empty()                   ? 0
+                                                          : ties_[earlier];
+  if (back != 0) {
+    const EventId twin = id - 2 * back;
+    const EventSpan before = shapes_.events[twin].follows;
+    execute.needs[2] = {twin + 1, twin + 2};
+    execute.follows = {before.end == twin ? before.first : twin, twin + 2};
+  }
+  if (facts_.likeness != Likeness::kNoTwo) {
+    shapes_.events[id + 1].follows = {back == 1 ? execute.follows.first : id, id + 1};
   }
 }
 
@@ -437,11 +443,9 @@ EventSpan DirectionReader::never() {
 }
 
 void DirectionReader::add_errors(std::span<const uint64_t> candidates) {
-  for (size_t index = 0; index < kTimeOuts.size(); ++index) {
-    lanes_.time_outs |= has_action(candidates, facts_[kTimeOuts[index]].first) ? 1U << index : 0;
-  }
+  lanes_.time_outs = facts_.time_outs_among(candidates);
   if (lanes_.time_outs != 0) {
-    lanes_.time_out = shapes_.reserve(1).first;
+    lanes_.time_out = lanes_.time_out_in_turn = shapes_.reserve(1).first;
     add(lanes_.time_out, ActionKind::kTimeOut);
   }
   if (plan_.late_errors && (error_ || lanes_.time_outs != 0)) {
@@ -450,11 +454,20 @@ void DirectionReader::add_errors(std::span<const uint64_t> candidates) {
   if (stale_ != 0 || has_action(candidates, facts_[ActionKind::kVanish].first)) {
     lanes_.vanish = shapes_.reserve(1).first;
     add(lanes_.vanish, stale_ != 0 ? ActionKind::kLoseStale : ActionKind::kVanish);
+  } else if (layout_.abandoned.read(state_) != 0) {
+    lanes_.vanish = shapes_.reserve(1).first;
+    add(lanes_.vanish, ActionKind::kDropAtomics);
   }
 }
 
-void DirectionReader::read(std::span<const uint64_t> candidates) {
-  shape_.is_explicit = needs_explicit_steps();
+void DirectionReader::read(std::span<const uint64_t> candidates, Ties ties) {
+  ties_ = ties;
+  // Atomics that outlive their responder's error are dropped as packets vanish, and there is one event for
+  // either.
+  const bool has_two_losses =
+      layout_.abandoned.read(state_) != 0 && (table_.plan.usage.resets_either_end(end_) ||
+                                              has_action(candidates, facts_[ActionKind::kVanish].first));
+  shape_.is_explicit = has_two_losses || needs_explicit_steps();
   if (shape_.is_explicit) {
     return;
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "compiler/pull/shapes.h"
+#include "compiler/pull/ties.h"
 
 namespace ringcheck::compiler {
 
@@ -10,7 +11,7 @@ class DirectionReader {
  public:
   // The state need have only the bits of the direction's shape.
   DirectionReader(const PullTable& table, Shapes& shapes, const uint64_t* state, EndId end, Shape& shape);
-  void read(std::span<const uint64_t> candidates);  // It goes by those among its `errors`.
+  void read(std::span<const uint64_t> candidates, Ties ties);  // It goes by those among its `errors`.
 
  private:
   // Stale packets count as further items.
@@ -93,6 +94,7 @@ class DirectionReader {
   uint32_t items_;
   uint32_t stale_;
   bool error_;
+  Ties ties_;
 
   // While the items are read. A word waits for the items from `barrier_` to `barrier_end_`, and so for all
   // before.

@@ -30,28 +30,45 @@ struct EventMark {
 };
 
 struct Event {
+  // To the placement queue, under `srd`.
+  bool adds_word() const {
+    return kind == ActionKind::kRepeatWord || (kind == ActionKind::kPieceAtResponder && !is_notice);
+  }
+
   ActionKind kind = ActionKind::kPlace;  // kTimeOut stands for all that the end has.
   bool writes = false;
-  bool automatic = false;  // It happens as an eager step, or with the event before it.
-  bool is_update = false;  // It places what an atomic has left at the head of the placement queue.
-  bool is_notice = false;  // It raises one.
-  bool is_strict = false;  // It places a word that a read of device memory waits for.
-  bool may_vary = false;   // It touches a word, or can be visible.
-  bool starves = false;    // An accept for which there is no receive.
-  bool completes = false;  // A time-out that takes the first error completion with it.
+  bool automatic = false;    // It happens as an eager step, or with the event before it.
+  bool is_update = false;    // It places what an atomic has left at the head of the placement queue.
+  bool is_notice = false;    // It raises one, or accepts one that is a piece.
+  bool is_strict = false;    // It places a word that a read of device memory waits for.
+  bool may_vary = false;     // It touches a word, or can be visible.
+  bool starves = false;      // An accept for which there is no receive.
+  bool completes = false;    // A time-out that takes the first error completion with it.
+  bool is_of_piece = false;  // See piece_reader.h.
+  bool is_optional = false;  // The fabric can come to rest without it. It is always visible.
   uint32_t actor = 0;
   std::array<EventSpan, 3> needs{};
   EventSpan counted;  // Its choice is how many of these have yet to happen.
   EventSpan follows;  // Events of its own kind that it needs, if only through others.
-  EventSpan results;  // Of an error completion: the landings that it would drop.
+  // What it would drop: an error completion's landings; under `srd` or `ud`, fetches or the accepts of
+  // pieces.
+  EventSpan results;
+  EventSpan rivals;   // Under `srd` or `ud`: the events that add to the same queue, in any order.
   EventSpan success;  // And those that acknowledge its request instead. It is then no step.
   EventMark mark;
+  EventId piece = kNone;   // The accept of the piece that takes its step.
   EventId update = kNone;  // Of an atomic.
   EventId atomic = kNone;  // Of an update, unless it has run.
 };
 
 inline constexpr std::array kTimeOuts = {ActionKind::kTimeOut, ActionKind::kTimeOutByLoss,
                                          ActionKind::kTimeOutByLinkFailure, ActionKind::kTimeOutOnFailedPath};
+
+// What can befall a piece instead of its next step.
+inline constexpr std::array kOptions = {
+    ActionKind::kRepeatWord,       ActionKind::kNoticeOutruns, ActionKind::kRepeatDatagram,
+    ActionKind::kDatagramOutruns,  ActionKind::kDrop,          ActionKind::kDropByLoss,
+    ActionKind::kDropByLinkFailure};
 
 // The events of one direction. `accepts` and `places` have an id for each item, and `samples`, `returns` and
 // `acknowledgements` one for each entry of the send queue, if they are not empty.
@@ -76,6 +93,12 @@ struct Lanes {
   EventId vanish = kNone;
   EventId completion = kNone;  // That makes the next completion, other than by a time-out.
   EventId notice = kNone;      // That raises the next notice.
+  // Under `srd` and `ud`, any of several can. An event of these spans is no step, and only needs one of
+  // those.
+  EventSpan next_completions;
+  EventSpan next_notices;
+  EventSpan pieces;                  // The last of `accepts`.
+  EventId time_out_in_turn = kNone;  // As `time_out`, but always in each order with the completions.
 
   bool can_time_out(ActionKind kind) const {
     return (time_outs >> (std::ranges::find(kTimeOuts, kind) - kTimeOuts.begin()) & 1) != 0;

@@ -56,6 +56,7 @@ class Events {
   bool updates_at_once(EventId own) const;
   void list_held_up(const Event& atomic, std::vector<EventId>& list) const;
   void list_shut_out(EventId accept, std::vector<EventId>& list) const;
+  void list_clashes_of_piece(const Event& event, std::vector<EventId>& list) const;
   void list_device_clashes(EventId id, std::vector<EventId>& list) const;
 
   const PullTable& table_;

@@ -7,12 +7,12 @@ constexpr uint32_t kMostReversals = 2;
 constexpr uint32_t kMostRacedWords = 3;  // With more, a history has no reversal.
 
 bool has_many_ways(const Event& event) {
-  return event.kind == ActionKind::kTimeOut || event.kind == ActionKind::kLoseStale;
+  return (event.kind == ActionKind::kTimeOut && !event.automatic) || event.kind == ActionKind::kLoseStale;
 }
 
 bool may_lack_room(const Event& event) {
   return !event.starves && (event.kind == ActionKind::kAccept || event.kind == ActionKind::kOvertake ||
-                            event.kind == ActionKind::kAcceptStale);
+                            event.kind == ActionKind::kAcceptStale || event.adds_word());
 }
 
 }  // namespace
@@ -218,7 +218,8 @@ void Histories::make_room(EventId id, State state, Then then) {
   const Lanes& lanes = events_.lanes(end);
   const size_t first = list.size();
   for (EventId place = lanes.places.first; place < lanes.places.end; ++place) {
-    if (events_.is_done(place) || !events_.is_done(lanes.accept_of(place))) {
+    if (events_.is_done(place) || !events_.is_done(lanes.accept_of(place)) ||
+        !events_[place].rivals.empty()) {
       continue;
     }
     if (table_.program.queue_pair_of(end).placement != Placement::kAny) {
@@ -264,10 +265,14 @@ bool Histories::advance(EventId id, State& state) {
     const uint32_t choice = choice_of(id, state);
     return run(id, {table_.threads[event.actor].commit.of(choice), choice}, state);
   }
+  if (event.is_of_piece) {
+    return advance_piece(id, state);
+  }
   const DirectionLayout& direction = table_.layout.directions[event.actor];
 
   if (event.automatic || has_succeeded(event) ||
-      (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0)) {
+      (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0) ||
+      (event.kind == ActionKind::kDropAtomics && tape_.read(direction.abandoned, state) == 0)) {
     if (event.kind == ActionKind::kAccept &&
         in_flight(event.actor, state) >= events_.lanes(event.actor).accepts.end - id) {
       return false;
@@ -290,18 +295,22 @@ void Histories::time_out(EventId id, State state, Then then) {
   if (other != kNone && events_.is_done(other)) {
     return;
   }
+  const uint32_t requests =
+      events_[id].is_of_piece ? tape_.read_size(table_.layout.directions[end].requests, state) : 1;
   const bool budgets_differ = time_outs_++ != 0;
   for (const ActionKind kind : kTimeOuts) {
     const uint32_t action = table_.directions[end][kind].first;
     if (budgets_differ) {
       tape_.scan(state);
     }
-    if (budgets_differ ? tape_.may_take(action) : events_.lanes(end).can_time_out(kind)) {
+    const bool can = budgets_differ ? tape_.may_take(action) : events_.lanes(end).can_time_out(kind);
+    for (uint32_t request = 0; can && request < requests; ++request) {
       const Scope scope(*this);
       State next = state;
-      const auto goes_on = [&](uint32_t step) { return run(id, {step, 0}, next) && next != kEnded; };
-      if (goes_on(action) &&
-          (!events_[id].completes || goes_on(table_.directions[end][ActionKind::kCompleteInError].first))) {
+      const auto goes_on = [&](SmallStep step) { return run(id, step, next) && next != kEnded; };
+      if (goes_on({table_.directions[end][kind].of(request), request}) &&
+          (!events_[id].completes ||
+           goes_on({table_.directions[end][ActionKind::kCompleteInError].first, 0}))) {
         then(next);
       }
     }
@@ -377,7 +386,7 @@ uint32_t Histories::choice_of(EventId id, State state) const {
   }
   if (event.kind == ActionKind::kPlace && !event.is_notice && !event.is_update &&
       table_.plan.directions[event.actor].word_places != 0) {
-    return choice_of_word(id, state);
+    return count_arrivals_before(id, false) + (first_item(event.actor, state) == Item::kWord ? 0 : 1);
   }
   uint32_t ahead = 0;
   for (EventId other = event.counted.first; other < event.counted.end; ++other) {
@@ -389,15 +398,16 @@ uint32_t Histories::choice_of(EventId id, State state) const {
 }
 
 // Words that overtake lie in the order of their arrival.
-uint32_t Histories::choice_of_word(EventId id, State state) const {
+uint32_t Histories::count_arrivals_before(EventId id, bool with_notices) const {
   const Lanes& lanes = events_.lanes(events_[id].actor);
   const auto arrival = [&](EventId place) {
     return std::pair(events_[lanes.accept_of(place)].mark.time, place);
   };
-  uint32_t ahead = first_item(events_[id].actor, state) == Item::kWord ? 0 : 1;
+  uint32_t ahead = 0;
   for (EventId other = lanes.places.first; other < lanes.places.end; ++other) {
-    ahead += !events_.is_done(other) && !events_[other].is_notice && !events_[other].is_update &&
-                     events_.is_done(lanes.accept_of(other)) && arrival(other) < arrival(id)
+    ahead += !events_.is_done(other) && (with_notices || !events_[other].is_notice) &&
+                     !events_[other].is_update && events_.is_done(lanes.accept_of(other)) &&
+                     arrival(other) < arrival(id)
                  ? 1
                  : 0;
   }

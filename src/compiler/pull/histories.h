@@ -86,8 +86,12 @@ class Histories {
   uint32_t in_flight(EndId end, State state) const;
   uint32_t choice_of(EventId id, State state) const;
 
-  uint32_t choice_of_word(EventId id, State state) const;
+  uint32_t count_arrivals_before(EventId id, bool with_notices) const;
   bool is_counted(const Event& other, uint32_t ahead) const;
+
+  // piece_histories.cc
+  uint32_t index_of_piece(const Lanes& lanes, EventId piece) const;
+  bool advance_piece(EventId id, State& state);
 
   const PullTable& table_;
   Events& events_;

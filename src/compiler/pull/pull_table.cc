@@ -10,6 +10,7 @@
 #include "compiler/pull/shape_keys.h"
 #include "compiler/pull/shapes.h"
 #include "language/crashes.h"
+#include "language/doorbells.h"
 #include "language/traverse.h"
 
 namespace ringcheck::compiler {
@@ -76,6 +77,14 @@ ChosenReductions with_native_gaps(const Plan& plan, const ActionTable& table) {
     }
   }
   return reductions;
+}
+
+uint8_t PullTable::OfDirection::time_outs_among(std::span<const uint64_t> candidates) const {
+  uint8_t kinds = 0;
+  for (size_t index = 0; index < kTimeOuts.size(); ++index) {
+    kinds |= has_action(candidates, (*this)[kTimeOuts[index]].first) ? 1U << index : 0;
+  }
+  return kinds;
 }
 
 bool PullTable::has_events() const {
@@ -151,6 +160,10 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
     directions.back().stale_in_order = !program.queue_pair_of(end).reuses &&
                                        has_plain_packets(plan, state, end) &&
                                        plan.directions[end].pool == kNone;
+    directions.back().likeness = likeness_of_atomics(plan, end);
+    directions.back().has_ties = directions.back().likeness == Likeness::kByOperands ||
+                                 (program.queue_pair_of(end).is_srd() && state.item_kinds.has(Item::kWord));
+    directions.back().doorbell = doorbell_at(program, peer_of(end));
     if (plan.directions[end].used) {
       used_ends.push_back(end);
     }
@@ -169,6 +182,7 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
 
   describe_threads();
   sort_actions();
+  note_deaths();
   describe_arrays(coverage);
   std::ranges::copy_if(used_ends, std::back_inserter(used_parts),
                        [&](EndId end) { return !queue_pairs[end / 2].never_lazy; });
@@ -209,7 +223,8 @@ void PullTable::sort_actions() {
     if (action.kind != ActionKind::kThread && !is_of_death) {
       add_to(of_fabric);
     }
-    if (is_time_out(action.kind) || action.kind == ActionKind::kVanish) {
+    if (is_time_out(action.kind) || action.kind == ActionKind::kVanish ||
+        std::ranges::count(kOptions, action.kind) != 0) {
       directions[action.actor].errors.add({index / 64, index % 64, 1});
     }
     if (is_time_out(action.kind) && !is_fault(action.kind)) {
@@ -237,6 +252,19 @@ void PullTable::sort_actions() {
                                                           : std::vector<EndId>();
     } else {
       name(directions[action.actor].actions[static_cast<size_t>(action.kind)]);
+    }
+  }
+}
+
+void PullTable::note_deaths() {
+  for (const auto& [action, ends] : killed) {
+    for (const EndId end : ends) {
+      for (const EndId each : {end, peer_of(end)}) {
+        if (program.queue_pair_of(end).has_pieces()) {
+          directions[each].deaths.push_back(action);
+          directions[each].errors.add({action / 64, action % 64, 1});
+        }
+      }
     }
   }
 }

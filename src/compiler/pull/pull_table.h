@@ -7,6 +7,7 @@
 #include "compiler/actions/actions.h"
 #include "compiler/pull/bit_set.h"
 #include "compiler/pull/event.h"
+#include "merge/alike_atomics.h"
 
 namespace ringcheck::compiler {
 
@@ -82,8 +83,14 @@ struct PullTable {
   struct OfDirection {
     const Choices& operator[](ActionKind kind) const { return actions[static_cast<size_t>(kind)]; }
 
+    uint8_t time_outs_among(std::span<const uint64_t> candidates) const;  // As Lanes has them.
+
     std::array<Choices, kSteps.kSize> actions;
-    bool stale_in_order = false;   // Its stale packets arrive as those in flight do.
+    bool stale_in_order = false;  // Its stale packets arrive as those in flight do.
+    bool has_ties = false;        // See ties.h.
+    Likeness likeness = Likeness::kNoTwo;
+    uint32_t doorbell = kNone;     // Of the receives that its notices take.
+    std::vector<uint32_t> deaths;  // Under `srd` or `ud`: the actions that kill either end.
     std::vector<Item> item_kinds;  // By their codes.
     std::vector<Due> due_kinds;
     // The word that each address of a space stands for, or kNone if nothing reads it.
@@ -92,7 +99,7 @@ struct PullTable {
     std::vector<uint32_t> queued;  // For the device queue, if this is such a first end.
     size_t key_words = 0;
     BitSet shape;               // Of a state: see shapes.h.
-    BitSet errors;              // Of the actions: its time-outs, and vanishing.
+    BitSet errors;              // Of the actions: its time-outs, vanishing, optional steps and `deaths`.
     std::vector<EndId> rivals;  // The ends whose atomics run at the same adapter as its own would.
   };
 
@@ -171,6 +178,7 @@ struct PullTable {
   void describe_threads();
 
   void sort_actions();
+  void note_deaths();
   void describe_arrays(std::span<const uint8_t> coverage);
 };
 

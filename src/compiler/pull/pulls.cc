@@ -363,7 +363,7 @@ void Puller::offer(uint32_t queue_pair, State state) {
   is_doubtful_ = true;
   const auto take_each = [&](EventSpan span) {
     for (EventId id = span.first; id < span.end; ++id) {
-      if (histories_.is_free(id) && !events_[id].completes) {
+      if (histories_.is_free(id) && !events_[id].completes && events_[id].rivals.empty()) {
         take_alone(id, state);
       }
     }
@@ -378,7 +378,7 @@ void Puller::offer(uint32_t queue_pair, State state) {
 
 // Only an error of its own queue pair can keep an event that is possible from happening.
 void Puller::take_visible(EventId id, State state) {
-  if (take_alone(id, state) &&
+  if (take_alone(id, state) && !events_[id].is_optional &&
       (events_[id].kind == ActionKind::kCommitStore || !can_fail(events_[id].actor))) {
     tape_.raise(Tape::kNeverQuiet);
   }

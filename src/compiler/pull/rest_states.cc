@@ -18,7 +18,8 @@ void Puller::finish_events(size_t part, EventId from, State state) {
         continue;
       }
       if (!histories_.is_free(id) || events_[id].kind == ActionKind::kTimeOut ||
-          events_[id].kind == ActionKind::kVanish || events_[id].kind == ActionKind::kLoseStale) {
+          events_[id].kind == ActionKind::kVanish || events_[id].kind == ActionKind::kLoseStale ||
+          events_[id].kind == ActionKind::kDropAtomics) {
         continue;
       }
       const uint64_t endings = endings_;

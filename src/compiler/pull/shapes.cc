@@ -12,8 +12,10 @@ BitSet shape_bits(const Layout& layout, EndId end) {
       std::ranges::for_each(parts, [&](Part part) { leave_out(queue.bit_field(index, part)); });
     }
   };
-  for (const Queue* queue : {&own.items, &own.stale, &own.unexecuted, &own.requests, &own.notices}) {
-    leave_out_parts(*queue, {Part::kAddress, Part::kValue, Part::kExpected, Part::kId, Part::kLocal});
+  for (const Queue* queue :
+       {&own.items, &own.stale, &own.unexecuted, &own.requests, &own.notices, &own.pieces}) {
+    leave_out_parts(*queue,
+                    {Part::kAddress, Part::kValue, Part::kExpected, Part::kId, Part::kLocal, Part::kUnseen});
   }
   std::vector<const Queue*> unread = {&own.completions, &own.loans};
   if (const auto device = layout.devices.find(end); device != layout.devices.end()) {

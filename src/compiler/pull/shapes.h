@@ -38,13 +38,15 @@ class WordUse {
 };
 
 struct Shape {
-  uint32_t number = 0;       // 0 if it has no events.
-  bool is_explicit = false;  // It makes its queue pair so.
-  uint32_t notices_due = 0;  // That are in flight, if a pool or a fence could make that matter.
+  uint32_t number = 0;        // 0 if it has no events.
+  bool is_explicit = false;   // It makes its queue pair so.
+  bool is_contested = false;  // Its `receivers` are visible.
+  uint32_t notices_due = 0;   // That are in flight, if a pool or a fence could make that matter.
   uint32_t notices = 0;  // That its responder holds once all events have happened, if it has the receives.
   std::vector<WordUse> uses;
   Lanes lanes;  // Only a direction has more than `all`.
   std::vector<EventId> updates;
+  std::vector<EventId> options;
   std::vector<EventId> receivers;  // The accepts that take a receive.
   // Of the device queues: the events of directions that write device memory, and that sample it.
   std::vector<EventId> device_writes;

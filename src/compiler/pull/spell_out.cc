@@ -48,13 +48,40 @@ class Speller {
     return count;
   }
 
+  // A pull names pieces and items in its own way. This takes the small step that ends as the pull's did, and
+  // none if that changed only what is dead.
+  void append_step_to(const Action& action, int64_t status, std::vector<uint64_t> target,
+                      std::vector<uint64_t>& state) {
+    const PullTable::Choices& actions = model_.pulls.directions[action.actor][action.kind];
+    if (status == kTaken) {
+      stepper_.forget(target.data());
+    }
+    std::vector<uint64_t> next = state;
+    bool goes_on = status != kTaken || target != state;
+    for (uint32_t choice = 0; goes_on; ++choice) {
+      const int64_t found = stepper_.take(actions.of(choice), choice, state.data(), next.data());
+      if ((found & kStatusMask) == status && (status != kTaken || next == target)) {
+        spelt_.push_back(step_id(action.kind, action.actor, choice));
+        return state.swap(next);
+      }
+      goes_on = stepper_.has_next_choice(actions.of(choice), found);
+    }
+  }
+
   // A pull forgets nothing on its way, so it can take a dead error completion, which among small steps is
   // eager. The choice of that event is how many failed requests were left, which tells if it has happened.
   void append(std::span<const SmallStep> path) {
     std::vector<uint64_t> from = state_;
     std::vector<uint64_t> to = state_;
+    std::vector<uint64_t> pulled = state_;
     for (auto [index, choice] : path) {
       const Action& action = model_.table.actions[index];
+      const int64_t status =
+          stepper_.caller().take(index, choice, std::vector(pulled).data(), pulled.data()) & kStatusMask;
+      if (is_of_end(action.kind) && model_.program.queue_pair_of(action.actor).has_pieces()) {
+        append_step_to(action, status, pulled, from);
+        continue;
+      }
       if (action.kind == ActionKind::kCompleteInError &&
           std::exchange(choice, 0) > requests_in(from, action.actor)) {
         continue;

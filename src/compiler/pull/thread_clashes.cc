@@ -12,7 +12,7 @@ int64_t has_room(const PullTable& table, const uint64_t* state, EndId end, uint3
 }  // namespace
 
 void Puller::list_time_out(EndId end) {
-  if (const EventId time_out = events_.lanes(end).time_out; time_out != kNone) {
+  if (const EventId time_out = events_.lanes(end).time_out_in_turn; time_out != kNone) {
     histories_.list.push_back(time_out);
   }
 }
@@ -27,6 +27,9 @@ void Puller::list_faulty_time_out(EndId end) {
 // The time-outs that leave the end an error completion. In error, any request can be the first to get a
 // completion, if unsignaled ones before it can succeed.
 void Puller::list_failures(EndId end) {
+  if (table_.program.queue_pair_of(end).has_pieces()) {
+    return;  // It is among the next completions.
+  }
   if (!table_.plan.directions[end].late_errors) {
     list_time_out(end);
   } else if (events_.lanes(end).time_out != kNone || table_.plan.directions[end].late_successes) {
@@ -65,15 +68,16 @@ void Puller::list_for_crash(EndId end) {
 
 Puller::Pull Puller::list_for_drained(EndId end, State state) {
   const DirectionLayout& direction = table_.layout.directions[end];
-  if (tape_.read(direction.error, state) == 0) {
-    if (const EventId time_out = events_.lanes(end).time_out; time_out != kNone) {
+  if (tape_.read(direction.error, state) == 0 && tape_.read(direction.timed_out, state) == 0) {
+    if (const EventId time_out = events_.lanes(end).time_out_in_turn; time_out != kNone) {
       take_alone(time_out, state);
     }
     return Pull::kNothing;
   }
   // An error of the responder lets it drop the atomics that it has yet to run.
-  const bool is_simple =
-      tape_.read_size(direction.stale, state) == 0 && !table_.plan.directions[end].defers_atomics;
+  const bool is_simple = tape_.read_size(direction.stale, state) == 0 &&
+                         !table_.plan.directions[end].defers_atomics &&
+                         !table_.program.queue_pair_of(end).has_pieces();
   return is_simple ? Pull::kDraining : Pull::kOffer;
 }
 
@@ -118,7 +122,12 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
       if (!is_ready || tape_.read(table_.layout.directions[operand].error, state) != 0) {
         return Pull::kNothing;
       }
-      events_.list_cut_off(operand, table_.plan.directions[operand].late_successes, list);
+      if (fails_alone(table_.program, operand) && events_.lanes(operand).time_out != kNone) {
+        return Pull::kOffer;  // Any of its requests can time out first.
+      }
+      events_.list_cut_off(
+          operand, table_.plan.directions[operand].late_successes || fails_alone(table_.program, operand),
+          list);
       list_time_out(operand);
       list_faulty_time_out(peer_of(operand));
       return Pull::kEachChoice;
@@ -173,16 +182,26 @@ Puller::Pull Puller::list_for_waiting(uint32_t thread, Pc pc, uint32_t operand, 
          !table_.program.queue_pair_of(operand).holds_places() && id < acknowledgements.end; ++id) {
       list_event(events_.is_pending(id) ? id : kNone);
     }
+    if (fails_alone(table_.program, operand) && !table_.program.queue_pair_of(operand).holds_places()) {
+      list_time_out(operand);
+    }
+  };
+  const auto list_all = [&](EventSpan span) {
+    for (EventId id = span.first; id < span.end; ++id) {
+      list.push_back(id);
+    }
   };
   switch (at.code) {
     case Code::kPoll:
     case Code::kHasCompletion:
       list_event(events_.lanes(operand).completion);
+      list_all(events_.lanes(operand).next_completions);
       list_failures(operand);
       return Pull::kUntilReady;
     case Code::kRecv:
     case Code::kHasNotice:
       list_event(events_.lanes(peer_of(operand)).notice);
+      list_all(events_.lanes(peer_of(operand)).next_notices);
       return Pull::kUntilReady;
     case Code::kFailed:
       list_time_out(operand);

@@ -15,7 +15,9 @@ namespace {
 
 constexpr uint64_t kMostValues = 1024;  // That are divided into classes.
 
-bool has_few_values(const Type& type, uint64_t most) { return static_cast<uint64_t>(type.high) - type.low < most; }
+bool has_few_values(const Type& type, uint64_t most) {
+  return static_cast<uint64_t>(type.high) - type.low < most;
+}
 
 // Those whose values show only where a step reads them from memory.
 std::vector<bool> find_plain_arrays(const Plan& plan) {
@@ -116,8 +118,10 @@ std::optional<Type> notices_to(const Plan& plan, EndId end) {
   return values;
 }
 
-// What the loads of an array name: each word, if all have fixed indexes, and else all from the first to the last.
-std::set<std::pair<uint32_t, uint32_t>> loaded_spans(const Program& program, const Thread& thread, uint32_t array) {
+// What the loads of an array name: each word, if all have fixed indexes, and else all from the first to the
+// last.
+std::set<std::pair<uint32_t, uint32_t>> loaded_spans(const Program& program, const Thread& thread,
+                                                     uint32_t array) {
   std::set<std::pair<uint32_t, uint32_t>> spans;
   for (const Instruction& at : thread.code) {
     if (at.code == Code::kLoad && at.word.array == array) {
@@ -131,13 +135,15 @@ std::set<std::pair<uint32_t, uint32_t>> loaded_spans(const Program& program, con
 }
 
 // The words that only the thread loads, and the ends on which only it receives.
-std::vector<ValueSource> find_value_sources(const Plan& plan, const Phases& phases, const std::vector<bool>& arrays,
-                                            const Thread& thread) {
+std::vector<ValueSource> find_value_sources(const Plan& plan, const Phases& phases,
+                                            const std::vector<bool>& arrays, const Thread& thread) {
   const Program& program = plan.program;
   std::vector<ValueSource> sources;
   for (uint32_t array = 0; array < arrays.size(); ++array) {
-    for (const auto& [first, last] : loaded_spans(program, thread, arrays[array] && !phases.arrays[array] ? array : kNone)) {
-      sources.push_back({array, first - program.arrays[array].first, kNone, program.arrays[array].type, last - first + 1});
+    for (const auto& [first, last] :
+         loaded_spans(program, thread, arrays[array] && !phases.arrays[array] ? array : kNone)) {
+      sources.push_back(
+          {array, first - program.arrays[array].first, kNone, program.arrays[array].type, last - first + 1});
     }
   }
   for (EndId end = 0; end < program.ends(); ++end) {
@@ -149,7 +155,8 @@ std::vector<ValueSource> find_value_sources(const Plan& plan, const Phases& phas
   }
   std::erase_if(sources, [&](const ValueSource& source) {
     const auto takes = [&](const Thread& each) {
-      return std::ranges::any_of(each.code, [&](const Instruction& at) { return takes_from(program, at, source); });
+      return std::ranges::any_of(each.code,
+                                 [&](const Instruction& at) { return takes_from(program, at, source); });
     };
     return !takes(thread) || std::ranges::count_if(program.threads, takes) != 1;
   });
@@ -160,27 +167,36 @@ bool can_linger(const Plan& plan, EndId end) {
   return plan.can_fail[end] || plan.program.queue_pair_of(end).has_pieces();
 }
 
-// Whether an old value can be left there, or on its way there, while the messages go on. Forms have their own rules.
+// Whether an old value can be left there, or on its way there, while the messages go on. Forms have their own
+// rules.
 bool can_be_left_behind(const Plan& plan, const ValueSource& source) {
   for (EndId end = 0; plan.program.sequences.empty() && end < plan.program.ends(); ++end) {
-    const auto writes = [&](const Post* post) { return has_target(post->verb) && post->remote.array == source.array; };
-    if (can_linger(plan, end) && (peer_of(end) == source.end || std::ranges::any_of(plan.usage.ends[end].posts, writes))) {
+    const auto writes = [&](const Post* post) {
+      return has_target(post->verb) && post->remote.array == source.array;
+    };
+    if (can_linger(plan, end) &&
+        (peer_of(end) == source.end || std::ranges::any_of(plan.usage.ends[end].posts, writes))) {
       return true;
     }
   }
   return false;
 }
 
-// Two rules on one source could undo each other. Classes can join more, but only if their flow follows the cursor.
+// Two rules on one source could undo each other. Classes can join more, but only if their flow follows the
+// cursor.
 bool replaces_classes(const PassedValues& passed, std::vector<ValueClasses>& all) {
   const auto same = std::ranges::find_if(all, [&](const ValueClasses& classes) {
-    const auto name = [](const ValueSource& source) { return std::tuple(source.array, source.element, source.end); };
+    const auto name = [](const ValueSource& source) {
+      return std::tuple(source.array, source.element, source.end);
+    };
     return name(classes.source) == name(passed.source);
   });
   if (same == all.end()) {
     return true;
   }
-  const auto follows = [&](const Lookup& lookup) { return std::ranges::count(lookup.digits, passed.cursor, &Digit::variable) != 0; };
+  const auto follows = [&](const Lookup& lookup) {
+    return std::ranges::count(lookup.digits, passed.cursor, &Digit::variable) != 0;
+  };
   if (std::ranges::any_of(same->lookups, follows)) {
     return false;
   }
@@ -188,14 +204,15 @@ bool replaces_classes(const PassedValues& passed, std::vector<ValueClasses>& all
   return true;
 }
 
-void add_thread(const Plan& plan, const std::vector<Followed>& followed, const std::vector<ValueSource>& sources,
-                DeadValues& dead) {
+void add_thread(const Plan& plan, const std::vector<Followed>& followed,
+                const std::vector<ValueSource>& sources, DeadValues& dead) {
   const auto thread = static_cast<uint32_t>(dead.threads.size());
   std::vector<ValueSource> small;
   std::ranges::copy_if(sources, std::back_inserter(small), [](const ValueSource& source) {
     return source.words == 1 && has_few_values(source.values, kMostValues);
   });
-  dead.threads.push_back(find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed, small, thread));
+  dead.threads.push_back(
+      find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed, small, thread));
   for (const ValueSource& source : sources) {
     auto passed = can_be_left_behind(plan, source) ? find_passed_values(plan, thread, source) : std::nullopt;
     if (passed && replaces_classes(*passed, dead.threads.back().classes)) {
@@ -213,7 +230,8 @@ void add_leftovers(const Plan& plan, const std::vector<Followed>& followed, Dead
   // Prospects tell only of queue pairs that can fail, and only up to a reset.
   for (EndId end = 0; end < plan.program.ends(); ++end) {
     const std::optional<Type> values = notices_to(plan, end);
-    if (values && plan.can_fail[peer_of(end)] && !plan.usage.ends[end].resets() && can_be_left_behind(plan, {.end = end})) {
+    if (values && plan.can_fail[peer_of(end)] && !plan.usage.ends[end].resets() &&
+        can_be_left_behind(plan, {.end = end})) {
       dead.leftovers.push_back({{.end = end, .values = *values}, {}});
     }
   }
@@ -241,7 +259,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
                                 !denial_shows && (pool == kNone || !program.pools[pool].is_private()),
-  .can_linger = can_linger(plan, end)};
+                  .can_linger = can_linger(plan, end)};
   // A read can still return, and a fetch shows its adapter the doorbells.
   rules.requests = rules.completions && rules.pieces && !usage.posts_any(is_read) &&
                    !(usage.posts_any(has_source) && is_behind_a_doorbell(program, end));

@@ -21,10 +21,10 @@ struct DeadRules {
   bool old_keys = false;         // Late packets from the first that has an old key.
   bool fresh_reset = false;      // Packets that a reset under `reuse = fresh` is bound to drop.
   bool pieces = false;           // Of `srd` requests.
-  bool requests = false;  // Of `srd`, that can only get dead completions.
+  bool requests = false;         // Of `srd`, that can only get dead completions.
   bool placement_order = false;  // Under `srd`.
   bool peer_error = false;       // Whether the responder is in error, once nothing can reach it or tell.
-  bool can_linger = false;  // What it sends can outlast any number of later messages.
+  bool can_linger = false;       // What it sends can outlast any number of later messages.
   std::set<Ending> ids;          // The ids of the completions that end so.
 };
 
@@ -34,8 +34,8 @@ struct DeadValues {
   DeadValues() = default;
   explicit DeadValues(const Plan& plan);  // Of which all else must be made.
 
-  std::vector<bool> arrays;        // The private ones, whose words can be dead.
-  std::vector<Prospects> threads;  
+  std::vector<bool> arrays;  // The private ones, whose words can be dead.
+  std::vector<Prospects> threads;
   std::vector<Slots> slots;
   std::vector<PassedValues> passed;
   std::vector<Leftover> leftovers;

@@ -1,5 +1,5 @@
-// Whatever does not tell is the same for two values whose imprints agree so far. A number that tells is noted as soon
-// as it decides a branch, can fail, or goes into something that is not one number.
+// Whatever does not tell is the same for two values whose imprints agree so far. A number that tells is noted
+// as soon as it decides a branch, can fail, or goes into something that is not one number.
 #include "merge/dead/imprint.h"
 
 #include <algorithm>
@@ -25,7 +25,8 @@ bool can_fail_or_wrap(const Expr& expr, const Type& a, const Type& b) {
 
 }  // namespace
 
-Imprinter::Imprinter(const Program& program, const Liveness& liveness, uint32_t thread, std::span<const Pc> steps)
+Imprinter::Imprinter(const Program& program, const Liveness& liveness, uint32_t thread,
+                     std::span<const Pc> steps)
     : program_(program), liveness_(liveness), id_(thread), thread_(program.threads[thread]), steps_(steps) {
   for (const Variable& variable : thread_.variables) {
     unknown_.push_back({variable.type.low, variable.type.high});
@@ -87,9 +88,12 @@ Imprinter::Known Imprinter::evaluate(ExprId id, const Scalars& scalars) {
 }
 
 void Imprinter::run(Pc pc, Scalars scalars) {
-  const auto tells = [&](uint32_t variable) { return scalars[variable].tells && liveness_.live(id_, pc, variable); };
+  const auto tells = [&](uint32_t variable) {
+    return scalars[variable].tells && liveness_.live(id_, pc, variable);
+  };
   const auto variables = std::views::iota(0U, static_cast<uint32_t>(scalars.size()));
-  while (budget_ != 0 && is_private_work(thread_, thread_.code[pc]) && std::ranges::any_of(variables, tells)) {
+  while (budget_ != 0 && is_private_work(thread_, thread_.code[pc]) &&
+         std::ranges::any_of(variables, tells)) {
     --budget_;
     const Instruction& at = thread_.code[pc];
     Known found = evaluate(at.value, scalars);

@@ -1,5 +1,5 @@
-// All that a value leaves behind in the thread that takes it, up to the thread's next step. Two values with the
-// same imprint make it run the same instructions, and leave it with the same live variables.
+// All that a value leaves behind in the thread that takes it, up to the thread's next step. Two values with
+// the same imprint make it run the same instructions, and leave it with the same live variables.
 #pragma once
 
 #include <span>
@@ -11,8 +11,8 @@ namespace ringcheck {
 
 using Imprint = std::vector<int64_t>;
 
-// Runs the code behind some steps with their result known, and with an interval for each other variable. For one
-// thread at a time.
+// Runs the code behind some steps with their result known, and with an interval for each other variable. For
+// one thread at a time.
 class Imprinter {
  public:
   Imprinter(const Program& program, const Liveness& liveness, uint32_t thread, std::span<const Pc> steps);
@@ -31,7 +31,7 @@ class Imprinter {
   using Scalars = std::vector<Known>;
 
   void note(int64_t place, Known& known);
-  
+
   Known evaluate(ExprId id, const Scalars& scalars);
   void run(Pc pc, Scalars scalars);
 

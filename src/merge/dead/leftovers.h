@@ -1,5 +1,5 @@
-// Words that peers write, and notices, which nothing will ever read again: the mailbox of a rail that is given up.
-// They are dead for good, and so is all that is on its way to them.
+// Words that peers write, and notices, which nothing will ever read again: the mailbox of a rail that is
+// given up. They are dead for good, and so is all that is on its way to them.
 #pragma once
 
 #include "merge/dead/prospects.h"

@@ -35,8 +35,9 @@ KnownScalars with_result(const Instruction& step, int64_t result, KnownScalars k
 
 bool is_private_work(const Thread& thread, const Instruction& at) {
   const bool sets = at.code == Code::kAssign && thread.variables[at.variable].size == 1;
-  const bool only_goes_on = at.code == Code::kJump || at.code == Code::kReach || at.code == Code::kEnterLoop ||
-                            at.code == Code::kRound || at.code == Code::kEvaluate;
+  const bool only_goes_on = at.code == Code::kJump || at.code == Code::kReach ||
+                            at.code == Code::kEnterLoop || at.code == Code::kRound ||
+                            at.code == Code::kEvaluate;
   return sets || only_goes_on || at.code == Code::kBranch || at.code == Code::kAssert;
 }
 
@@ -48,7 +49,8 @@ LocalRun::LocalRun(const Program& program, const Thread& thread, Pc pc, KnownSca
     : path{pc}, values(std::move(known)) {
   while (path.size() < kMostInstructions) {
     const Instruction& at = thread.code[path.back()];
-    const std::optional<int64_t> found = is_private_work(thread, at) ? value(program, at.value) : std::nullopt;
+    const std::optional<int64_t> found =
+        is_private_work(thread, at) ? value(program, at.value) : std::nullopt;
     if (!found || (at.code == Code::kAssert && *found == 0)) {
       return;
     }

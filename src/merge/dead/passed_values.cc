@@ -24,7 +24,8 @@ std::vector<Pc> steps_that_take(const Program& program, const Thread& thread, co
   return steps;
 }
 
-// The least number up to `range.high` that passes the test, which that one does. It is likely to be near `guess`.
+// The least number up to `range.high` that passes the test, which that one does. It is likely to be near
+// `guess`.
 int64_t least_near(int64_t guess, Type range, const auto& passes) {
   for (const int64_t tried : {guess, guess - 1, guess + 1}) {
     if (range.low <= tried && tried < range.high) {
@@ -46,7 +47,8 @@ size_t tabulate(Imprinter& imprinter, const Type& cursor, PassedValues& passed) 
   for (int64_t offset = 0, guess = cursor.low;
        offset <= values.high - values.low && (followers != 0 || offset < kValuesTried); ++offset) {
     const int64_t value = values.low + offset;
-    const int64_t leader = firsts.try_emplace(imprinter.of(value, passed.cursor, cursor.high), value).first->second;
+    const int64_t leader =
+        firsts.try_emplace(imprinter.of(value, passed.cursor, cursor.high), value).first->second;
     if (leader != value) {
       ++followers;
       guess = least_near(guess, cursor, [&](int64_t least) {

@@ -1,7 +1,8 @@
-// The values that a rising cursor has passed for good. A consumer that waits for `flag[rail] > taken` can never
-// again tell apart those up to `taken`.
+// The values that a rising cursor has passed for good. A consumer that waits for `flag[rail] > taken` can
+// never again tell apart those up to `taken`.
 //
-// Unlike value_classes.h, this needs no flow and no fixed index, and its cost is linear in the number of values.
+// Unlike value_classes.h, this needs no flow and no fixed index, and its cost is linear in the number of
+// values.
 #pragma once
 
 #include "merge/dead/value_classes.h"
@@ -15,7 +16,7 @@ struct PassedValues {
 
   ValueSource source;
   uint32_t thread = 0;
-  uint32_t cursor = 0;      // A scalar of that thread. While it is dead, it counts as having its highest value.
+  uint32_t cursor = 0;  // A scalar of that thread. While it is dead, it counts as having its highest value.
   std::vector<bool> rises;  // By pc: the cursor never falls from there on.
   // For each value, from the lowest: the one that stands for it, once the cursor has come so far.
   std::vector<int64_t> leaders;

@@ -24,7 +24,8 @@ using Facts = boost::dynamic_bitset<>;
 const WordRef& own_word(const Instruction& at) { return at.code == Code::kPost ? at.post.local : at.word; }
 
 bool gives_private_result(const Instruction& at, const std::vector<Followed>& arrays) {
-  return at.code == Code::kPost && has_result(at.post.verb) && arrays[at.post.local.array] == Followed::kPrivate;
+  return at.code == Code::kPost && has_result(at.post.verb) &&
+         arrays[at.post.local.array] == Followed::kPrivate;
 }
 
 std::array<std::vector<ExprId>, 3> wanted_values(const Thread& thread, const std::vector<Followed>& arrays) {
@@ -33,8 +34,9 @@ std::array<std::vector<ExprId>, 3> wanted_values(const Thread& thread, const std
   std::array<std::vector<ExprId>, 3> wanted;
   for (const Instruction& at : thread.code) {
     wanted[0].push_back(is_on_end(at.code) ? at.pick.index : kNone);
-    wanted[1].push_back(own_word(at).array != kNone && arrays[own_word(at).array] == Followed::kPrivate ? own_word(at).index
-                                                                                  : kNone);
+    wanted[1].push_back(own_word(at).array != kNone && arrays[own_word(at).array] == Followed::kPrivate
+                            ? own_word(at).index
+                            : kNone);
     wanted[2].push_back(awaits ? at.post.signaled : kNone);
   }
   return wanted;
@@ -63,7 +65,7 @@ class Analysis {
       : program_(program),
         liveness_(liveness),
         can_fail_(can_fail),
- arrays_(arrays),
+        arrays_(arrays),
         id_(thread),
         thread_(program.threads[thread]),
         sources_(sources),
@@ -82,7 +84,7 @@ class Analysis {
   Prospects result() const {
     Prospects found{.lookups = std::vector<Lookup>(thread_.code.size()),
                     .adapter_reads = adapter_reads(),
-.passed_budget = flow_.passed_budget()};
+                    .passed_budget = flow_.passed_budget()};
     std::vector<std::vector<uint32_t>> points_at(thread_.code.size());
     for (uint32_t point = 0; point < facts_.size(); ++point) {
       points_at[flow_.points()[point].pc].push_back(point);
@@ -124,8 +126,8 @@ class Analysis {
           count_ += kUses;
         }
       }
-      if (const uint32_t array = own_word(at).array;
-          array != kNone && arrays_[array] != Followed::kNot && first_of_array_.try_emplace(array, count_).second) {
+      if (const uint32_t array = own_word(at).array; array != kNone && arrays_[array] != Followed::kNot &&
+                                                     first_of_array_.try_emplace(array, count_).second) {
         count_ += program_.arrays[array].size;
       }
     }
@@ -217,7 +219,8 @@ class Analysis {
     }
     const Expr& expr = program_.exprs[id];
     if (expr.op != Op::kVar) {
-      return language::range_of(expr, range_at(point, expr.a), range_at(point, expr.b), range_at(point, expr.c));
+      return language::range_of(expr, range_at(point, expr.a), range_at(point, expr.b),
+                                range_at(point, expr.c));
     }
     const Type& type = thread_.variables[expr.value].type;
     const std::optional<int64_t> known = flow_.variable(point, expr.value);
@@ -243,7 +246,8 @@ class Analysis {
       const Type touched = elements_at(point, word, at.post.words);
       const uint32_t first = program_.arrays[word.array].first;
       for (const EndId end : flow_.picked(point)) {
-        reads.insert({end, static_cast<uint32_t>(first + touched.low), static_cast<uint32_t>(first + touched.high)});
+        reads.insert(
+            {end, static_cast<uint32_t>(first + touched.low), static_cast<uint32_t>(first + touched.high)});
       }
     }
     return reads;
@@ -258,8 +262,8 @@ class Analysis {
     const Array& array = program_.arrays[first->first];
     const uint32_t words = at.code == Code::kPost ? at.post.words : 1;
     const bool reads = at.code == Code::kPost   ? has_source(at.post.verb)
-        : at.code == Code::kLoad ? result_used
-                                 : reads_word(at.code);
+                       : at.code == Code::kLoad ? result_used
+                                                : reads_word(at.code);
     if (arrays_[first->first] == Followed::kShared) {
       const Type touched = elements_at(point, own_word(at), words);
       facts.set(first->second + touched.low, reads ? touched.high - touched.low + 1 : 0, true);

@@ -22,7 +22,7 @@ enum class Use : uint8_t {
 struct Prospect {
   std::set<std::pair<EndId, Use>> uses;  // Only of queue pairs that can fail.
   // Addresses, only of the arrays that were asked about.
-  std::set<uint32_t> words;  // It may read these; a private one, before it writes it.
+  std::set<uint32_t> words;                      // It may read these; a private one, before it writes it.
   std::set<std::pair<EndId, uint32_t>> awaited;  // And these, if its last request on that end gives `OK`.
   // Variables and their elements that Liveness takes to be live, though nothing can depend on them.
   std::set<std::pair<uint32_t, uint32_t>> dead_variables;

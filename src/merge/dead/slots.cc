@@ -53,8 +53,7 @@ Slots find_slots(const Plan& plan, uint32_t array) {
   for (int64_t offset = 0; !loads.empty() && offset <= type.high - type.low; ++offset) {
     const int64_t value = type.low + offset;
     const std::optional<Delivery> message = delivered_after(plan, loads[0].first, loads[0].second, value);
-    if (message &&
-        std::ranges::all_of(loads, [&](const auto& load) {
+    if (message && std::ranges::all_of(loads, [&](const auto& load) {
           return delivered_after(plan, load.first, load.second, value) == message;
         })) {
       slots.messages[value] = *message;

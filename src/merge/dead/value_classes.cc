@@ -203,8 +203,8 @@ bool takes_from(const Program& program, const Instruction& at, const ValueSource
     return at.code == Code::kRecv && std::ranges::count(at.pick.ids, source.end) != 0;
   }
   const Type index = at.word.index == kNone ? Type() : program.exprs[at.word.index].range;
-  return at.code == Code::kLoad && at.word.array == source.array && index.low < source.element + source.words &&
-         source.element <= index.high;
+  return at.code == Code::kLoad && at.word.array == source.array &&
+         index.low < source.element + source.words && source.element <= index.high;
 }
 
 std::vector<ExprId> compared_with(const Program& program, const Thread& thread,

@@ -68,7 +68,8 @@ bool requests_are_dead(const Plan& plan, const Fabric& fabric, const State& stat
   const bool can_err = plan.program.queue_pair_of(id).notes_mistakes &&
                        std::ranges::count(end.pieces, kRefused, &SrdPiece::stage) != 0;
   return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].error && !can_err &&
-         (end.timed_out || !plan.directions[id].shows_time_outs) && completions_are_dead(plan, fabric, state, id);
+         (end.timed_out || !plan.directions[id].shows_time_outs) &&
+         completions_are_dead(plan, fabric, state, id);
 }
 
 // What is left of one request's pieces.

@@ -10,7 +10,8 @@ namespace {
 using Replace = std::function<void(int64_t&)>;
 
 // A word that can be fetched again is compared with its source.
-void replace_written(const Plan& plan, State& state, EndId id, const ValueSource& source, const Replace& replace) {
+void replace_written(const Plan& plan, State& state, EndId id, const ValueSource& source,
+                     const Replace& replace) {
   if (plan.directions[id].resends) {
     return;
   }
@@ -29,7 +30,8 @@ void replace_written(const Plan& plan, State& state, EndId id, const ValueSource
     }
   }
   for (SrdPiece& piece : end.pieces) {
-    replace_at(plan.program.queue_pair_of(id).is_srd() && (piece.stage == PieceStage::kWord || piece.stage == PieceStage::kArrived),
+    replace_at(plan.program.queue_pair_of(id).is_srd() &&
+                   (piece.stage == PieceStage::kWord || piece.stage == PieceStage::kArrived),
                piece.remote, piece.value);
   }
   for (Request& request : end.requests) {
@@ -46,7 +48,8 @@ void replace_notices(const Plan& plan, State& state, EndId id, const Replace& re
   }
   EndState& sender = state.ends[peer_of(id)];
   for (SrdPiece& piece : sender.pieces) {
-    plan.program.queue_pair_of(id).is_ud() || piece.stage == PieceStage::kNotice ? replace(piece.value) : void();
+    plan.program.queue_pair_of(id).is_ud() || piece.stage == PieceStage::kNotice ? replace(piece.value)
+                                                                                 : void();
   }
   const auto in_all = [&](auto& carriers) {
     for (auto& carrier : carriers) {
@@ -68,7 +71,8 @@ void replace_values(const Plan& plan, State& state, const ValueSource& source, b
   if (source.end != kNone) {
     return replace_notices(plan, state, source.end, replace);
   }
-  std::for_each_n(&state.memory[plan.program.arrays[source.array].first + source.element], source.words, replace);
+  std::for_each_n(&state.memory[plan.program.arrays[source.array].first + source.element], source.words,
+                  replace);
   for (EndId id = 0; id < state.ends.size(); ++id) {
     if (everywhere || plan.dead().ends[id].can_linger) {
       replace_written(plan, state, id, source, replace);
@@ -78,7 +82,8 @@ void replace_values(const Plan& plan, State& state, const ValueSource& source, b
 
 void forget_passed(const Plan& plan, const Fabric& fabric, const PassedValues& passed, State& state) {
   const ThreadState& self = state.threads[passed.thread];
-  const bool is_live = plan.liveness.live(passed.thread, self.pc, passed.cursor) &&
+  const bool is_live =
+      plan.liveness.live(passed.thread, self.pc, passed.cursor) &&
       !prospect_of(plan, fabric, state, passed.thread).dead_variables.contains({passed.cursor, 0});
   const int64_t cursor = is_live ? self.variables[fabric.offset_of(passed.thread, passed.cursor)]
                                  : plan.program.threads[passed.thread].variables[passed.cursor].type.high;
@@ -111,12 +116,14 @@ bool is_dead(const Plan& plan, const Fabric& fabric, const State& state, const L
     return !may_use(plan, fabric, state, source.end, Use::kNotices);
   }
   for (uint32_t thread = 0; thread < state.threads.size(); ++thread) {
-    if (prospect_of(plan, fabric, state, thread).words.contains(plan.program.arrays[source.array].first + source.element)) {
+    if (prospect_of(plan, fabric, state, thread)
+            .words.contains(plan.program.arrays[source.array].first + source.element)) {
       return false;
     }
   }
   return std::ranges::none_of(leftover.readers, [&](EndId end) {
-    return has_any<EndOwed>(state.ends[end]) || has_anything_under_way(state, end) || may_post(plan, fabric, state, end);
+    return has_any<EndOwed>(state.ends[end]) || has_anything_under_way(state, end) ||
+           may_post(plan, fabric, state, end);
   });
 }
 
@@ -128,7 +135,8 @@ void forget_values(const Plan& plan, const Fabric& fabric, State& state) {
       const int64_t low = classes.source.values.low;
       const std::vector<uint16_t>& leaders =
           classes.leaders[look_up(plan, fabric, state, thread, classes.lookups)];
-      replace_values(plan, state, classes.source, true, [&](int64_t value) { return low + leaders[value - low]; });
+      replace_values(plan, state, classes.source, true,
+                     [&](int64_t value) { return low + leaders[value - low]; });
     }
   }
   for (const PassedValues& passed : plan.dead().passed) {
@@ -142,7 +150,8 @@ void forget_values(const Plan& plan, const Fabric& fabric, State& state) {
 void forget_leftovers(const Plan& plan, const Fabric& fabric, State& state) {
   for (const Leftover& leftover : plan.dead().leftovers) {
     if (is_dead(plan, fabric, state, leftover)) {
-      replace_values(plan, state, leftover.source, false, [&](int64_t /*value*/) { return leftover.source.values.low; });
+      replace_values(plan, state, leftover.source, false,
+                     [&](int64_t /*value*/) { return leftover.source.values.low; });
     }
   }
 }
