@@ -6,6 +6,7 @@
 // --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
 // --aftermaths, for what outlasts a revocation, an error or a reset;
 // --strays, for copies and old answers that outlive a reset;
+// --pieces, for the events of `srd` and `ud`; --rails, for what a rail leaves behind;
 // --crashes, for hosts that crash and words that persist;
 // --handshakes, for resets that name their connections;
 // --doorbells, for news of a receive that can outrun it;
@@ -37,6 +38,7 @@
 #include "random/handshakes.h"
 #include "random/idlers.h"
 #include "random/mutants.h"
+#include "random/pieces.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/small_programs.h"
@@ -152,6 +154,8 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
                           : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
                           : arguments.back() == "--crashes"     ? ringcheck::random_crashes
+                          : arguments.back() == "--pieces"      ? ringcheck::random_pieces
+                          : arguments.back() == "--rails"       ? ringcheck::random_rails
                           : arguments.back() == "--strays"      ? ringcheck::random_strays
                           : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells

@@ -172,6 +172,14 @@ TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
   }
 }
 
+TEST_P(RandomVariants, EnginesAgreeOnPiecesAndRails) {
+  for (const Variant& variant :
+       {random_pieces(GetParam()), random_pieces(GetParam() + 1000), random_rails(GetParam())}) {
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
+  }
+}
+
 TEST_P(RandomVariants, EnginesAgreeOnDoorbells) {
   constexpr int kSeeds = 3;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
