@@ -121,7 +121,8 @@ bool bounds(const Program& program, ExprId test, bool holds, ExprId value, uint3
     return bounds(program, expr.a, holds, value, variable) || bounds(program, expr.b, holds, value, variable);
   }
   const auto compares = [&](ExprId greater, ExprId less) {
-    return are_same(program, greater, value) &&
+    return (are_same(program, greater, value) ||
+            program.exprs[greater].range.high <= program.exprs[value].range.low) &&
            (is_scalar(program, less, variable) || adds_to(program, less, variable));
   };
   const bool is_equal = expr.op == (holds ? Op::kEq : Op::kNe);

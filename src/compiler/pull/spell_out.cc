@@ -64,7 +64,7 @@ class Speller {
         spelt_.push_back(step_id(action.kind, action.actor, choice));
         return state.swap(next);
       }
-      goes_on = stepper_.has_next_choice(actions.of(choice), found);
+      goes_on = choice == 0 ? actions.later != kNone : stepper_.has_next_choice(actions.later, found);
     }
   }
 
@@ -75,6 +75,10 @@ class Speller {
     std::vector<uint64_t> to = state_;
     std::vector<uint64_t> pulled = state_;
     for (auto [index, choice] : path) {
+      if (index == kNone) {
+        pulled = from;
+        continue;
+      }
       const Action& action = model_.table.actions[index];
       const int64_t status =
           stepper_.caller().take(index, choice, std::vector(pulled).data(), pulled.data()) & kStatusMask;

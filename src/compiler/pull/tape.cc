@@ -96,6 +96,7 @@ void Tape::open_start(size_t start) {
   open(starts.state(start), true);
   if (keeps_paths_) {
     path_to_start_.assign(starts.path(start).begin(), starts.path(start).end());
+    path_to_start_.push_back({kNone, 0});  // It is no step, and says that the start has lost its dead values.
   }
 }
 
