@@ -6,7 +6,8 @@
 namespace ringcheck {
 
 Likeness likeness_of_atomics(const Plan& plan, EndId end) {
-  if (!plan.directions[end].defers_atomics || plan.usage.resets_either_end(end)) {
+  if (!plan.directions[end].defers_atomics || plan.directions[end].atomics_pass ||
+      plan.usage.resets_either_end(end)) {
     return Likeness::kNoTwo;
   }
   const auto range = [&](ExprId expr) { return expr == kNone ? Type() : plan.program.exprs[expr].range; };

@@ -98,11 +98,6 @@ Gaps of_pulled_steps(const Plan& plan) {
   if (Gaps gaps = of_strays(plan); !gaps.empty()) {
     return gaps;
   }
-  for (EndId end = 0; end < plan.program.ends(); ++end) {
-    if (plan.directions[end].atomics_pass) {
-      return {{"an atomic on " + plan.program.queue_pair_of(end).name + " can pass a write or a notice"}};
-    }
-  }
   return among(plan.program.queue_pairs, [&](uint32_t pair) {
     const char* why = why_not_pulled(plan, 2 * pair);
     return why != nullptr ? why : why_not_pulled(plan, 2 * pair + 1);

@@ -25,7 +25,27 @@ def test_an_unknown_name_is_refused_with_the_known_ones():
     assert "dead-values" in run("check", RING, "--without", "pruning", status=2).stderr
 
 
-def test_a_profile_and_a_search_at_its_limit_say_what_was_off():
+def test_a_profile_and_a_search_at_its_limit_say_what_was_off(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { mem word: 0..200; } completions cq on tx: 1;
+        qp lane[2]: tx <-> rx { completions = cq; }
+        process sender on tx { for (n in 1..200) { write(lane[n % 2], rx.word, n); poll(cq); } }""")
     for option, status in (("--profile", 0), ("--max-states=500", 3)):
-        output = run("check", SRD, "-DMESSAGES=2", option, status=status).stdout
-        assert "pulled-steps, for lane[0] and lane[1]: it is `srd` or `ud`." in output
+        output = run("check", tmp_path / "a.ring", option, status=status).stdout
+        assert "pulled-steps, for lane[0] and lane[1]: its shared completion queue can overrun." in output
+
+
+def states_of(*arguments):
+    [result] = run_json("check", *arguments, "--exhaustive", status=0)
+    return result["states"]
+
+
+def test_srd_is_pulled_beside_a_doorbell_and_late_receives():
+    assert 2 * states_of(SRD, "-DMESSAGES=2") < states_of(SRD, "-DMESSAGES=2", "--without", "pulled-steps")
+
+
+def test_equal_additions_with_dropped_results_run_in_one_order(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { mem sink: mod 1; } host rx { mem tail: 0..24; }
+        qp link: tx <-> rx { depth = 12; }
+        process sender on tx { for (n in 0..11) { fetch_add(link, rx.tail, min(2, 12 - n), sink); } }
+        process receiver on rx { var seen: 0..24; while (seen < 22) { await (tail > seen); seen += 2; } }""")
+    assert states_of(tmp_path / "a.ring") < 100

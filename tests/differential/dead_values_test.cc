@@ -7,6 +7,7 @@
 
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
+#include "random/dice.h"
 #include "random/generator.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -29,6 +30,43 @@ TEST(DeadValues, AFailureLeavesNothingBehind) {
                        {{"SLOTS", "1"}, {"WINDOW", "1"}, {"MESSAGES", std::to_string(messages)}}));
     };
     EXPECT_EQ(states(12) - states(8), states(16) - states(12)) << name;
+  }
+}
+
+// `take` is how the consumer finds its next message.
+uint64_t states_of_mailboxes(const std::string& take, int messages) {
+  const std::string text = generator::fill(R"(
+      fabric { link_failures = 1; } host tx { } host rx { mem data[2]: 0..$2; mem flag[2]: 0..$2; }
+      qp rail[i in 2]: tx <-> rx { path = i; } qp credits: tx <-> rx { path = 2; reliable = true; }
+      stream messages: $2;
+      process producer on tx {
+        var active: 0..1;
+        for (n in 1..$2) {
+          loop {
+            write(rail[active], rx.data[active], n, signaled = false);
+            write(rail[active], rx.flag[active], n);
+            if (poll(rail[active]) == OK) { break; }
+            active = 1;
+          }
+          recv(credits);
+        }
+      }
+      service consumer on rx {
+        var taken: 0..$2;
+        var up: 0..1;
+        loop { choose { $1 } taken += 1; send(credits, 0); poll(credits); }
+      })",
+                                           {take, std::to_string(messages)});
+  return states_of({{{"t.ring", text}}, {}});
+}
+
+TEST(DeadValues, AMailboxForgetsWhenItsRailDied) {
+  for (const std::string take :
+       {"when (r in 0..1: flag[r] > taken) { deliver(messages, data[r]); }",
+        "when (flag[up] == taken + 1) { assert(data[up] % 2 != taken % 2); deliver(messages, flag[up]); }"
+        "when (up == 0 && flag[1] != 0) { up = 1; continue; }"}) {
+    const auto states = [&](int messages) { return states_of_mailboxes(take, messages); };
+    EXPECT_EQ(states(8) - states(6), states(10) - states(8)) << take;
   }
 }
 

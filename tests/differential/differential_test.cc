@@ -13,6 +13,7 @@
 #include "random/failures.h"
 #include "random/generator.h"
 #include "random/handshakes.h"
+#include "random/pieces.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/strays.h"

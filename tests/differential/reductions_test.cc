@@ -44,8 +44,8 @@ TEST(Reductions, OneThatIsSwitchedOffIsNamedAndThoseOnItAreNot) {
 }
 
 TEST(Reductions, AQueuePairThatIsNotPulledIsNamed) {
-  EXPECT_THAT(reductions_off(writer("transport = srd;"), {}),
-              ElementsAre(FieldsAre("pulled-steps", HasSubstr("`srd`"), ElementsAre("odd"))));
+  EXPECT_THAT(reductions_off(writer("transport = srd;", "write_from(odd, b.x, old);"), {}),
+              ElementsAre(FieldsAre("pulled-steps", HasSubstr("resend"), ElementsAre("odd"))));
 }
 
 TEST(Reductions, OnlyAHastySearchKeepsThemBesideAnAvoidableAbort) {

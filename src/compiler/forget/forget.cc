@@ -128,6 +128,9 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
       if (codegen.plan.dead().ends[end].placement_order) {
         sort_placement(codegen, end);
       }
+      if (codegen.plan.dead().ends[end].datagram_order) {
+        sort_datagrams(codegen, end);
+      }
     }
     forget_faults(forgetting);
     forget_words(forgetting);

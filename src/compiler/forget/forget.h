@@ -11,6 +11,7 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
 // Puts the placement queue that the end fills in its one order. Steps name items by their places, so this is
 // part of each step that changes that queue.
 void sort_placement(const Codegen& codegen, EndId end);
+void sort_datagrams(const Codegen& codegen, EndId end);  // Those in flight, which have no order.
 
 // The entry for where the thread rests, and for its variables.
 Value look_up(const Codegen& codegen, uint32_t thread, std::span<const Lookup> by_pc);

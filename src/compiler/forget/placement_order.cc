@@ -79,6 +79,28 @@ class PlacementSorter {
 
 }  // namespace
 
+void sort_datagrams(const Codegen& codegen, EndId end) {
+  Emitter& code = codegen.code;
+  const Queue& datagrams = codegen.layout.directions[end].pieces;
+  code.for_range(1, datagrams.size(code), [&](Value index) {
+    const Cell place = code.cell(index);
+    const auto comes_after = [&](Value other) {
+      const Value own = datagrams.get(code, index, Part::kValue);
+      const Value others = datagrams.get(code, other, Part::kValue);
+      return select(own == others,
+                    datagrams.get(code, index, Part::kUnseen) < datagrams.get(code, other, Part::kUnseen),
+                    own < others);
+    };
+    code.repeat_while([&] { return comes_after(select(place.get(), place.get() - 1, index)); },
+                      [&] { place.set(place.get() - 1); });
+    code.when(place.get() != index, [&] {
+      const Queue::Entry entry = datagrams.entry(code, index);
+      datagrams.remove(code, index);
+      datagrams.insert(code, place.get(), entry);
+    });
+  });
+}
+
 void sort_placement(const Codegen& codegen, EndId end) { PlacementSorter(codegen, end).write(); }
 
 }  // namespace ringcheck::compiler

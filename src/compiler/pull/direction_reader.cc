@@ -154,7 +154,7 @@ void DirectionReader::add_notice(uint32_t index) {
     place.is_notice = true;
     if (!queue_pair_.words_pass_notices()) {
       barrier_ = index;
-      barrier_end_ = index + 1;
+      barrier_end_ = unpassed_ = index + 1;
     }
   }
   raises = plan_.late_notices ? add_raise({raises, raises + 1}) : raises;
@@ -227,7 +227,8 @@ void DirectionReader::read_items() {
         add_atomic(kNone, lanes_.places.first + index, item_field(index, Part::kAddress));
         barrier_end_ = index + 1;
       } else if (kind >= Item::kAtomic && plan_.defers_atomics) {
-        add_execute(accept_of(index), index, item_field(index, Part::kAddress));
+        const bool passes = plan_.atomics_pass && item(index, Part::kStrict) == 0;
+        add_execute(accept_of(index), passes ? unpassed_ : index, item_field(index, Part::kAddress));
       }
     }
     if (ends_request(index)) {

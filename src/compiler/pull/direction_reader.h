@@ -101,6 +101,7 @@ class DirectionReader {
   uint32_t barrier_ = 0;
   uint32_t barrier_end_ = 0;
   EventId accepts_from_ = 0;  // Likewise for an accept.
+  uint32_t unpassed_ = 0;     // So many items come before even a relaxed atomic.
   uint32_t notices_ = 0;
   EventId next_atomic_ = 0;
   EventId next_raise_ = 0;

@@ -257,6 +257,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .fresh_reset = resets && unseen && !queue_pair.reuses,
                   .pieces = unseen && queue_pair.is_srd(),
                   .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
+                  .datagram_order = queue_pair.is_ud(),
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
                                 !denial_shows && (pool == kNone || !program.pools[pool].is_private()),
                   .can_linger = can_linger(plan, end)};

@@ -22,10 +22,11 @@ struct DeadRules {
   bool fresh_reset = false;      // Packets that a reset under `reuse = fresh` is bound to drop.
   bool pieces = false;           // Of `srd` requests.
   bool requests = false;         // Of `srd`, that can only get dead completions.
-  bool placement_order = false;  // Under `srd`.
-  bool peer_error = false;       // Whether the responder is in error, once nothing can reach it or tell.
-  bool can_linger = false;       // What it sends can outlast any number of later messages.
-  std::set<Ending> ids;          // The ids of the completions that end so.
+  bool placement_order = false;  // Under `srd` and `ud`.
+  bool datagram_order = false;
+  bool peer_error = false;  // Whether the responder is in error, once nothing can reach it or tell.
+  bool can_linger = false;  // What it sends can outlast any number of later messages.
+  std::set<Ending> ids;     // The ids of the completions that end so.
 };
 
 struct DeadValues {

@@ -123,7 +123,7 @@ State without_dead_values(const Plan& plan, const Fabric& fabric, State state) {
   forget_leftovers(plan, fabric, state);
   for (EndId end = 0; end < state.ends.size(); ++end) {
     if (plan.dead().ends[end].placement_order) {
-      forget_placement_order(plan, state, end);
+      forget_orders(plan, state, end);
     }
   }
   forget_faults(plan, fabric, state);

@@ -25,6 +25,9 @@ bool a_reset_will_drop_packets(const Plan& plan, const State& state, EndId end);
 // place them.
 std::vector<uint32_t> placement_order(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 
+// Likewise for steps of one kind and end, if it sends datagrams.
+void sort_by_datagram(const Plan& plan, const Fabric& fabric, const State& state, std::vector<Step>& steps);
+
 // The parts of without_dead_values().
 uint16_t look_up(const Plan& plan, const Fabric& fabric, const State& state, uint32_t thread,
                  std::span<const Lookup> by_pc);
@@ -34,7 +37,7 @@ bool may_post(const Plan& plan, const Fabric& fabric, const State& state, EndId 
 bool completions_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId end);
 void forget_values(const Plan& plan, const Fabric& fabric, State& state);
 void forget_leftovers(const Plan& plan, const Fabric& fabric, State& state);
-void forget_placement_order(const Plan& plan, State& state, EndId end);
+void forget_orders(const Plan& plan, State& state, EndId end);
 void forget_words(const Plan& plan, const Fabric& fabric, State& state);
 void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId id);
 void forget_faults(const Plan& plan, const Fabric& fabric, State& state);

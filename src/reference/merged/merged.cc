@@ -186,6 +186,7 @@ class MergedSteps {
   void offer_each(ActionKind kind, EndId end, const StepBuilder& from) const {
     std::vector<Step> steps;
     fabric_.list(from.state, kind == ActionKind::kReturn ? StepKind::kAcknowledge : kind, end, steps);
+    merged::sort_by_datagram(plan_, fabric_, from.state, steps);
     for (uint32_t choice = 0; choice < steps.size(); ++choice) {
       offer(kind, end, choice, from, [&](StepBuilder& run) { return run.take(steps[choice]); });
     }

@@ -41,19 +41,34 @@ std::vector<uint32_t> sorted_items(const Plan& plan, const State& state, EndId e
   return order;
 }
 
+auto rank_of(const SrdPiece& datagram) { return std::pair(datagram.value, datagram.unseen); }
+
+State with_stand_ins(const Plan& plan, const Fabric& fabric, State state) {
+  forget_values(plan, fabric, state);
+  forget_leftovers(plan, fabric, state);
+  return state;
+}
+
 }  // namespace
+
+void sort_by_datagram(const Plan& plan, const Fabric& fabric, const State& state, std::vector<Step>& steps) {
+  if (steps.size() > 1 && plan.dead().ends[steps[0].actor].datagram_order) {
+    const State blanked = with_stand_ins(plan, fabric, state);
+    std::ranges::sort(steps, {}, [&](Step step) { return std::pair(rank_of(blanked.ends[step.actor].pieces[step.which]), step.which); });
+  }
+}
 
 std::vector<uint32_t> placement_order(const Plan& plan, const Fabric& fabric, const State& state, EndId end) {
   if (!plan.dead().ends[end].placement_order || state.ends[peer_of(end)].placement.size() < 2) {
     return sorted_items(plan, state, end);
   }
-  State blanked = state;
-  forget_values(plan, fabric, blanked);
-  forget_leftovers(plan, fabric, blanked);
-  return sorted_items(plan, blanked, end);
+  return sorted_items(plan, with_stand_ins(plan, fabric, state), end);
 }
 
-void forget_placement_order(const Plan& plan, State& state, EndId end) {
+void forget_orders(const Plan& plan, State& state, EndId end) {
+  if (plan.dead().ends[end].datagram_order) {
+    std::ranges::sort(state.ends[end].pieces, {}, rank_of);
+  }
   std::vector<Pending> sorted;
   for (const uint32_t item : sorted_items(plan, state, end)) {
     sorted.push_back(state.ends[peer_of(end)].placement[item]);
