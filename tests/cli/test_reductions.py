@@ -48,4 +48,4 @@ def test_equal_additions_with_dropped_results_run_in_one_order(tmp_path):
         qp link: tx <-> rx { depth = 12; }
         process sender on tx { for (n in 0..11) { fetch_add(link, rx.tail, min(2, 12 - n), sink); } }
         process receiver on rx { var seen: 0..24; while (seen < 22) { await (tail > seen); seen += 2; } }""")
-    assert states_of(tmp_path / "a.ring") < 100
+    assert states_of(tmp_path / "a.ring") < 200

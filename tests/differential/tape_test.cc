@@ -90,7 +90,7 @@ TEST(Tape, TellsApartTheLaterEventsOnAWord) {
         write(q, b.x[0], 1); write(q, b.x[0], 2); write(q, b.x[0], 3);
         for (n in 4..5) { var slot: 0..1 = any(0, 1); write(q, b.x[slot], n); }
       }
-      process reader on b { var seen: 0..5 = x[0]; x[0] = 0; assert(x[1] + seen != 11); })"}},
+      process reader on b { var seen: 0..5 = x[0]; x[0] = 0; assert(x[1] + seen != 11); x[0] = x[1]; })"}},
                         {}};
   EXPECT_GT(compare_on(variant, 2'000), 15);
 }

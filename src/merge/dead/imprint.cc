@@ -12,7 +12,7 @@
 namespace ringcheck {
 namespace {
 
-constexpr size_t kMostInstructions = 96;  // Behind one step, on all branches together.
+constexpr size_t kLongestImprint = 96;  // Behind one step, on all branches together.
 
 constexpr int64_t kLesser = INT64_MAX;  // As a place, which is otherwise an expression or a variable.
 
@@ -39,7 +39,7 @@ Imprint Imprinter::of(int64_t value, uint32_t cursor, int64_t least) {
     Scalars scalars = unknown_;
     scalars[cursor].low = least;
     scalars[step.variable] = {value, value, true};
-    budget_ = step.index == kNone ? kMostInstructions : 0;
+    budget_ = step.index == kNone ? kLongestImprint : 0;
     imprint_.insert(imprint_.end(), {INT64_MIN, pc});
     run(step.next, std::move(scalars));
   }

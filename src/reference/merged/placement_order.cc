@@ -54,7 +54,9 @@ State with_stand_ins(const Plan& plan, const Fabric& fabric, State state) {
 void sort_by_datagram(const Plan& plan, const Fabric& fabric, const State& state, std::vector<Step>& steps) {
   if (steps.size() > 1 && plan.dead().ends[steps[0].actor].datagram_order) {
     const State blanked = with_stand_ins(plan, fabric, state);
-    std::ranges::sort(steps, {}, [&](Step step) { return std::pair(rank_of(blanked.ends[step.actor].pieces[step.which]), step.which); });
+    std::ranges::sort(steps, {}, [&](Step step) {
+      return std::pair(rank_of(blanked.ends[step.actor].pieces[step.which]), step.which);
+    });
   }
 }
 
