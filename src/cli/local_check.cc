@@ -106,8 +106,10 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   return {std::make_shared<const Program>(program), plan};
 }
 
+// `model` is that of the search before, which has the code for this one if that is the same.
 JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
-                               LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children) {
+                               LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children,
+                               std::shared_ptr<const Model>& model) {
   const std::atomic<bool>& cancel = alarm.flag();
   const Search& due = plan.due();
   const std::string name = due.name.empty() ? "" : due.name + ": ";
@@ -129,7 +131,7 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
                                           status.expected_states, status.by_stretches),
                           with_commas(status.group_memory_bytes >> 20)));
   };
-  const std::shared_ptr<const Model> model = compile_search(due, {alarm.token(), children.alone});
+  model = compile_search(due, {alarm.token(), children.alone});
   if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) {
     hunt.work(states);
@@ -199,6 +201,7 @@ Searched search(const Program& program, const CheckOptions& options,
   SearchProgress progress;
   std::optional<JobVerdict> shown;
   std::optional<NextSearch> next;
+  std::shared_ptr<const Model> model;
   for (JobPlan plan = plan_of(program, options);; plan = plan.after(next.value())) {
     LocalHunt hunt(plan, options.show, progress.watch, shown, options.time.first_trace);
     const auto cut_short = [&](Cause cause, const std::string& why) {
@@ -213,9 +216,10 @@ Searched search(const Program& program, const CheckOptions& options,
     });
     try {
       std::vector<Trace> traces;
-      JobPlan::Step step = plan.due().engine == Engine::kFast
-                               ? check_on_threads(plan, options, progress, hunt, alarm, {.alone = true})
-                               : check_on_reference(plan, options, progress, alarm, traces);
+      JobPlan::Step step =
+          plan.due().engine == Engine::kFast
+              ? check_on_threads(plan, options, progress, hunt, alarm, {.alone = true}, model)
+              : check_on_reference(plan, options, progress, alarm, traces);
       if (auto* verdict = std::get_if<JobVerdict>(&step))
         return {hunt.with_shown(std::move(*verdict)), progress.watch.seconds(), std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
@@ -349,9 +353,10 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
       [&] { return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false); });
   const std::atomic<bool>& cancel = alarm.flag();
   std::optional<JobVerdict> shown;
+  std::shared_ptr<const Model> model;
   for (JobPlan plan = plan_of(program, options); !cancel;) {
     LocalHunt unused(plan, options.show, progress.watch, shown);
-    JobPlan::Step step = check_on_threads(plan, options, progress, unused, alarm, {.stop = stop});
+    JobPlan::Step step = check_on_threads(plan, options, progress, unused, alarm, {.stop = stop}, model);
     if (const auto* next = std::get_if<NextSearch>(&step)) {
       plan = plan.after(*next);
       continue;

@@ -90,9 +90,9 @@ void check_step_count(const Program& program) {
 
 }  // namespace
 
-void check_state_width(const Program& program) {
+size_t check_state_width(const Program& program) {
   check_step_count(program);
-  [[maybe_unused]] const compiler::Layout layout(Plan(program, {}));
+  return compiler::Layout(Plan(program, {})).words;
 }
 
 std::vector<ReductionOff> reductions_off(const Program& program, Reductions reductions) {

@@ -21,8 +21,8 @@ struct CompileOptions {
 };
 
 // Throws InputError if a state of the program is wider than kMaxStateBytes, or if it has too many steps to
-// analyse. Quick: it compiles nothing.
-void check_state_width(const Program& program);
+// analyse. Quick: it compiles nothing. Gives the words of a state.
+size_t check_state_width(const Program& program);
 
 // Those that a search would do without, and why. It throws as that does, and compiles nothing either.
 std::vector<ReductionOff> reductions_off(const Program& program, Reductions reductions);

@@ -15,6 +15,9 @@ constexpr uint64_t kStatesOfAllSearches = 20'000;
 // A state can be very slow, so a search is also held to a multiple of the job's own.
 constexpr uint64_t kLeastStates = 1'000;
 constexpr uint64_t kMostGrowth = 16;
+// One with fewer states than the job can only find a violation. Its states together have so many words at
+// most.
+constexpr uint64_t kWordsForAViolation = 400'000;
 constexpr std::string_view kDepthName = "depth";
 
 // `-D` gives all queue pairs one value, which must not lower that of any.
@@ -97,7 +100,10 @@ std::vector<LargerSearch> try_larger_bounds(const Program& written, const JobVer
     const uint64_t max_states =
         std::min(kStatesOfAllSearches / searches.size(), kLeastStates + kMostGrowth * safe.outcome.states);
     try {
-      const Search search = search_with(written.variant, safe.raised, settings, max_states);
+      Search search = search_with(written.variant, safe.raised, settings, max_states);
+      if (max_states < safe.outcome.states)
+        search.limits.max_states =
+            std::min(max_states, kWordsForAViolation / check_state_width(*search.program));
       tried.push_back(try_with(search, settings, safe, errands));
     } catch (const InputError&) {
       tried.push_back({settings});
