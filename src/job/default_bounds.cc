@@ -226,6 +226,16 @@ Bounds all_late_receives(const Program& searched) {
   return raise_bounds(searched, bounds, room).value_or(bounds);
 }
 
+bool late_receives_lose_no_run(const Program& searched) {
+  const auto has_both = [&](const Thread& thread) {
+    return std::ranges::any_of(thread.code,
+                               [](const Instruction& at) { return at.code == Code::kPostRecv; }) &&
+           std::ranges::any_of(thread.code,
+                               [&](const Instruction& at) { return buffers_store(searched, at.code); });
+  };
+  return searched.cpu == Cpu::kTso && std::ranges::none_of(searched.threads, has_both);
+}
+
 uint32_t most_of(std::string_view name, uint32_t value) {
   if (name == kStoresName) return limits::kStores;
   const auto* row = std::ranges::find(kBoundsOfPair, kind_of(name), &SettingRow<QueuePair>::name);

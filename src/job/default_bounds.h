@@ -72,6 +72,10 @@ Bounds all_late_recvs(const Program& searched);
 // Of those, the ones for which a notice has lacked a receive.
 Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached);
 
+// Whether every run of `searched` is still one with late receives, in which each is committed at once. That
+// holds if no other store can be in its way, or have to make way for it.
+bool late_receives_lose_no_run(const Program& searched);
+
 // How far a job raises the bound of that name by itself, from `value`.
 uint32_t most_of(std::string_view name, uint32_t value);
 

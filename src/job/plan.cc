@@ -421,6 +421,8 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
   if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
     if (!may_prove()) return undecided(cut_short(outcome), next.waiting);
     if (!next.room.raised.empty()) heed_pilot(next, outcome, errands);
+    if (next.round.empty() && !has_any_length(*job_))
+      next.room.anticipate(due_, needs_after(outcome, Claimed::kSafe).late_receives);
     return go_on(next);  // That was the opening.
   }
   if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));

@@ -78,6 +78,13 @@ void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Erra
   }
 }
 
+void Room::anticipate(const Search& search, const Bounds& late_receives) {
+  if (late_receives.empty() || !late_receives_lose_no_run(*search.program)) return;
+  Bounds with_them = raised;
+  with_them.insert(late_receives.begin(), late_receives.end());
+  if (can_be_searched(*search.written, with_them)) raised = with_them;
+}
+
 bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   if (!needs.late_receives.empty()) {
     raised.insert(needs.late_receives.begin(), needs.late_receives.end());

@@ -40,6 +40,10 @@ struct Room {
   // no more searches.
   void raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands);
 
+  // After an opening. Takes the late receives that it needs at once, if a round without them would add
+  // nothing.
+  void anticipate(const Search& search, const Bounds& late_receives);
+
   // False if one of them cannot be raised, or is endless and has been raised enough. It is then all that is
   // left in `needs`.
   bool raise(const Search& search, Needs& needs, const Errands& errands);

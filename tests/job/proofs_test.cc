@@ -80,6 +80,23 @@ TEST(Pilot, ItRaisesNothingBesideAnEndlessBound) {
   EXPECT_THAT(fly_pilot(heartbeat, {}).needed, testing::IsEmpty());
 }
 
+TEST(Proofs, OneWithLateReceivesIsEnoughUnlessTheirThreadStores) {
+  const auto proofs_with = [](const std::string& statement) {
+    Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/coupled-night/srd-reorder.ring",
+                                   {{"MESSAGES", "8"}, {"RECEIVES", "1"}, {"FAULTS", "0"}});
+    std::string& text = variant.files[0].text;
+    text.insert(text.find('{', text.find("service receiver")) + 1, statement);
+    text.insert(text.find('{', text.find("host rx")) + 1, "mem note: bool;");
+    const Tries tries = tries_of({std::make_shared<const Program>(build_program(variant)),
+                                  {.second_search = false, .proofs = {.states_before = kOpening}}});
+    EXPECT_EQ(tries.result.at("verdict"), "safe");
+    EXPECT_TRUE(tries.result.at("raised").contains("late_receives.lane[0]"));
+    return std::ranges::count(tries.kinds, "proof");
+  };
+  EXPECT_EQ(proofs_with(""), 1);
+  EXPECT_EQ(proofs_with("note = true;"), 2);
+}
+
 TEST(Proofs, SoDoesOneForAnyLength) {
   const Tries tries = tries_of(plan_of_one_round({{"MESSAGES", "any"}}));
   EXPECT_EQ(tries.kinds.back(), "proof");
