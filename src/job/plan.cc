@@ -203,16 +203,18 @@ JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands
   return concluded(after_search(found), errands);
 }
 
-void JobPlan::add_fallback_of_proof(NextSearch& search) const {
-  Progress next = progress_in(search.note, options_);
-  if (next.proofs.opening.states == 0 || search.whole.states != 0 || !after(search).due_.is_proof()) return;
-  search.whole = next.proofs.opening;
-  next.proofs.due = Proofs::kLevels;
-  search.note_if_too_large = note_of(next);
+// A proof or a part says nothing of the job's depth, and the job goes on if it is too large.
+void JobPlan::add_fallback(NextSearch& search, const Errands& errands) const {
+  if (search.whole.states != 0 || progress_in(search.note, options_).proofs.opening.states == 0) return;
+  const JobPlan then = after(search);
+  if (!then.due_.is_proof() && (then.due_.part == kNone || has_any_length(*job_))) return;
+  const SearchOutcome known = then.cut_short({}).outcome;
+  search.whole = {known.states, known.depth};
+  search.note_if_too_large = std::get<NextSearch>(then.after_search({.cause = Cause::kNoRoom}, errands)).note;
 }
 
 JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
-  if (auto* next = std::get_if<NextSearch>(&step)) add_fallback_of_proof(*next);
+  if (auto* next = std::get_if<NextSearch>(&step)) add_fallback(*next, errands);
   auto* verdict = std::get_if<JobVerdict>(&step);
   if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
     add_cycles(*verdict,
