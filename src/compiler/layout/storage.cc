@@ -7,6 +7,7 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr uint32_t kMostUnrolledWords = 64;  // Of a column. The code for a longer one is a loop.
+constexpr uint32_t kMostWordsAlwaysMoved = 16;  // A longer queue moves only the words that are in use.
 
 int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uint64_t{1} << bits) - 1); }
 
@@ -101,16 +102,28 @@ void Column::fill_bits(Emitter& code, Value index, Value bits) const {
   }
 }
 
-void Column::remove(Emitter& code, Value index) const {
-  for_words_from(code, index, [&](Value word, uint32_t like) {
+void Column::remove(Emitter& code, Value index, Value used) const {
+  const auto close_up = [&](Value word, uint32_t like, Value kept) {
     const Value old = code.state_word(word + word_);
     Value moved = elements_in(like) == 1 ? 0 : (old & mask_of(like)) >> bits_;
     if (like + 1 < words()) {
       moved = moved | (code.state_word(word + word_ + 1) & ones(bits_)) << (per_word() - 1) * bits_;
     }
-    const Value changed = ~mask_below(word, like, index) & mask_of(like);
+    const Value changed = ~kept & mask_of(like);
     code.set_state_word(word + word_, (old & ~changed) | (moved & changed));
-  });
+  };
+  const auto close_up_from_index = [&](Value word, uint32_t like) {
+    close_up(word, like, mask_below(word, like, index));
+  };
+  if (words() <= kMostWordsAlwaysMoved) {
+    return for_words_from(code, index, close_up_from_index);
+  }
+  const uint32_t last = words() - 1;
+  const Value first = locate(index).first - word_;
+  const Value top = locate(used).first - word_;
+  code.when(first < last, [&] { close_up_from_index(first, 0); });
+  code.for_range(first + 1, select(top < last, top + 1, last), [&](Value word) { close_up(word, 0, 0); });
+  close_up_from_index(last, last);
 }
 
 void Column::truncate(Emitter& code, Value size) const {
@@ -322,7 +335,7 @@ void Queue::replace(Emitter& code, Value index, const Entry& entry) const {
 
 void Queue::remove(Emitter& code, Value index) const {
   for (const Column& lane : lanes_) {
-    lane.remove(code, index);
+    lane.remove(code, index, size(code));
   }
   size_.add(code, -1);
 }

@@ -72,7 +72,8 @@ class Column {
   // Sets columns of one value each, with one store a word.
   static void set_all(Emitter& code, const std::vector<std::pair<const Column*, Value>>& columns);
   void add(Emitter& code, Value amount) const;
-  void remove(Emitter& code, Value index) const;
+  void remove(Emitter& code, Value index) const { remove(code, index, size_); }
+  void remove(Emitter& code, Value index, Value used) const;  // No element from `used` on has a bit set.
   void truncate(Emitter& code, Value size) const;
   // Runs `body` for each index below `size` whose stored bits pass the tests, each of some of those bits. It
   // tests a word of elements at a time. `body` may change only its own element.
