@@ -29,17 +29,19 @@ std::string idling_pair(Dice& dice) {
 
 // Its write releases the process. After an error it goes on, with that error in sight.
 std::string idling_after_error(Dice& dice) {
-  return fill("service poster on a { var k: mod 3; write(p, b.x, 1); $1 }\n"
-              "service watcher on b { await (x == 1); go = true; }\n",
-              {dice.one_of({"loop { await (has_completion(p)); k += 1; y = k; }",
-                            "loop { choose { when (failed(p)) { abort; } when (true) { } } }"})});
+  return fill(
+      "service poster on a { var k: mod 3; write(p, b.x, 1); $1 }\n"
+      "service watcher on b { await (x == 1); go = true; }\n",
+      {dice.one_of({"loop { await (has_completion(p)); k += 1; y = k; }",
+                    "loop { choose { when (failed(p)) { abort; } when (true) { } } }"})});
 }
 
 // Under `arm`, the watcher has several old values to load.
 std::string idling_behind_writes(Dice& dice) {
-  return fill("service poster on a { write(r, b.x, 1); write(r, b.x, 2); write(r, b.y, 1); }\n"
-              "service watcher on b { await (y == 1); $1 go = true; }\n",
-              {dice.one_of({"assert(x != 0);", "await (x != 1); assert(x != 0);"})});
+  return fill(
+      "service poster on a { write(r, b.x, 1); write(r, b.x, 2); write(r, b.y, 1); }\n"
+      "service watcher on b { await (y == 1); $1 go = true; }\n",
+      {dice.one_of({"assert(x != 0);", "await (x != 1); assert(x != 0);"})});
 }
 
 std::string idlers_post(Dice& dice) {
@@ -75,14 +77,18 @@ std::string idlers_sequel(Dice& dice) {
 std::string idling_poster(Dice& dice) {
   std::string posts;
   for (int left = dice.between(1, 3); left > 0; --left) posts += idlers_post(dice);
-  return fill("service poster on a { var k: mod 3; $1 $2 }\n$3",
-              {posts, idlers_sequel(dice),
-               dice.maybe(40, fill("service watcher on b { var k: mod 3; $1 }\n",
-                                   {dice.one_of({"loop { k = x; y = k; }", "loop { await (x != k); k += 1; }",
-                                                 "await (x == 0); go = true;", "k = x; y = k;",
-                                                 "await (!has_notice(p)); go = true;", "k = x; close(p);", "k = x; choose { when (2 / k == 1) { go = true; } when (k != 2) { } }", "await (y != 0); k = x; go = k != 0;",
-                                                 "await (quiet()); assert(y != 0 || x != 1);",
-                                                 "write(p, a.x, 1); k = x; y = k + 1;"})}))});
+  return fill(
+      "service poster on a { var k: mod 3; $1 $2 }\n$3",
+      {posts, idlers_sequel(dice),
+       dice.maybe(40,
+                  fill("service watcher on b { var k: mod 3; $1 }\n",
+                       {dice.one_of({"loop { k = x; y = k; }", "loop { await (x != k); k += 1; }",
+                                     "await (x == 0); go = true;", "k = x; y = k;",
+                                     "await (!has_notice(p)); go = true;", "k = x; close(p);",
+                                     "k = x; choose { when (2 / k == 1) { go = true; } when (k != 2) { } }",
+                                     "await (y != 0); k = x; go = k != 0;",
+                                     "await (quiet()); assert(y != 0 || x != 1);",
+                                     "write(p, a.x, 1); k = x; y = k + 1;"})}))});
 }
 
 }  // namespace
@@ -98,7 +104,9 @@ Variant random_idlers(uint64_t seed) {
       "qp r: a <-> b { path = 2; depth = 2; frees = ack; reliable = true; }\n$4$5",
       {dice.one_of({"loss = 1;", "link_failures = 1;", "link_failures = 1;", "loss = 2;", ""}),
        dice.one_of({"sc", "tso", "tso", "arm"}), dice.one_of({"0", "1"}),
-       dice.chance(30) ? dice.one_of({idling_pair, idling_pair, idling_after_error, idling_behind_writes})(dice) : idling_poster(dice),
+       dice.chance(30)
+           ? dice.one_of({idling_pair, idling_pair, idling_after_error, idling_behind_writes})(dice)
+           : idling_poster(dice),
        dice.one_of({"process waiter on b { await (go); }\n", "process waiter on b { await (go); }\n",
                     "process waiter on b { await (go || x == 1); }\n",
                     "process waiter on b { await (x != 2); y = 1; }\n",

@@ -384,7 +384,11 @@ void DirectionCode::sample(Value choice) {
 void DirectionCode::acknowledge_oldest() const {
   code_.when(
       due(0, Part::kSignaled), [&] { complete(due(0, Part::kId)); },
-      [&] { queue_pair_.holds_places() ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, -1); });
+      [&] {
+        // The count of places is blanked with dead completions, though a failed request may yet succeed.
+        const Value freed = plan_.late_successes ? state_.places.get(code_) != 0 : 1;
+        queue_pair_.holds_places() ? state_.unsignaled.add(code_, 1) : state_.places.add(code_, 0 - freed);
+      });
   state_.requests.remove(code_, 0);
   state_.accepted.add(code_, -1);
   if (plan_.late_successes) {

@@ -6,7 +6,7 @@
 namespace ringcheck::compiler {
 namespace {
 
-constexpr uint32_t kMostUnrolledWords = 64;  // Of a column. The code for a longer one is a loop.
+constexpr uint32_t kMostUnrolledWords = 64;     // Of a column. The code for a longer one is a loop.
 constexpr uint32_t kMostWordsAlwaysMoved = 16;  // A longer queue moves only the words that are in use.
 
 int64_t ones(uint32_t bits) { return bits >= 64 ? -1 : static_cast<int64_t>((uint64_t{1} << bits) - 1); }
