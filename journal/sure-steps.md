@@ -22,19 +22,19 @@ These are calls of native code for each of the first 300,000 states, with stated
 
 | protocol | levels | sure steps and heeded time-outs | and any step from no anchor, local guards, `close`, `revoke`, `settle` | states with rests | µs by levels | µs in a proof | over the roofline |
 |---|---|---|---|---|---|---|---|
-| `fetch-add-tail` | 511 | 63 | 59 | under 1% | 30.8 | 4.3 | 8 |
+| `fetch-add-tail` | 511 | 63 | 59 | under 1% | 30.8 | 4.3 | 9 |
 | `credit-ring` | 194 | 25 | 26 | 10% | 23.4 | 2.8 | 11 |
 | `standby-replay` | 180 | 30 | 25 | under 1% | 9.5 | 1.4 | 5 |
 | `failback-arm` | 148 | 41 | 34 | 6% | 11.1 | 1.7 | 13 |
-| `duplex-credits` | 117 | 53 | 30 | 21% | 6.9 | 2.1 | 22 |
+| `duplex-credits` | 117 | 53 | 30 | 21% | 6.9 | 2.1 | 24 |
 | `mpsc-tickets` | 71 | 39 | 31 | 14% | 4.9 | 2.1 | 16 |
 | `cursor-rewind` | 51 | 16 | 17 | 4% | 2.9 | 1.2 | 16 |
 | `stripes-flush` | 39 | 16 | 15 | 8% | 2.1 | 0.9 | 12 |
 | `faa-revoke` | 37 | 27 | 21 | 24% | 2.1 | 1.3 | 11 |
 | `rsocket-credits` | 36 | 12 | 12 | 2% | 3.1 | 0.9 | 7 |
 
-The times of a proof are the best of several runs, and of the expander alone. The roofline is an estimate: to copy, hash and look up each successor, and to store a state, at 0.08 to 0.55 µs.
-So a state is still 5 to 22 times above it. Native code is about 40% of what is left, the tape 25%, and the backlog 10%.
+The times of a proof are the best of several runs, and of the expander alone. The roofline is an estimate: to copy, hash and look up each successor, and to store a state, at 0.07 to 0.5 µs.
+So a state is still 5 to 24 times above it. Native code is about 40% of what is left, the tape 25%, and the backlog 10%.
 A state takes 11 to 59 calls for its 2 to 9 successors, and leaves its recorded branch 5 to 12 times. No one cost is large enough for tuning to give much more.
 
 The first column's gain includes that a proof walks from no busy state, and takes no events in a state that cannot become quiet.
@@ -44,7 +44,7 @@ The first column's gain includes that a proof walks from no busy state, and take
 | change | measured on | before | after |
 |---|---|---|---|
 | sure steps | 120 unsignaled writes and a link failure | 3.5 ms over the first 2,400 states | 0.07 ms over all 29,284 |
-| Heed a time-out even if the step without it makes no headway, as in `await (credit \|\| failed(q))`. | a queue of 128, signaled every 32; its first states | 4,993 calls | under 300 |
+| Heed a time-out even if the step without it makes no headway, as in `await (credit \|\| failed(q))`. | a queue of 128, signaled every 32; its first states | 4,993 calls | under 300, with the next row |
 | Place each late packet once, and not once for each longer start. | the 120 writes, by levels | 26,000 to 39,000 calls | 12,000 |
 | Find equal starts by a table, and record nothing for a new long shape. | the same | 1.4 ms | 0.8 ms |
 | Keep the memory of forgotten shapes. Its page faults were 45% of the time. | the queue of 128, for 3 s | 93,000 states | 284,000 |
