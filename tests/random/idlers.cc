@@ -63,8 +63,8 @@ std::string idlers_sequel(Dice& dice) {
            "loop { if (failed($1)) { k = 0; } else { break; } } $2",
            "loop { await (failed($1)); k += 1; x = k; }",
            "loop { choose { when (failed($1)) { } when (!failed($1)) { break; } } } $2",
-           "loop { choose { when (has_completion($1) && k < 1) { poll($1); k += 1; } when (!failed($1)) { "
-           "break; } } } $2",
+           ("loop { choose { when (has_completion($1) && k < 1) { poll($1); k += 1; } when (!failed($1)) { "
+            "break; } } } $2"),
            "loop { choose { when (has_completion($1)) { if (poll($1) != OK) { break; } k += 1; } } } $2",
            "while (poll($1) != OK) { write($1, b.x, 1); } $2",
            "loop { await (has_completion($1)); if (poll($1) == OK) { break; } reset($1); send($1, 1); } $2",
