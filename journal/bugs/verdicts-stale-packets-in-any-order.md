@@ -39,6 +39,8 @@ Both are impossible. The stale packet that was next has the expected number, so 
 **Second fix.** A trace is judged as a whole (`reference/trace/numbering.cc`). If no numbers allow it, the reference checker searches up to 200,000 states with the constraints in its keys, and the job goes on to follow strays if it met any.
 If neither gives a real trace, the job is `incomplete`. No step of the fabric changed, so this cannot give a false `safe`. It costs one more replay of a trace that takes a stale packet or a copy.
 
+Its first version started all later connections from one number. That refused runs which a program that picks new numbers can have, and turned four tests' violations into `incomplete`. Each connection now has a first number of its own.
+
 An exact rule was not built. Accepting a new packet would disable a stale one, so each reduction would need its argument again.
 
 Of the 157 expectations in files that reset, one changed: `RESETS_BETWEEN=1` in `stale-packets-never-go-back` was itself a false violation of the first kind. It now sends another write first, which makes it real.

@@ -110,6 +110,7 @@ def test_the_stale_requests_of_many_resets_are_raised_too(tmp_path):
     path = variant(tmp_path, """fabric { cpu = sc; } host tx { } host rx { mem x[9]: bool; mem go: bool; }
         qp q: tx <-> rx { unplaced = 1; } qp side: tx <-> rx;
         process sender on tx {
+          reset(q);
           for (n in 0..8) { write(q, rx.x[n], true); reset(q); } write(side, rx.go, true);
         }
         process receiver on rx {

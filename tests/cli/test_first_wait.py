@@ -319,6 +319,7 @@ RECONNECTS = """param STALE = 3; fabric { cpu = sc; }
     host tx { } host rx { mem x[STALE]: bool; mem pad: bool; mem go: bool; }
     qp q: tx <-> rx { unplaced = 1; depth = 1; } qp side: tx <-> rx;
     service sender on tx {
+      reset(q);
       for (n in 0..STALE - 1) { write(q, rx.x[n], true); reset(q); }
       write(side, rx.go, true); loop { write(q, rx.pad, true); reset(q); }
     }

@@ -56,7 +56,7 @@ void Numbering::Direction::make_stale(const EndState& end) {
     stale.push_back(in_flight[each]);
     if (is_write(end.in_flight[each].verb) && end.in_flight[each].notice) stale.emplace_back();
   }
-  next = kRestart;
+  next = add_unknown();
   is_amid_write = false;
 }
 
@@ -117,7 +117,8 @@ void Numbering::apply(State& state, Step step) {
     if (State trial = state; fabric_->apply(trial, step).ok()) {
       const EndId end = fabric_->picked(state, step);
       directions_[end].make_stale(state.ends[end]);
-      directions_[peer_of(end)].expected = kRestart;
+      Direction& incoming = directions_[peer_of(end)];
+      incoming.expected = incoming.add_unknown();
     }
   } else if (is_of_end(step.kind) && is_numbered(step.actor)) {
     note_arrival(state, step);

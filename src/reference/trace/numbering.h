@@ -25,8 +25,7 @@ class Numbering {
 
  private:
   using Unknown = uint32_t;
-  static constexpr Unknown kRestart = 0;  // Where each end counts from after a reset.
-  static constexpr Unknown kInitial = 1;  // Where the past has left both. It can have wrapped, so it is free.
+  static constexpr Unknown kInitial = 0;  // Where the past has left both. It can have wrapped, so it is free.
 
   // A packet's first number, and the one after its last. An `imm` apart from its word has none.
   struct Span {
@@ -50,7 +49,7 @@ class Numbering {
     void make_stale(const EndState& end);
     bool has_solution() const;
 
-    uint32_t unknowns = 2;
+    uint32_t unknowns = 1;
     Unknown next = kInitial;
     Unknown expected = kInitial;
     bool is_amid_write = false;

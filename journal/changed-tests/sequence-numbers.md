@@ -1,0 +1,6 @@
+# Tests that changed when traces got sequence numbers
+
+- Two tests of the bound `stale` reset once more at their start. The first connection's packet has the expected number, so it can only come first. Their shortest trace took it later, and a real one lay beyond the second search.
+- `stale-atomic-runs-ahead-of-one-accepted-before-it.ring` sends a write first, whose number the new atomic takes. Without it the run that the file is about is unreal.
+- `stale-packets-never-go-back.ring` does the same under `RESETS_BETWEEN=1`.
+- Not for that cause: `test_expected_result` no longer demands that a search with late receives has fewer states than small steps without them.
