@@ -11,11 +11,8 @@ namespace {
 
 // What a search by stretches would have said in place of one by levels.
 SearchOutcome as_unordered(SearchOutcome outcome, const SearchLimits& limits) {
-  const auto is_reached = [&](uint32_t point) {
-    return point < outcome.coverage.size() && outcome.coverage[point] != 0;
-  };
   const bool is_proved = outcome.verdict == Verdict::kSafe && outcome.states <= limits.max_states &&
-                         std::ranges::none_of(limits.stop_points, is_reached);
+                         !has_reached_stop(limits, outcome);
   const bool is_cut_short = outcome.cause == Cause::kStopped || outcome.cause == Cause::kNoRoom ||
                             outcome.cause == Cause::kUnsound || outcome.cause > Cause::kMaybeStuck;
   if (!is_proved && !is_cut_short) return stretch::alarm_outcome();

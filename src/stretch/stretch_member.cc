@@ -122,6 +122,7 @@ MemberStatus StretchMember::status() const {
   status.term = links_ ? assignment_.term : 0;
   status.by_stretches = true;
   status.memory_bytes = owner_ ? owner_->memory_bytes() : 0;
+  status.disk_bytes = vault_.bytes();
   status.large = effort_.is_large || effort_.searching_us >= setup_.config.tuning.large_us;
   if (last_trouble_) {
     status.last_trouble = last_trouble_->what;

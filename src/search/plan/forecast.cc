@@ -64,6 +64,10 @@ std::optional<StateRange> expected_states(const Ledger& ledger, uint64_t final_p
       std::min(width, static_cast<double>(ledger[levels - 1].states.count)) * share_left * share_left / 2;
   const double least = states + levels_left * least_width;
   const double most = states + kMargin * levels_left * (width + growth * levels_left / 4);
+  return rounded_range(least, most);
+}
+
+std::optional<StateRange> rounded_range(double least, double most) {
   const double low = std::floor(least / unit_of(least)) * unit_of(least);
   const double high = std::ceil(most / unit_of(most)) * unit_of(most);
   if (high > kWidestRange * low || high >= 1e19) return std::nullopt;

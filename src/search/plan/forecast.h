@@ -16,4 +16,7 @@ double states_ahead(const Ledger& ledger, uint64_t final_progress);
 // Null while there is no narrow range. `final_progress` is as in MemberConfig.
 std::optional<StateRange> expected_states(const Ledger& ledger, uint64_t final_progress);
 
+// Outwards, to two digits. Nothing if it is too wide to be of use.
+std::optional<StateRange> rounded_range(double least, double most);
+
 }  // namespace ringcheck::search

@@ -76,10 +76,10 @@ struct Hello {};  // Begins an epoch.
 
 struct Grant {
   Values values;
-  bool is_first = false;       // Of the epoch. It starts from the initial state, or the owner's checkpoint.
-  uint64_t scout_states = 0;   // About how many states to expand for its seeds.
-  uint64_t report_gap_us = 0;  // Reports are rarer in a larger group.
-  bool is_large = false;       // As MemberStatus::large.
+  std::optional<Flow> checkpoint;  // If its entries are these, from the owner's disk.
+  uint64_t scout_states = 0;       // About how many states to expand for its seeds.
+  uint64_t report_gap_us = 0;      // Reports are rarer in a larger group.
+  bool is_large = false;           // As MemberStatus::large.
   std::optional<Milestone> milestone;
 };
 

@@ -154,15 +154,13 @@ void Dealer::watch(uint64_t now_us) {
                         lately_us;
   elapsed_us_ += passed_us;
   standstill_us_ += passed_us;
-  size_t idle = 0;
   bool is_stalled = false;
   for (auto& [member, hand] : hands_) {
     hand.silent_us += passed_us;
     hand.is_silent = hand.silent_us > 2 * tuning_.suspect_after_us / kBeatsPerSuspicion;
-    idle += hand.is_idle ? 1 : 0;
     is_stalled = is_stalled || (hand.silent_us >= patience_us_ && sweep_.needs(member));
   }
-  if (standstill_us_ >= patience_us_ && 2 * idle >= hands_.size() && !sweep_.stretches().empty()) {
+  if (standstill_us_ >= patience_us_ && are_most_idle() && !sweep_.stretches().empty()) {
     Hand& first = hands_.at(sweep_.stretches().front().owner);
     if (is_slow(first) && !first.is_benched) is_stalled = first.is_benched = true;
   }
@@ -200,8 +198,10 @@ void Dealer::grant(const Portion& portion) {
   }
   // Seeds add nothing once all the entries are known.
   const bool needs_seeds = !sweep_.is_all_closed();
+  const bool loads = !sweep_.has_begun() && values.low > 0;
   Hand& hand = hands_.at(portion.owner);
-  hand.orders.emplace_back(Grant{values, !sweep_.has_begun(), needs_seeds ? portion.scout_states : 0,
+  hand.orders.emplace_back(Grant{values, loads ? std::optional(sweep_.totals().exits) : std::nullopt,
+                                 needs_seeds ? portion.scout_states : 0,
                                  (hands_.size() - 1) * tuning_.stretch_us / kReportsPerStretchTime,
                                  is_large(), needs_seeds ? milestone_ : std::nullopt});
   ++hand.grants;
@@ -221,11 +221,20 @@ void Dealer::deal() {
   }
   if (suspends_) return;
   for (const Portion& portion : portions_.choose(sweep_, hands_)) grant(portion);
-  // A stretch has no checkpoints of its own. But levels start afresh, which does not pay in the second half.
-  if (setup_.has_log() && portions_.most_states() > static_cast<double>(tuning_.most_value_states) &&
-      portions_.values_from(sweep_.totals().line) > sweep_.totals().line) {
-    throw Setback{Setback::kTooWide, {}};
-  }
+  if (is_too_wide()) throw Setback{Setback::kTooWide, {}};
+}
+
+// One member searches a value, and takes no checkpoint within it. But levels start afresh, which does not pay
+// in the second half.
+bool Dealer::is_too_wide() const {
+  return portions_.most_states() > static_cast<double>(tuning_.most_value_states) &&
+         (setup_.has_log() || are_most_idle()) &&
+         portions_.values_from(sweep_.totals().line) > sweep_.totals().line;
+}
+
+bool Dealer::are_most_idle() const {
+  return 2 * std::ranges::count_if(hands_, [](const auto& entry) { return entry.second.is_idle; }) >=
+         std::ssize(hands_);
 }
 
 bool Dealer::work(search::Links& links) {

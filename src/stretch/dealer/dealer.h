@@ -48,6 +48,8 @@ class Dealer {
   void advance(uint64_t now_us);
   void grant(const Portion& portion);
   void deal();
+  bool is_too_wide() const;
+  bool are_most_idle() const;
   bool is_large() const;
   bool is_slow(const Hand& hand) const;
   bool is_suspended() const;

@@ -1,7 +1,7 @@
 // What the dealer tells the scheduler.
 #include <algorithm>
-#include <cmath>
 
+#include "search/plan/forecast.h"
 #include "stretch/dealer/dealer.h"
 
 namespace ringcheck::stretch {
@@ -11,12 +11,6 @@ constexpr double kSlowShare = 1.0 / 3;
 constexpr double kValuesPerMember = 3;  // With fewer, most members wait for the last ones.
 constexpr uint64_t kLeastLineToForecast = 16;
 constexpr double kForecastMargin = 1.25;
-
-// To two digits.
-uint64_t rounded(double states, double (*round)(double)) {
-  const double unit = std::pow(10, std::max(std::floor(std::log10(std::max(states, 1.0))) - 1, 0.0));
-  return static_cast<uint64_t>(round(states / unit) * unit);
-}
 
 }  // namespace
 
@@ -41,9 +35,8 @@ void Dealer::forecast(MemberStatus& status) const {
   const auto done = static_cast<double>(totals.states.count);
   const double ahead = std::max(done + values_left * portions_.mean_states() - found, 0.0);
   if (totals.line >= kLeastLineToForecast && values_left > 0) {
-    status.expected_states = {
-        rounded(found + ahead / kForecastMargin, [](double x) { return std::floor(x); }),
-        rounded(found + ahead * kForecastMargin, [](double x) { return std::ceil(x); })};
+    status.expected_states =
+        search::rounded_range(found + ahead / kForecastMargin, found + ahead * kForecastMargin);
   }
   status.width = static_cast<uint64_t>(portions_.mean_states());
   if (portions_.usual_speed() == 0) return;

@@ -39,7 +39,6 @@ class Sweep {
   bool has_begun() const { return frontier() > first_line_; }
   bool is_all_closed() const { return closed_ == dealt_.size(); }
   bool has_ended() const { return totals_.line == kEndless; }
-  uint64_t first_line() const { return first_line_; }
   uint64_t found() const { return found_; }  // States, in final stretches or not.
 
   // The member that has the exits of the last final stretch, or 0.

@@ -49,8 +49,8 @@ void Holdings::obey(const Grant& grant) {
   open.grant = grant;
   open.needs_seeds = grant.scout_states > 0;
   open.reported.low = grant.values.low;
-  if (grant.is_first && grant.values.low == 0) open.stretch.sow(setup_.model->initial_state());
-  if (grant.is_first && grant.values.low > 0) open.checkpoint = RecordPlace{grant.values.low};
+  if (grant.values.low == 0) open.stretch.sow(setup_.model->initial_state());
+  if (grant.checkpoint) open.checkpoint = Loading{{grant.values.low}, *grant.checkpoint};
   report_gap_us_ = grant.report_gap_us;
   ++grants_;
   ++effort_.stretches;
@@ -90,18 +90,20 @@ bool Holdings::take_entries() {
   return batches > 0;
 }
 
-void Holdings::load_checkpoint(Open& open, RecordPlace& place) {
-  const bool is_head = place.index == 0;
-  const std::optional<std::string> record = vault_.read(place);
+void Holdings::load_checkpoint(Open& open, Loading& loading) {
+  const auto enter = [&](const std::optional<ExitBatch>& batch) {
+    if (batch && open.stretch.enter(*batch)) return;
+    vault_.discard();
+    throw Setback{Setback::kLostCheckpoint, "its checkpoint does not add up"};
+  };
+  const bool is_head = loading.place.index == 0;
+  const std::optional<std::string> record = vault_.read(loading.place);
   if (!record) throw Setback{Setback::kLostCheckpoint, "its checkpoint cannot be read"};
-  if (!is_head) {
-    const std::optional<ExitBatch> batch = search::decode<ExitBatch>(*record);
-    if (!batch || !open.stretch.enter(*batch)) {
-      vault_.discard();
-      throw Setback{Setback::kLostCheckpoint, "its checkpoint does not add up"};
-    }
+  if (!is_head) enter(search::decode<ExitBatch>(*record));
+  if (vault_.is_at_end(loading.place)) {
+    enter(ExitBatch{loading.whole, {}});
+    open.checkpoint.reset();
   }
-  if (vault_.is_at_end(place)) open.checkpoint.reset();
 }
 
 void Holdings::scout_for(Open& open) {

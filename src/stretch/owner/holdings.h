@@ -46,6 +46,11 @@ class Holdings {
   uint64_t memory_bytes() const { return arena_.used_bytes(); }
 
  private:
+  struct Loading {
+    RecordPlace place;
+    Flow whole;
+  };
+
   struct Open {
     Open(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet)
         : stretch(values, steps, arena, outlet), outlet(outlet) {}
@@ -57,7 +62,7 @@ class Holdings {
     Outlet& outlet;
     std::optional<Grant> grant;  // Its first entries may overtake that.
     bool needs_seeds = false;
-    std::optional<RecordPlace> checkpoint;  // Until that is loaded.
+    std::optional<Loading> checkpoint;  // Until that is loaded.
     uint64_t sealed_us = 0;
     Account reported;
   };
@@ -66,7 +71,7 @@ class Holdings {
   Outlet& outlet_at(uint64_t line);
   bool yields() const;
   bool take_entries();
-  void load_checkpoint(Open& open, RecordPlace& place);
+  void load_checkpoint(Open& open, Loading& loading);
   void scout_for(Open& open);
   bool search();
   bool pass_exits_on();

@@ -57,6 +57,7 @@ bool Owner::has_new_standing() const {
 }
 
 bool Owner::is_report_due(uint64_t now_us) const {
+  if (dealer_.blocked()) return false;
   if (!told_ || has_new_standing()) return true;
   const uint64_t since_us = now_us - told_->at_us;
   if (since_us >= setup_.config.tuning.suspect_after_us / kBeatsPerSuspicion) return true;

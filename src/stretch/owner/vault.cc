@@ -35,6 +35,7 @@ Vault::Vault(const search::MemberSetup& setup)
     if (head && disk_->size_bytes(name) ==
                     place.offset + head->batch_bytes + head->totals.exits.batches * sizeof(RecordFrame)) {
       held_ = head->totals;
+      bytes_ = disk_->size_bytes(name);
     }
   }
 }
@@ -111,6 +112,7 @@ bool Vault::settle() {
   if (!disk_->synced()) return false;
   if (held_.line > 0) discard();
   held_ = std::move(arrival_->totals);
+  bytes_ = disk_->size_bytes(file_at(held_.line));
   arrival_.reset();
   return true;
 }

@@ -30,6 +30,7 @@ class Vault {
 
   const Totals& held() const { return held_; }  // Its line is 0 if there is none.
   bool can_keep() const { return can_keep_; }   // False once the disk has refused a write.
+  uint64_t bytes() const { return held_.line > 0 ? bytes_ : 0; }
   void discard();
 
   // The record at `place`, which moves on. Nothing if that checkpoint is gone, or damaged and so deleted.
@@ -65,6 +66,7 @@ class Vault {
   MemberDisk* disk_;
   bool can_keep_;
   Totals held_;
+  uint64_t bytes_ = 0;
   std::optional<Arrival> arrival_;
 };
 
