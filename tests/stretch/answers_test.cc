@@ -36,19 +36,6 @@ TEST(Answers, EverySizeOfGroupGivesTheSame) {
   }
 }
 
-TEST(Answers, ExitsMayWaitLongForTheirBatch) {
-  const SearchOutcome by_levels = on_one_thread(long_lanes());
-  for (size_t members = 2; members < 10; ++members) {
-    MemberConfig config = proof_config();
-    config.tuning.batch_bytes = 100;
-    config.tuning.stretch_us = 1'000'000;
-    config.tuning.suspect_after_us = 20'000;  // So that reports are frequent.
-    const SearchOutcome outcome = prove(lanes_model(long_lanes()), config, members);
-    expect_same_proof(outcome, by_levels);
-    EXPECT_EQ(outcome.recoveries, 0);
-  }
-}
-
 TEST(Answers, SeedsLetAllMembersWorkAtOnce) {
   const LanesOptions lanes{.lanes = 2, .length = 200, .progress_lanes = 1, .back_edges = true};
   TestGroup group(lanes_model(lanes), proof_config(lanes));

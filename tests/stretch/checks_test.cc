@@ -1,4 +1,5 @@
 // What a bug or bad memory does to a proof by stretches is found out before it says `safe`.
+#include "base/failed_check.h"
 #include "stretch/proofs.h"
 #include "stretch/stretch_member.h"
 #include "support/meddled_model.h"
@@ -55,6 +56,41 @@ TEST(Checks, ABatchThatChangedBeforeItsFrameWasSealedIsFound) {
     expect_same_proof(group.finish(), by_levels);
     EXPECT_EQ(group.leader().status().failed_checks, 1);
   }
+}
+
+// The first three values, searched to their end.
+struct FirstStretch {
+  explicit FirstStretch(std::shared_ptr<const Model> model) : setup{std::move(model), proof_config()} {
+    stretch.sow(setup.model->initial_state());
+    while (stretch.has_work()) stretch.expand();
+  }
+
+  search::MemberSetup setup;
+  Steps steps{setup};
+  shard::Arena arena{SIZE_MAX};
+  Outlet outlet{arena, steps.words, SIZE_MAX, false};
+  Stretch stretch{{0, 3}, steps, arena, outlet};
+};
+
+TEST(Checks, AStretchIsNotDryUntilItsExitsAreInBatches) {
+  FirstStretch first(lanes_model(long_lanes()));
+  EXPECT_FALSE(first.stretch.account().is_dry);
+  EXPECT_THROW(first.stretch.audit(), FailedCheck);
+  first.outlet.seal();
+  EXPECT_TRUE(first.stretch.audit().is_dry);
+  EXPECT_EQ(first.stretch.audit().found.count, 6 * long_lanes().length);
+  EXPECT_EQ(first.stretch.audit().out.states.count, 4 * long_lanes().length);
+}
+
+TEST(Checks, AStepMayNotLowerProgressEvenWithinAStretch) {
+  const std::vector<uint64_t> from = lanes_state(long_lanes(), {1, 1, 0});
+  const std::vector<uint64_t> to = lanes_state(long_lanes(), {1, 0, 0});
+  const auto model = std::make_shared<MeddledModel>(
+      lanes_model(long_lanes()), [&](Expander& real, std::span<const uint64_t> records) {
+        return std::ranges::search(records, from).empty() ? real.expand(records)
+                                                          : Expansion{.records = to, .sum = sum_of(to)};
+      });
+  EXPECT_THROW(FirstStretch{model}, FailedCheck);
 }
 
 // Two stretches, of members 1 and 2. The first is closed, after two batches of exits.
