@@ -132,6 +132,20 @@ TEST(Answers, AProofWhoseValuesOutgrowTheMemoryReadsTheSame) {
   EXPECT_GT(group.leader().status().closed_levels, 6);
 }
 
+TEST(Answers, ThreadsThatRunOutOfMemoryTakeFewerValuesAtOnce) {
+  const MemberConfig config = proof_config();
+  stretch::Hands hands;
+  for (MemberId member = 1; member <= 4; ++member) hands[member].has_answered = hands[member].is_idle = true;
+  stretch::Portions portions(config, 1);
+  for (const size_t open : {4, 4, 2, 1}) {
+    stretch::Sweep sweep;
+    for (const stretch::Portion& portion : portions.choose(sweep, hands))
+      sweep.deal(portion.high, portion.owner);
+    EXPECT_EQ(sweep.frontier(), open);
+    EXPECT_EQ(portions.deal_less(sweep, true), open > 1);
+  }
+}
+
 TEST(Alarms, AViolationOfAStateOrAStep) {
   for (const ViolationKind kind : {ViolationKind::kInvariant, ViolationKind::kAssertion}) {
     LanesOptions lanes = long_lanes();

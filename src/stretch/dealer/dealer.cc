@@ -96,13 +96,13 @@ void Dealer::end(SearchOutcome outcome) {
   outcome_ = std::move(outcome);
 }
 
-void Dealer::suffer(MemberId member, const Setback& setback) {
+void Dealer::suffer(const Setback& setback) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its proof, since {}", setback.what);
     return end(alarm_outcome());
   }
   if (setback.kind == Setback::kTooWide ||
-      (setback.kind == Setback::kNoRoom && !portions_.become_frugal(sweep_, member))) {
+      (setback.kind == Setback::kNoRoom && !portions_.deal_less(sweep_, !setup_.has_log()))) {
     note_ = "goes on by levels, since one value of its progress is too much for a member";
     course_ = Course::kNeedsLevels;
     return;
@@ -134,11 +134,11 @@ void Dealer::take(MemberId from, const Report& report) {
   hand.busy_us = hand.busy_us * kept + busy_us;
   expanded_ += report.expanded;
   history_.worked_us += report.busy_us;
-  if (report.setback) return suffer(from, *report.setback);
+  if (report.setback) return suffer(*report.setback);
   try {
     sweep_.take(from, report);
   } catch (const Setback& setback) {
-    return suffer(from, setback);
+    return suffer(setback);
   }
   if (hand.standing.checkpoint.line > sweep_.totals().line) deal_again("a member has a later checkpoint");
 }
@@ -248,7 +248,7 @@ bool Dealer::work(search::Links& links) {
     advance(now_us);
     deal();
   } catch (const Setback& setback) {
-    suffer(setup_.config.self, setback);
+    suffer(setback);
     return true;
   }
   if (sweep_.has_ended()) {

@@ -43,7 +43,7 @@ class Dealer {
 
  private:
   void end(SearchOutcome outcome);
-  void suffer(MemberId member, const Setback& setback);
+  void suffer(const Setback& setback);
   void watch(uint64_t now_us);
   void advance(uint64_t now_us);
   void grant(const Portion& portion);

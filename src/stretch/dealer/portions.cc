@@ -117,7 +117,7 @@ std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands) {
   std::vector<Portion> portions;
   uint64_t left = values_from(sweep.frontier());
   for (const MemberId member : members) {
-    if (left == 0) break;
+    if (left == 0 || sweep.stretches().size() + portions.size() >= most_open_) break;
     const Hand& hand = hands.at(member);
     // Near the end, the others would search all that is left while a slow member searched one value.
     const double rounds_left = 1.5 + static_cast<double>(left) / static_cast<double>(count);
@@ -132,11 +132,11 @@ std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands) {
   return portions;
 }
 
-bool Portions::become_frugal(const Sweep& sweep, MemberId member) {
-  double values = 0;
-  for (const Dealt& stretch : sweep.stretches())
-    values += stretch.owner == member ? sample_of(stretch).values : 0;
-  return !std::exchange(is_frugal_, true) && values > 1;
+bool Portions::deal_less(const Sweep& sweep, bool share_memory) {
+  const uint64_t open = values_from(sweep.totals().line) - values_from(sweep.frontier());
+  if (open <= 1 || (is_frugal_ && !share_memory)) return false;
+  if (std::exchange(is_frugal_, true)) most_open_ = open / 2;
+  return true;
 }
 
 }  // namespace ringcheck::stretch

@@ -29,8 +29,9 @@ class Portions {
   // The stretches that should follow those of the sweep now, in order.
   std::vector<Portion> choose(const Sweep& sweep, const Hands& hands);
 
-  // From now on a member has one value at a time. False if `member` had no more than that already.
-  bool become_frugal(const Sweep& sweep, MemberId member);
+  // A member has run out of memory. From now on each has one value at a time. If they have already, and are
+  // threads that share their memory, only half as many get one. False if no less can be dealt.
+  bool deal_less(const Sweep& sweep, bool share_memory);
 
   // These are as of the last choose().
   double mean_states() const { return sizes_.mean; }  // Of a value.
@@ -67,6 +68,7 @@ class Portions {
   Sizes sizes_;
   double usual_speed_ = 0;
   bool is_frugal_ = false;
+  size_t most_open_ = SIZE_MAX;  // In the whole group.
 };
 
 }  // namespace ringcheck::stretch
