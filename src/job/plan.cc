@@ -106,7 +106,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   if (phase == Phase::kUsual || phase == Phase::kShorten)
     limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
   for (const Thread& thread : due_.program->threads) {
-    if (phase != Phase::kUsual || progress_.kept) break;
+    if (phase != Phase::kUsual) break;
     for (const BufferedCall& call : thread.prompt_receives)
       limits.stop_points.push_back(due_.program->points.full(call.end / 2, Points::kNoticeQueue));
   }
@@ -369,11 +369,15 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   Needs needs = seeks_hang ? Needs() : needs_after(outcome, Claimed::kShortest);
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
+    next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
     heed_pilot(next, outcome, errands);
     return go_on(next, std::move(kept));
   }
-  if (!shortens && outcome.cause == Cause::kStateLimit && due_.limits.max_states < options_.limits.max_states)
+  if (!shortens && outcome.cause == Cause::kStateLimit && due_.limits.max_states < options_.limits.max_states) {
+    heed_pilot(next, outcome, errands);
+    next.room.anticipate(due_, needs.late_receives);
     return go_on(next, std::move(kept));
+  }
   // Whether it has seen all that is less deep, but for what the default bounds held back.
   const bool has_seen_all = outcome.cause == Cause::kNone || outcome.cause == Cause::kMaybeStuck ||
                             (shortens && outcome.cause == Cause::kDepthLimit);

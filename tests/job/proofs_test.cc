@@ -112,6 +112,32 @@ TEST(Proofs, LevelsExplainAnAlarm) {
   EXPECT_EQ(tries.result, plain.result);
 }
 
+// The searches that get as far as a violation, once random runs have met one beside the first.
+int full_searches(const std::string& file, const std::map<std::string, std::string>& defines,
+                  uint64_t opening) {
+  const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/" + file, defines));
+  JobPlan plan(std::make_shared<const Program>(program), {.proofs = {.states_before = opening}});
+  SearchOutcome outcome = outcome_of_due(plan);
+  EXPECT_FALSE(outcome.violation);
+  outcome.violation = search_on_threads(compile(program, plan.due().compile), {}).violation;
+  outcome.violation.value().minimal = false;
+  for (int count = 0;; count += outcome.violation ? 1 : 0) {
+    const JobPlan::Step step = plan.next(outcome, Errands());
+    if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
+      EXPECT_EQ(verdict->violations.at(0).doubt, Violated::kNoDoubt);
+      return count;
+    }
+    plan = plan.after(std::get<NextSearch>(step));
+    outcome = outcome_of_due(plan);
+  }
+}
+
+TEST(KeptViolation, LateReceivesNeedNoSecondFullSearch) {
+  EXPECT_EQ(full_searches("wide-night/cursor-rewind.ring", {{"BUG", "OLD_LINK_OPEN"}, {"WINDOW", "1"}}, 2),
+            1);
+  EXPECT_EQ(full_searches("coupled-night/srd-reorder.ring", {{"BUG", "2"}}, 2000), 1);
+}
+
 TEST(Proofs, LevelsSayHowFarALimitLetsAJobGet) {
   EXPECT_THAT(tries_of(plan_of_one_round({}, {.limits = {.max_depth = 1000}})).kinds, ElementsAre("levels"));
   EXPECT_THAT(
