@@ -373,7 +373,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     heed_pilot(next, outcome, errands);
     return go_on(next, std::move(kept));
   }
-  if (!shortens && outcome.cause == Cause::kStateLimit && due_.limits.max_states < options_.limits.max_states) {
+  if (!shortens && outcome.cause == Cause::kStateLimit &&
+      due_.limits.max_states < options_.limits.max_states) {
     heed_pilot(next, outcome, errands);
     next.room.anticipate(due_, needs.late_receives);
     return go_on(next, std::move(kept));

@@ -127,6 +127,12 @@ Gaps of_outrun_values(const Plan& plan) {
              : Gaps();
 }
 
+Gaps of_due_deliveries(const Plan& plan) {
+  const auto can_be_excused = [](const Stream& stream) { return !stream.excused_by.empty(); };
+  if (std::ranges::any_of(plan.program.streams, can_be_excused)) return {{"a crash can excuse a stream"}};
+  return plan.program.streams.empty() ? Gaps() : of_sure_steps(plan);
+}
+
 // A form's counters wrap round.
 Gaps of_sure_steps(const Plan& plan) { return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}}; }
 

@@ -21,6 +21,7 @@ enum class Reduction : uint8_t {
   kFollowingSteps,
   kDeferredPolls,
   kOutrunValues,
+  kDueDeliveries,
   kSureSteps,
 };
 
@@ -91,6 +92,7 @@ Gaps of_dead_values(const Plan& plan);
 Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
 Gaps of_deferred_polls(const Plan& plan);  // By thread.
 Gaps of_outrun_values(const Plan& plan);
+Gaps of_due_deliveries(const Plan& plan);
 Gaps of_sure_steps(const Plan& plan);
 bool has_contested_queue(const Program& program);
 
@@ -107,6 +109,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
     case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
+    case kDueDeliveries: return {"due-deliveries", kVerdicts, bit_of(kPulledSteps), gaps::of_due_deliveries};
     case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
   }
   return {};

@@ -13,6 +13,7 @@
 // --calls, for polls, receives and posts behind buffered stores;
 // --dates, for dependent loads and locks under `arm`;
 // --failures, for the completions and the words of failed requests;
+// --consumers, for deliveries that only seem due;
 // --idlers, for hangs in which threads go on moving;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
@@ -29,6 +30,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
+#include "random/consumers.h"
 #include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/event_loops.h"
@@ -160,6 +162,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
                           : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
                           : arguments.back() == "--failures"    ? ringcheck::random_failure
+                          : arguments.back() == "--consumers"   ? ringcheck::random_consumers
                           : arguments.back() == "--idlers"      ? ringcheck::random_idlers
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file

@@ -313,6 +313,44 @@ void compare_proof(const Program& program, Reductions reductions, uint64_t max_s
          "a proof does not name a bound that matters");
 }
 
+struct Expanded {
+  std::set<Words> successors;
+  std::set<std::pair<bool, ViolationKind>> findings;  // With whether each is of a step.
+};
+
+Expanded expand_one(Expander& expander, const Words& state) {
+  Expanded all;
+  expander.begin_levels(false);
+  finish_batch(expander, expander.expand(state), [&](const Expansion& part) {
+    for (const Finding& finding : part.findings) all.findings.emplace(finding.step != 0, finding.kind);
+    for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(state))
+      all.successors.emplace(at, at + std::ssize(state));
+  });
+  if (expander.suspect().value_or(Suspect()).stuck) all.findings.emplace(false, ViolationKind::kStuck);
+  return all;
+}
+
+// Due deliveries keep the least depth, so each state has the findings that it has without them.
+void compare_due_deliveries(const Model& model, uint64_t max_states) {
+  const Plan& plan = native(model).plan;
+  if (!plan.reductions.applies(Reduction::kDueDeliveries) || plan.program.streams.empty() ||
+      model.initial_violation())
+    return;
+  const std::shared_ptr<const Model> other =
+      compile(plan.program, {native(model).options.reductions.without(Reduction::kDueDeliveries)});
+  const std::unique_ptr<Expander> with = model.expander();
+  const std::unique_ptr<Expander> without = other->expander();
+  std::vector<Words> states = {{model.initial_state().begin(), model.initial_state().end()}};
+  std::set<Words> seen = {states[0]};
+  for (size_t index = 0; index < std::min<uint64_t>(states.size(), max_states); ++index) {
+    const Expanded all = expand_one(*without, states[index]);
+    expect(expand_one(*with, states[index]).findings == all.findings,
+           "a due delivery hides a violation of state {}", index);
+    std::ranges::copy_if(all.successors, std::back_inserter(states),
+                         [&](const Words& next) { return seen.insert(next).second; });
+  }
+}
+
 // Runs one more comparison, and names the switches if it fails.
 void compare_switched(const Program& program, Reductions usual, const auto& compare) {
   const Reductions reductions = with_random_switches(program, usual);
@@ -396,6 +434,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_native(program, *semantics, merged, *model, optimise ? "optimised" : "plain", true);
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
+  compare_due_deliveries(*model, max_states);
   compare_hasty(program, merged, max_states, comparison);
   compare_proof(program, kHasty, max_states);
   compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
@@ -407,6 +446,7 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
   const Compared futures = compare_futures(*model, max_states);
   if (futures == Compared::kUndecided && is_hasty) return {.haste = Haste::kUndecided};
   if (futures != Compared::kAll) return {};
+  compare_due_deliveries(*model, max_states);
   const NativeSearch small(*model, model->small_expander(), is_hasty);
   if (small.is_undecided) return {.haste = Haste::kUndecided};
   const auto reached =

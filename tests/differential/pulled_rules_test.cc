@@ -8,6 +8,7 @@
 #include "compiler/pull/puller.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
+#include "random/consumers.h"
 #include "random/event_loops.h"
 #include "random/idlers.h"
 #include "random/ticket_draws.h"
@@ -40,6 +41,38 @@ TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
   for (int seed = 1; seed <= 30; ++seed) {
     EXPECT_EQ(compare_pulled_steps(build_program(random_idlers(seed)), 5'000).disagreement, "") << seed;
   }
+}
+
+TEST(PulledRules, DueDeliveriesPutOffNoViolation) {
+  for (int seed = 1; seed <= 30; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_consumers(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+// The writes of `r` are accepted at once, and that of `q` can be lost.
+TEST(PulledRules, AStateWithADueDeliveryHasNoRests) {
+  const auto has_rests = [](const char* way) {
+    const std::string text = fmt::format(R"(
+        fabric {{ loss = 1; arrival = ordered; }}
+        host a {{ }} host b {{ mem sure: bool; mem unsure: bool; mem undone: bool; }}
+        qp q: a <-> b; qp r: a <-> b {{ path = 1; reliable = true; }} stream s: 1;
+        service writer on a {{
+          write(r, b.sure, true); write(r, b.undone, true); write(r, b.undone, false); write(q, b.unsure, true);
+        }}
+        process reader on b {{ {} deliver(s, 1 + unsure); }})",
+                                         way);
+    const compiler::NativeModel model(build_program({{{"a.ring", text}}, {}}), {}, {});
+    compiler::Stepper stepper(model.table, model.state_words(), model.program.points.count);
+    stepper.kernel = &model.kernel();
+    compiler::Puller puller(model.pulls, stepper, false);
+    puller.expand(model.initial_state().data());
+    return puller.rests().size() != 0;
+  };
+  EXPECT_FALSE(has_rests("for (i in 0..2) { assert(!unsure); }"));
+  EXPECT_FALSE(has_rests("await (sure);"));
+  EXPECT_TRUE(has_rests("await (unsure);"));
+  EXPECT_TRUE(has_rests("await (undone);"));
+  EXPECT_TRUE(has_rests("while (!unsure) { }"));
 }
 
 // A time-out can cut the writes in more than 36 ways.

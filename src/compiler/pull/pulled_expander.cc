@@ -79,8 +79,10 @@ class PulledExpander final : public SlicedExpander {
 
   bool judge_rests(const uint64_t* state) {
     const Runs& rests = puller_->rests();
-    const size_t count =
-        rests.size() + (keeps_least_depth_ && judge_.heeds_busy_states() && puller_->is_busy() ? 1 : 0);
+    const size_t count = rests.size() + (keeps_least_depth_ && judge_.heeds_busy_states() &&
+                                                 puller_->is_busy() && !puller_->is_delivery_due()
+                                             ? 1
+                                             : 0);
     for (; at_.rest < count; ++at_.rest) {
       if (!std::exchange(at_.judging, true)) {
         judge_.begin(*stepper_.kernel, at_.rest < rests.size() ? rests.state(at_.rest) : state,

@@ -31,6 +31,9 @@ Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths)
   if (table.plan.reductions.applies(Reduction::kSureSteps)) {
     headway_.emplace(table);
   }
+  if (table.plan.reductions.applies(Reduction::kDueDeliveries) && !table.program.streams.empty()) {
+    deliveries_.emplace(table);
+  }
 }
 
 // Beside an avoidable end a hang can have steps that leave it, so only a way out will do.
@@ -44,6 +47,9 @@ inline bool Puller::makes_headway(const Move& move, size_t step, const uint64_t*
 // After the pull for an action, which gave the steps from `first_step` on.
 inline void Puller::note_sureness(const Move& move, size_t first_step, const uint64_t* state) {
   const uint32_t flags = std::exchange(tape_.flags, tape_.flags & Tape::kNeverQuiet);
+  if (deliveries_ && !is_delivery_due_ && first_step != tape_.steps.size()) {
+    note_delivery(move, first_step, (flags & Tape::kSure) != 0, state);
+  }
   if (!headway_ || goes_on_ || first_step == tape_.steps.size()) {
     return;
   }
@@ -91,6 +97,8 @@ void Puller::take_visible_events() {
 
 inline void Puller::take_steps(const uint64_t* state) {
   plain_actions_.clear();
+  delivering_.clear();
+  is_delivery_due_ = deliveries_ && deliveries_->has_bound_thread(state);
   goes_on_ = false;
   heeded_ = 0;
   tape_.flags = backlog_.is_busy() ? Tape::kNeverQuiet : 0;
@@ -170,13 +178,15 @@ int64_t Puller::expand(const uint64_t* state) {
   is_busy_ = backlog_.is_busy() || !backlog_.visible().empty();
   take_steps(state);
   // Each rest is owed to a `final` and to a timer.
-  if (!headway_ || (flags & kDone) != 0 || tape_.has_timers()) {
+  const bool owes_rests = (flags & kDone) != 0 || tape_.has_timers();
+  if (!headway_ || owes_rests) {
     goes_on_ = false;
     heeded_ = 0;
   }
-  if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_) {
+  is_delivery_due_ = !owes_rests && !goes_on_ && (is_delivery_due_ || awaits_due_delivery());
+  if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_) {
     find_rests(budget);
-  } else if (backlog_.size() != 0 && !headway_) {
+  } else if (backlog_.size() != 0 && (is_delivery_due_ ? deliveries_->may_fail(backlog_) : !headway_)) {
     // It has no rests, but an event that fails must be met in the first state that has it.
     tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
     tape_.rests.truncate(0);
@@ -185,6 +195,7 @@ int64_t Puller::expand(const uint64_t* state) {
     tape_.begin();
     tape_.open(state, false);
     take_steps(state);
+    is_delivery_due_ = false;
     if ((flags & kMayBeQuiet) != 0) {
       tape_.rests.keep_path({}, {});
       tape_.rests.add(kTaken, state);

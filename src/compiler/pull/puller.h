@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "compiler/pull/deferred_polls.h"
+#include "compiler/pull/due_deliveries.h"
 #include "compiler/pull/headway.h"
 #include "compiler/pull/histories.h"
 
@@ -26,6 +27,8 @@ class Puller final : private Histories::Listener {
   // The states that events lead to, and of which `stuck` or `final` must be asked. A proof leaves out
   // those from which a thread is sure to make headway.
   const Runs& rests() const { return tape_.rests; }
+  // If so, it has no rests, and no hang is near.
+  bool is_delivery_due() const { return is_delivery_due_; }
   // Whether it may take further steps for the fabric to come to rest.
   bool is_busy() const { return is_busy_ || tape_.rests.size() == 0; }
 
@@ -103,6 +106,16 @@ class Puller final : private Histories::Listener {
   void list_mistakes();
   void list_commits(uint32_t thread);
 
+  // Due deliveries (due_deliveries.cc). The first two are no part of a pull.
+  void note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state);
+  bool awaits_due_delivery();
+  bool passes_at_rest(const Move& move, State state);
+  bool load_passes_at_rest(const Move& move, const Try& first, State state);
+  bool passes_after_writes(const Move& move, EventId id, EventId first_unsure, State state);
+  bool passes(const Move& move, State state);
+  bool holds_after(EventId id, State state, Callback<bool, State> holds);
+  bool is_inevitable(EventId id) const;
+
   // Rest (rest_states.cc).
   EventSpan plain_placings(EndId end);
   void branch_at_vanishing(EndId end, State state);
@@ -116,6 +129,10 @@ class Puller final : private Histories::Listener {
   Events events_;
   Histories histories_;
   DeferredPolls deferred_polls_;
+  std::optional<DueDeliveries> deliveries_;
+  std::vector<uint32_t>
+      delivering_;  // The state's actions of which each step delivers, or binds a thread to.
+  bool is_delivery_due_ = false;
   std::optional<Headway> headway_;  // If sure steps spare a state its rests.
   std::vector<uint32_t> polling_;   // The state's actions of polling arms.
   std::vector<uint32_t> stepping_;  // Its actions of threads that may give a step.

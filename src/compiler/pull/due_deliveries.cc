@@ -1,0 +1,139 @@
+#include "compiler/pull/due_deliveries.h"
+
+#include "compiler/pull/puller.h"
+#include "merge/bound_threads.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+bool narrows(const Program& program, const Post& post) {
+  if (post.local.array == kNone || post.remote.array == kNone) return false;
+  const Type& from = program.arrays[(is_write(post.verb) ? post.local : post.remote).array].type;
+  const Type& to = program.arrays[(is_write(post.verb) ? post.remote : post.local).array].type;
+  return !to.wraps && (from.low < to.low || from.high > to.high);
+}
+
+}  // namespace
+
+DueDeliveries::DueDeliveries(const PullTable& table) {
+  const Program& program = table.program;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    const std::vector<bool> is_bound = find_bound_places(program, program.threads[thread]);
+    Deliverer deliverer{table.layout.threads[thread].position.place(), {}};
+    for (const Pc pc : table.layout.threads[thread].rests) deliverer.is_bound.push_back(is_bound[pc] ? 1 : 0);
+    if (std::ranges::count(deliverer.is_bound, 1) != 0) deliverers_.push_back(std::move(deliverer));
+  }
+  for (const StreamLayout& stream : table.layout.streams) delivered_.add(stream.delivered.bit_field());
+  for (const EndId end : table.used_ends) {
+    const auto& posts = table.plan.usage.ends[end].posts;
+    const bool overflows = std::ranges::any_of(posts, [&](const Post* post) {
+      return is_atomic(post->verb) && !program.arrays[post->remote.array].type.wraps;
+    });
+    if (overflows) overflowing_ends_.push_back(end);
+    if (std::ranges::any_of(posts, [&](const Post* post) { return narrows(program, *post); }))
+      failing_parts_.push_back(end);
+  }
+  const auto is_receive = [&](uint32_t word) {
+    return word != kNone && program.arrays[table.array_of[word]].doorbell_of != kNone;
+  };
+  for (const uint32_t thread : table.storers) {
+    if (std::ranges::any_of(table.threads[thread].stored, is_receive))
+      failing_parts_.push_back(table.part_of_commits(thread));
+  }
+}
+
+bool DueDeliveries::may_fail(const Backlog& backlog) const {
+  return std::ranges::any_of(failing_parts_,
+                             [&](uint32_t part) { return !backlog.shape(part).uses.empty(); }) ||
+         std::ranges::any_of(overflowing_ends_,
+                             [&](EndId end) { return !backlog.shape(end).updates.empty(); });
+}
+
+// No error can cut these off, so they have happened in every rest.
+bool Puller::is_inevitable(EventId id) const {
+  const Event& event = events_[id];
+  if (event.kind == ActionKind::kRaise) {
+    const EventSpan placed = event.needs[1];
+    return placed.empty() || is_inevitable(placed.first);
+  }
+  return event.kind == ActionKind::kCommitStore ||
+         (event.kind == ActionKind::kPlace && !event.is_of_piece &&
+          events_.is_done(events_.lanes(event.actor).accept_of(id)));
+}
+
+// A guard that fails is a step too, if its load ends old values.
+bool Puller::passes(const Move& move, State state) {
+  const int64_t position = tape_.read(move.thread->position, state);
+  const Try tried = tape_.take(move.step, state);
+  return tried.status == kTaken && tape_.read(move.thread->position, tried.next) != position;
+}
+
+// Whether the event has a history, and `holds` after each.
+bool Puller::holds_after(EventId id, State state, Callback<bool, State> holds) {
+  if (!histories_.is_free(id)) return false;
+  const uint64_t endings = endings_;
+  std::optional<bool> held;
+  histories_.take(id, state, [&](State next) { held = held.value_or(true) && holds(next); });
+  return held.value_or(false) && endings_ == endings;
+}
+
+// A rest has had the writes of the word up to some point, and those before `first_unsure` in any case.
+bool Puller::passes_after_writes(const Move& move, EventId id, EventId first_unsure, State state) {
+  const bool may_stop = id == first_unsure;
+  if (may_stop && !passes(move, state)) return false;
+  if (id == kNone) return true;
+  const EventId next = events_.next_on_word(id);
+  return holds_after(id, state, [&](State written) {
+    return passes_after_writes(move, next, may_stop ? next : first_unsure, written);
+  });
+}
+
+bool Puller::load_passes_at_rest(const Move& move, const Try& first, State state) {
+  const EventId head = tape_.first_on_word(first.note);
+  if (head == kNone || events_.has(head, kUnordered) || events_.has(head, kOnDevice)) return false;
+  EventId first_unsure = head;
+  for (EventId id = head; id != kNone; id = events_.next_on_word(id)) {
+    const Event& event = events_[id];
+    if (event.kind != ActionKind::kCommitStore && (event.kind != ActionKind::kPlace || event.is_update))
+      return false;
+    if (id == first_unsure && is_inevitable(id)) first_unsure = events_.next_on_word(id);
+  }
+  return passes_after_writes(move, head, first_unsure, state);
+}
+
+// Whether the action has a step in every rest, though it may have to wait for a write or a notice first.
+bool Puller::passes_at_rest(const Move& move, State state) {
+  const Try first = tape_.take(move.step, state);
+  if (first.pc == kNone) return false;
+  const Instruction& at = *move.thread->steps[first.pc].at;
+  if (at.code == Code::kLoad) return move.step.choice < kPerAge && load_passes_at_rest(move, first, state);
+  if (at.code != Code::kHasNotice && at.code != Code::kRecv) return false;
+  const EventId notice = events_.lanes(peer_of(at.pick.ids[first.pick])).notice;
+  return notice != kNone && is_inevitable(notice) &&
+         holds_after(notice, state, [&](State raised) { return passes(move, raised); });
+}
+
+// After the pull for an action, which gave the steps from `first_step` on.
+void Puller::note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state) {
+  for (size_t step = first_step; step < tape_.steps.size(); ++step) {
+    if (tape_.steps.status(step) != kTaken || !deliveries_->delivers_or_binds(state, tape_.steps.state(step)))
+      return;
+  }
+  is_delivery_due_ = is_sure;
+  delivering_.push_back(move.step.action);
+}
+
+bool Puller::awaits_due_delivery() {
+  const size_t own_steps = tape_.steps.size();
+  const int64_t budget = tape_.budget;
+  return std::ranges::any_of(delivering_, [&](uint32_t action) {
+    tape_.pull(action, kNone, [&] {
+      if (passes_at_rest(table_.actions[action], State::kFirst)) tape_.raise(Tape::kSure);
+    });
+    tape_.steps.truncate(own_steps);
+    const uint32_t flags = std::exchange(tape_.flags, tape_.flags & Tape::kNeverQuiet);
+    return std::exchange(tape_.budget, budget) >= 0 && (flags & Tape::kSure) != 0;
+  });
+}
+
+}  // namespace ringcheck::compiler
