@@ -69,8 +69,9 @@ std::string idlers_sequel(Dice& dice) {
            "while (poll($1) != OK) { write($1, b.x, 1); } $2",
            "loop { await (has_completion($1)); if (poll($1) == OK) { break; } reset($1); send($1, 1); } $2",
            "loop { await (!failed($1) || x == 3); reset($1); send($1, 1); await (failed($1)); reset($1); }",
-           "await (failed($1)); loop { choose { when (k == 0) { k = 1; x = 1; } when (k == 0) { } when (k == "
-           "1) { abort; } } }"}),
+           ("await (failed($1)); loop { choose { when (k == 0) { k = 1; x = 1; } when (k == 0) { } when (k "
+            "== "
+            "1) { abort; } } }")}),
       {dice.one_of({"p", "p", "p", "q"}), dice.maybe(90, release)});
 }
 
