@@ -55,15 +55,22 @@ EventSpan Puller::plain_placings(EndId end) {
 void Puller::branch_at_vanishing(EndId end, State state) {
   const Lanes& lanes = events_.lanes(end);
   histories_.take_all(plain_placings(end), state, [&](State placed) {
-    const size_t first = histories_.list.size();
-    for (EventId id = lanes.accepts.first; id < lanes.accepts.end && histories_.list.size() == first; ++id) {
-      events_.list_pending({id, id + 1}, histories_.list);
+    const auto start = [&](State next) { tape_.add_start(next); };
+    EventId accept = lanes.accepts.first;
+    while (accept < lanes.accepts.end && (!events_.is_pending(accept) || events_[accept].automatic)) {
+      ++accept;
     }
-    histories_.list.push_back(lanes.vanish);
+    if (accept == lanes.accepts.end || !histories_.is_free(accept)) {
+      return histories_.take(lanes.vanish, placed, start);
+    }
+    // The choice keeps the accept from coming first. Shorter starts give shorter traces, so they lead.
+    const size_t first = histories_.list.size();
+    histories_.list.insert(histories_.list.end(), {accept, lanes.vanish});
     histories_.choose(first, placed, [&](State next, uint32_t) {
-      events_.is_done(lanes.vanish) ? tape_.add_start(next) : branch_at_vanishing(end, next);
+      events_.is_done(lanes.vanish) ? start(next) : void();
       return false;
     });
+    histories_.take(accept, placed, [&](State next) { branch_at_vanishing(end, next); });
   });
 }
 

@@ -48,6 +48,11 @@ class Speller {
     return count;
   }
 
+  std::vector<uint64_t> blanked(std::vector<uint64_t> state) {
+    stepper_.forget(state.data());
+    return state;
+  }
+
   // A pull names pieces and items in its own way. This takes the small step that ends as the pull's did, and
   // none if that changed only what is dead.
   void append_step_to(const Action& action, int64_t status, std::vector<uint64_t> target,
@@ -89,6 +94,9 @@ class Speller {
       if (action.kind == ActionKind::kCompleteInError &&
           std::exchange(choice, 0) > requests_in(from, action.actor)) {
         continue;
+      }
+      if (action.kind == ActionKind::kAccept && status == kTaken && blanked(pulled) == from) {
+        continue;  // Its packet was dead.
       }
       spelt_.push_back(step_id(action.kind, action.actor, choice));
       if (stepper_.take(index, choice, from.data(), to.data()) == kTaken) {
