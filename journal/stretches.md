@@ -52,7 +52,8 @@ On 256 members of unequal speed, with four values each, members were busy for 84
 ## What failed
 
 At first a member that ran out of memory with one value sent the job to levels. In `check` the threads share their memory, and levels hold some nine values at once.
-So `cursor-rewind` (16 slots, 64 messages) on three threads and 256 MiB went to disk, and had not ended after 200 s. Fewer threads now search instead.
+So `cursor-rewind` (16 slots, 64 messages) on three threads and 256 MiB went to disk, and slowed to 65,000 states a second. Fewer threads now search instead:
+there, one at about 450,000. Neither run had ended after 200 s; with ample memory the job takes 98 s.
 
 Groups were 30% busy for their first 0.7 s. I guessed that the first seeds were too few, since no size is known yet, and let idle members scout again
 in rounds of three times the size. It changed nothing. Nor did six times the seeds, or quicker batches. Seeds of 500 expansions already reach 56 to 90% of
