@@ -20,7 +20,7 @@ That costs time and never a verdict, and only a clock shows it.
 
 **Tests.** `Parts.ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath` was expected to fail before. `Parts.AnAbortThatCanBePutOffIsJudgedInTheWhole` needs the second search.
 
-**Also open.** Beside such an `abort` no poll is deferred and every thread may pause, since [either shortcut hid a hang](verdicts-new-hasty-search-misses-a-hang.md). That made one ring with failover seven times larger.
-Six threads that each write once, beside a watchdog, take 256 states, where 0.3.0 takes 3. A tester of the reductions (a model) saw a spinning watchdog under `any` grow from 590 forms to 1,549,373; that was not followed up.
+**Also open.** Once such an `abort` is some state's only way out, and unless [a proof shows that runs are finite](../judging-cheaply.md), no poll is deferred and every thread may pause, since [either shortcut hid a hang](verdicts-new-hasty-search-misses-a-hang.md). That made one ring with failover seven times larger.
+Six threads that each write once, beside a watchdog, took 256 states, where 0.3.0 takes 3. The hopeful search mends that. A tester of the reductions (a model) saw a spinning watchdog under `any` grow from 590 forms to 1,549,373; that was not followed up.
 
-**Expected to fail.** `test_a_services_abort_does_not_multiply_the_states_of_other_threads` in tests/known_issues.
+`test_a_services_abort_does_not_multiply_the_states_of_other_threads` in tests/cli/test_cheap_judging.py was expected to fail before.

@@ -76,7 +76,9 @@ bool LocalHunt::has_shown() const {
 
 JobVerdict LocalHunt::with_shown(JobVerdict verdict) const {
   const std::lock_guard lock(mutex_);
-  if (shown_ && (verdict.violations.empty() || verdict.violations[0].depth > shown_->violations.at(0).depth))
+  if (shown_ &&
+      (verdict.violations.empty() || (verdict.violations[0].doubt != Violated::kNoDoubt &&
+                                      verdict.violations[0].depth > shown_->violations.at(0).depth)))
     verdict.fall_back_on(*shown_);
   return verdict;
 }

@@ -8,11 +8,13 @@
 
 #include "base/build_id.h"
 #include "base/wire.h"
+#include "compiler/expander/late_hangs.h"
 #include "job/larger_bounds.h"
 #include "job/length/length_round.h"
 #include "job/second_search.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
+#include "merge/plan.h"
 #include "reference/checker/checker.h"
 #include "reference/trace/numbering.h"
 #include "report/result.h"
@@ -26,15 +28,15 @@ constexpr uint64_t kStatesForHangs = 1'000'000;
 constexpr uint64_t kStatesOfACompile = 4'000;
 constexpr uint64_t kStatesBeforePilot = 10'000;
 
-// Whether a search with every step could meet a hang before that depth, though this one did not.
+// Whether a search with every step could meet a hang before that depth, though this one did not. Random
+// runs may have met one that this search met only later.
 bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, uint32_t depth) {
   const Program& program = *search.program;
   const Reductions reductions = search.compile.reductions;
   return !reductions.is_off(Reduction::kEagerSteps) &&
          (needs_of(program, reductions) & Preserved::kFairRuns) == 0 &&
          ((has_avoidable_end(program) && outcome.undecided_depth.value_or(depth) < depth) ||
-          (Points::kHangMayShowLate < outcome.coverage.size() &&
-           outcome.coverage[Points::kHangMayShowLate] != 0));
+          least_depth_of_late_hang(outcome.coverage, outcome.first_levels) < std::max(depth, outcome.depth));
 }
 
 PlanNote note_of(const auto& progress) {
@@ -102,6 +104,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   SearchLimits& limits = due_.limits;
   due_.name = with_values_of(due_.name, progress_.room.raised);
   if (may_prove()) progress_.proofs.shape(due_, options_.proofs);
+  limits.stops_at_doubt = is_hopeful();
   limits.traces = due_.aim != Search::Aim::kProve;
   if (phase == Phase::kUsual || phase == Phase::kShorten)
     limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
@@ -146,6 +149,8 @@ std::shared_ptr<const Round> JobPlan::make_round() const {
   if (progress_.states_for_hangs != 0) reductions = reductions.without(Reduction::kEagerSteps);
   if (!progress_.every_step && !reductions.is_off(Reduction::kEagerSteps))
     reductions.waived |= Preserved::kFairRuns;
+  if (!progress_.pauses && progress_.phase != Phase::kChosen && may_hide_hangs(*job_, reductions))
+    reductions.waived |= Preserved::kCutRuns;
   const bool has_parts = !options_.exhaustive && progress_.phase != Phase::kChosen;
   if (has_any_length(*job_) && steps.engine == Engine::kFast)
     return length_round(std::move(whole), progress_.round, has_parts);
@@ -159,6 +164,10 @@ std::shared_ptr<const Round> JobPlan::make_round() const {
 bool JobPlan::may_prove() const {
   return !options_.exhaustive && options_.limits.max_depth == SearchLimits().max_depth &&
          progress_.phase == Phase::kUsual && !progress_.kept && progress_.room.may_suffice(due_);
+}
+
+bool JobPlan::is_hopeful() const {
+  return (due_.compile.reductions.waived & Preserved::kCutRuns) != 0 && !has_any_length(*due_.program);
 }
 
 JobPlan JobPlan::after(const NextSearch& next) const {
@@ -185,7 +194,8 @@ std::string JobPlan::purpose() const {
     if (whys.empty() && due_.is_proof()) whys.emplace_back("to try a proof");
     if (progress_.proofs.due != Proofs::kBold) whys.emplace_back("since a quicker search gave no proof");
     if (!due_.raised.empty()) whys.emplace_back("since the defaults left out some runs");
-    if (progress_.every_step) whys.emplace_back("since a quicker search could not rule out a hang");
+    if (progress_.every_step || progress_.pauses)
+      whys.emplace_back("since a quicker search could not rule out a hang");
     if (whys.empty() && !progress_.round.empty()) whys.emplace_back("since its parts gave no proof");
   }
   std::string text = due_.name.empty() ? "the whole variant" : due_.name;
@@ -230,6 +240,8 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
   next.proofs.take(due_, outcome, options_.proofs);
   if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
+  if (is_hopeful() && (outcome.undecided_depth || outcome.cause == Cause::kMaybeStuck))
+    return after_lost_hope(std::move(next));
   if (next.room.endless_raises == 0)
     next.room.first_states = std::max(next.room.first_states, outcome.states);
   if (outcome.violation && due_.aim != Search::Aim::kProve)
@@ -289,6 +301,7 @@ std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
   last.build = now.build;
   last.phase = Phase::kLastResort;
   last.every_step = now.every_step;
+  last.pauses = now.pauses;
   last.too_large = {
       .cause = too_large.cause,
       .reason = fmt::format("{} with {}", too_large.reason, with_values_of("", now.room.raised)),
@@ -310,14 +323,28 @@ void JobPlan::heed_pilot(Progress& next, const SearchOutcome& given_up, const Er
   if (piloted.met_violation) next.proofs.due = Proofs::kLevels;
 }
 
+NextSearch JobPlan::after_lost_hope(Progress next) const {
+  next.pauses = true;
+  if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
+  if (next.kept) next.kept->outcome.violation.value().minimal = false;
+  // A proof by finite runs would raise the same alarm again.
+  if (!due_.is_proof() && progress_.proofs.due == Proofs::kLevels &&
+      Plan(*due_.program, for_proof(due_.compile.reductions)).cuts == Cuts::kWaysOut)
+    next.proofs.due = Proofs::kLevels;
+  return go_on(next);
+}
+
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
                                        const Errands& errands) const {
   const FoundViolation& found = outcome.violation.value();
-  if (next.kept && !is_shorter(found, next.kept->outcome.violation.value()))
+  // Pauses make more steps of the same run.
+  if (next.kept && next.kept->pauses == next.pauses &&
+      !is_shorter(found, next.kept->outcome.violation.value()))
     return with_kept(outcome, std::move(next), {}, errands);
   Replayed replayed = errands.replay(due_, found);
   if (replayed.violation) {
-    next.kept = {outcome, next.room.raised, next.every_step, next.states_for_hangs};
+    next.kept = {outcome, next.room.raised, next.every_step, next.pauses, next.states_for_hangs};
+    next.kept->outcome.first_levels.clear();
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
   if (replayed.cause == Cause::kLeftOutRuns)
@@ -555,6 +582,7 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
   Progress then = progress_;
   then.room.raised = kept.raised;
   then.every_step = kept.every_step;
+  then.pauses = kept.pauses;
   then.states_for_hangs = kept.states_for_hangs;
   then.kept = kept;
   const JobPlan plan(job_, options_, std::move(then));

@@ -89,6 +89,7 @@ class JobPlan {
     SearchOutcome outcome;
     Bounds raised;
     bool every_step = false;
+    bool pauses = false;
     uint64_t states_for_hangs = 0;
   };
 
@@ -98,6 +99,7 @@ class JobPlan {
     Room room;
     Proofs proofs;
     uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot.
+    bool pauses = false;       // A hopeful search has been undecided.
     bool every_step = false;   // A hasty search has been undecided.
     std::string round;         // The round's note.
     Needs open;                // What the round's safe searches have left open.
@@ -115,6 +117,7 @@ class JobPlan {
   static Progress progress_in(const PlanNote& note, const PlanOptions& options);
   std::shared_ptr<const Round> make_round() const;
   bool may_prove() const;
+  bool is_hopeful() const;
 
   // The one way out of the plan for a `safe`, by whatever method it was proved. All that next() gives has
   // passed here.
@@ -125,6 +128,7 @@ class JobPlan {
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
   void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;
+  NextSearch after_lost_hope(Progress next) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   Step after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle, Progress next,
                          const Errands& errands) const;

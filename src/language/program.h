@@ -393,7 +393,9 @@ struct Points {
     kProgress,
     kCountRaised,      // In the search for a way from a form, a count was raised for good.
     kHangMayShowLate,  // A state may have no way out, but is not quiet, or can load an old value.
-    kAborted,
+    // This and the next four: that state has had fewer than 1, 2, 4, 8 or 16 deliveries in eager steps.
+    kHangMayShowMuchLater,
+    kAborted = kHangMayShowMuchLater + 5,
     kCloseErred,  // A `close`, or a post behind one, was a mistake that can take an excuse away.
     kLoss,
     kLinkFailure,

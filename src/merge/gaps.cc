@@ -56,7 +56,7 @@ bool has_polling_arm(const Thread& thread) {
 }  // namespace
 
 Gaps of_pauses(const Plan& plan) {
-  const char* why = has_avoidable_end(plan.program)
+  const char* why = plan.cuts == Cuts::kJudged
                         ? kAvoidableEnd
                         : "a `quiet()` or a `final` can tell when it sets the fabric going";
   return among(plan.program.threads,
@@ -112,9 +112,13 @@ Gaps of_deferred_polls(const Plan& plan) {
     return !has_polling_arm(program.threads[thread]) ? nullptr
            : !plan.stale.of(thread).empty()          ? "it can load old values"
            : !program.sequences.empty()              ? kAnyLength
-           : has_avoidable_end(program)              ? kAvoidableEnd
+           : plan.cuts == Cuts::kJudged              ? kAvoidableEnd
                                                      : nullptr;
   });
+}
+
+Gaps of_finite_runs(const Plan& plan) {
+  return plan.cuts != Cuts::kJudged ? Gaps() : Gaps{{"a thread might put off an `abort` for ever"}};
 }
 
 Gaps of_outrun_values(const Plan& plan) {

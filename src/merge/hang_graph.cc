@@ -79,6 +79,23 @@ std::vector<bool> HangGraph::can_move(uint32_t thread, uint32_t states) const {
   return reached_from(std::move(work), tries, states);
 }
 
+std::vector<uint16_t> HangGraph::movers(uint32_t states) const {
+  HangGraph fair;
+  fair.cuts_ = cuts_;
+  uint32_t threads = 0;
+  for (const Arc& step : steps_) {
+    if (step.deed.thread == kNone || step.deed.lingers || step.deed.loads_old) continue;
+    fair.steps_.push_back(step);
+    threads = std::max(threads, step.deed.thread + 1);
+  }
+  std::vector<uint16_t> movers(states);
+  for (uint32_t thread = 0; thread < std::min(threads, kMostMovers); ++thread) {
+    const std::vector<bool> able = fair.can_move(thread, states);
+    for (uint32_t state = 0; state < states; ++state) movers[state] |= able[state] ? 1U << thread : 0;
+  }
+  return movers;
+}
+
 void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of,
                               const std::vector<bool>& counts, std::vector<bool>& sets) const {
   const std::vector<bool> able = can_move(thread, set_of.size());

@@ -56,6 +56,9 @@ class HangGraph {
   std::vector<bool> find_hang(const Program& program, uint32_t goal, uint32_t states) const;
   // Whether some thread can move for ever in a run that eager steps may have made look unfair.
   bool may_hide_fair_run(const Program& program, uint32_t goal, uint32_t states) const;
+  // By state, a bit for each of the first threads that can move there in a fair run.
+  static constexpr uint32_t kMostMovers = 16;
+  std::vector<uint16_t> movers(uint32_t states) const;
 
  private:
   static constexpr size_t kBytesPerStep = 64;  // With what find_hang() takes.

@@ -7,6 +7,7 @@
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
 #include "merge/failing_ends.h"
+#include "merge/finite_runs.h"
 #include "merge/phases.h"
 
 namespace ringcheck {
@@ -132,15 +133,30 @@ Direction plan_direction(const Plan& plan, EndId end) {
   return direction;
 }
 
+Cuts choose_cuts(const Plan& plan, Reductions asked) {
+  const Program& program = plan.program;
+  if (!has_avoidable_end(program)) return Cuts::kWaysOut;
+  // In a form, a step that raises a count is a cut too, and may be taken for ever.
+  if (!may_hide_hangs(program, asked) || !program.sequences.empty()) return Cuts::kJudged;
+  // A run may shun an `abort` that only an old value leads to. And a thread's flow has no crashes.
+  const bool may_be_finite = (asked.waived & Preserved::kLeastDepth) != 0 &&
+                             !asked.is_off(Reduction::kFiniteRuns) && program.cpu != Cpu::kArm &&
+                             program.crashes == 0;
+  if (may_be_finite && runs_are_finite(plan)) return Cuts::kWaysOut;
+  return (asked.waived & Preserved::kCutRuns) != 0 ? Cuts::kDoubted : Cuts::kJudged;
+}
+
 }  // namespace
 
 Plan::Plan(const Program& checked, Reductions asked)
     : program(checked),
-      may_hide_hangs(ringcheck::may_hide_hangs(checked, asked)),
       liveness(checked),
       stale(checked),
       usage(find_usage(checked)),
-      can_fail(find_failing_ends(checked, usage)) {
+      can_fail(find_failing_ends(checked, usage)),
+      cuts(choose_cuts(*this, asked)),
+      may_hide_hangs(cuts == Cuts::kJudged && ringcheck::may_hide_hangs(checked, asked)) {
+  if (cuts == Cuts::kJudged) usage.may_pause.assign(program.threads.size(), true);
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));
   }

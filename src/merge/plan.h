@@ -41,6 +41,13 @@ struct Direction {
   bool shows_time_outs = false;  // Under `srd`, a test or an `abort` can tell that a request has timed out.
 };
 
+// What the search for `stuck` makes of an avoidable end. See docs/design/stuck.md.
+enum class Cuts : uint8_t {
+  kWaysOut,  // There is none, or no run can put one off.
+  kDoubted,  // It leaves the state undecided.
+  kJudged,   // By a HangGraph.
+};
+
 struct Plan {
   Plan(const Program& checked, Reductions asked);
 
@@ -59,12 +66,13 @@ struct Plan {
   const DeadValues& dead() const;
 
   const Program& program;
-  bool may_hide_hangs;  // As the function of that name.
   Liveness liveness;
   StaleWords stale;
   Usage usage;
   std::vector<bool> can_fail;         // For each end: it can go into error.
   std::vector<Direction> directions;  // For each end, as the requester.
+  Cuts cuts;
+  bool may_hide_hangs;  // Cuts are judged, though some fair runs are left out.
   ChosenReductions reductions;
   std::vector<std::vector<bool>> eager;      // By thread and pc.
   std::vector<std::set<Pc>> buffered_posts;  // By thread. Its other posts wait for the store buffer to empty.

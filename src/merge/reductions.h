@@ -22,6 +22,8 @@ enum class Reduction : uint8_t {
   kDeferredPolls,
   kOutrunValues,
   kDueDeliveries,
+  kUnreadRaces,
+  kFiniteRuns,
   kSureSteps,
 };
 
@@ -37,6 +39,9 @@ struct Preserved {
     // level that has one gives a shortest trace. A search that can only prove `safe` does without.
     kLeastDepth = 8,
     kFairCycles = 16,  // If a fair run starves a goal, one that is kept does too.
+    // It can judge a state that may come to an avoidable `abort` before any progress. A hasty search that
+    // does without is *hopeful*: no thread pauses for such an `abort`, and such a state is undecided.
+    kCutRuns = 32,
   };
 };
 
@@ -53,6 +58,7 @@ struct Reductions {
 };
 
 inline constexpr Reductions kHasty = {.waived = Preserved::kFairRuns};
+inline constexpr Reductions kHopeful = {.waived = Preserved::kFairRuns | Preserved::kCutRuns};
 inline constexpr Reductions kSmallSteps = {.switched_off = bit_of(Reduction::kPulledSteps)};
 
 // Of Preserved.
@@ -91,6 +97,7 @@ Gaps of_strays_and_restarts(const Plan& plan);
 Gaps of_dead_values(const Plan& plan);
 Gaps of_pulled_steps(const Plan& plan);    // By queue pair.
 Gaps of_deferred_polls(const Plan& plan);  // By thread.
+Gaps of_finite_runs(const Plan& plan);
 Gaps of_outrun_values(const Plan& plan);
 Gaps of_due_deliveries(const Plan& plan);
 Gaps of_sure_steps(const Plan& plan);
@@ -110,6 +117,8 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
     case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
     case kDueDeliveries: return {"due-deliveries", kVerdicts, bit_of(kPulledSteps), gaps::of_due_deliveries};
+    case kUnreadRaces: return {"unread-races", kVerdicts, bit_of(kPulledSteps)};
+    case kFiniteRuns: return {"finite-runs", Preserved::kSafety | Preserved::kHangs, bit_of(kEagerSteps), gaps::of_finite_runs};
     case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
   }
   return {};

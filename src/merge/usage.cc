@@ -68,9 +68,8 @@ void find_pauses(const Program& program, Usage& usage) {
       }
     }
   }
-  const bool hangs_can_be_left = has_avoidable_end(program);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    usage.may_pause.push_back(has_other(timed, thread) || hangs_can_be_left ||
+    usage.may_pause.push_back(has_other(timed, thread) ||
                               (program.threads[thread].is_service && !program.finals.empty()));
   }
 }

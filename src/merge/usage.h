@@ -61,7 +61,8 @@ struct Usage {
   // By thread and pc: a test that is the first step of its guard, and makes the guard fail if it is false.
   // Such a test only waits, so it can tell that something has happened but never that it has not.
   std::vector<std::vector<bool>> waits;
-  // By thread: it matters that the fabric can be quiet just before the thread sets it going.
+  // By thread: it matters that the fabric can be quiet just before the thread sets it going. The plan adds
+  // those that pause for an avoidable end.
   std::vector<bool> may_pause;
 
   bool resets_either_end(EndId end) const { return ends[end].resets() || ends[peer_of(end)].resets(); }

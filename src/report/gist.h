@@ -11,10 +11,12 @@ struct Gist {
   Verdict verdict = Verdict::kIncomplete;
   uint64_t states = 0;
   uint64_t violation_depth = 0;
+  bool is_minimal = false;
 
-  // Whether it has no violation, or a deeper one than was shown while its search went on.
+  // Whether it has no violation, or a deeper one than was shown while its search went on. A minimal one
+  // is deeper only if it counts smaller steps.
   bool is_behind(uint64_t early_depth) const {
-    return verdict != Verdict::kViolation || violation_depth > early_depth;
+    return verdict != Verdict::kViolation || (!is_minimal && violation_depth > early_depth);
   }
 };
 

@@ -245,8 +245,11 @@ const char* verdict_name(Verdict verdict) { return kVerdictNames.at(static_cast<
 Result result_of(JobVerdict verdict, double seconds) {
   std::string line = json_line(result_json(verdict, seconds));
   const uint64_t depth = verdict.violations.empty() ? 0 : verdict.violations.front().depth;
-  return {
-      std::move(line), std::move(verdict.trace), {verdict.outcome.verdict, verdict.outcome.states, depth}};
+  const bool is_minimal =
+      !verdict.violations.empty() && verdict.violations.front().doubt == Violated::kNoDoubt;
+  return {std::move(line),
+          std::move(verdict.trace),
+          {verdict.outcome.verdict, verdict.outcome.states, depth, is_minimal}};
 }
 
 Result make_result(const Program& program, const Trace& trace) {

@@ -52,6 +52,8 @@ struct SearchOutcome {
 
   uint64_t transitions = 0;       // A batch that was refused memory counts twice.
   std::vector<uint8_t> coverage;  // As Expander::coverage(), of the levels that were expanded.
+  // Only after a violation or at `max_depth`: for each point of that, the first level that reached it.
+  std::vector<uint32_t> first_levels;
 
   // Only a proof can be. It did not go by levels to its end, so it has no depth or widths. Unless it is safe,
   // all else here can depend on timing.

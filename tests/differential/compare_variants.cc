@@ -14,6 +14,8 @@
 // --dates, for dependent loads and locks under `arm`;
 // --failures, for the completions and the words of failed requests;
 // --consumers, for deliveries that only seem due;
+// --quitters, for loops beside an `abort`;
+// --last-writes, for ways out that depend on a race;
 // --idlers, for hangs in which threads go on moving;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
@@ -46,6 +48,7 @@
 #include "random/small_programs.h"
 #include "random/strays.h"
 #include "random/ticket_draws.h"
+#include "random/ways_out.h"
 #include "support/expectations.h"
 
 namespace ringcheck {
@@ -164,6 +167,8 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--failures"    ? ringcheck::random_failure
                           : arguments.back() == "--consumers"   ? ringcheck::random_consumers
                           : arguments.back() == "--idlers"      ? ringcheck::random_idlers
+                          : arguments.back() == "--quitters"    ? ringcheck::random_quitters
+                          : arguments.back() == "--last-writes" ? ringcheck::random_last_writes
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

@@ -10,6 +10,7 @@
 #include <stdexcept>
 
 #include "compiler/compile.h"
+#include "compiler/expander/late_hangs.h"
 #include "compiler/native_model.h"
 #include "compiler/pull/spell_out.h"
 #include "differential/pulled.h"
@@ -85,14 +86,18 @@ class NativeSearch {
     Words frontier(model.initial_state().begin(), model.initial_state().end());
     parents_[frontier] = {};
     levels.push_back(kind ? 0 : 1);
+    first_levels.resize(coverage().size());
     while (!kind && !frontier.empty()) {
       frontier = expand(frontier);
+      for (size_t point = 0; point < first_levels.size(); ++point)
+        first_levels[point] += 1 - coverage()[point];
     }
   }
 
   std::span<const uint8_t> coverage() const { return expander_->coverage(); }
 
   std::vector<uint64_t> levels;
+  std::vector<uint32_t> first_levels;
   std::optional<ViolationKind> kind;
   std::vector<StepId> path;
   bool is_undecided = false;
@@ -212,7 +217,8 @@ void compare_native(const Program& program, const Semantics& semantics, const Re
 std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, const Semantics& semantics,
                                                      const Model& model, bool has_violation,
                                                      size_t small_depth, const std::vector<bool>& coverage) {
-  const NativeSearch pulled(model, model.expander(), native(model).plan.may_hide_hangs);
+  const NativeSearch pulled(model, model.expander(),
+                            may_hide_hangs(program, native(model).options.reductions));
   if (pulled.is_undecided) return std::nullopt;
   expect(pulled.kind.has_value() == has_violation, "pulled steps give another verdict");
   if (pulled.kind) {
@@ -222,6 +228,13 @@ std::optional<std::vector<uint8_t>> compare_verdicts(const Program& program, con
     expect(may_be_deeper || pulled.path.size() <= small_depth,
            "pulled steps meet a violation at depth {}, and small ones at {}", pulled.path.size(),
            small_depth);
+    if (const size_t least = least_depth_of_late_hang(pulled.coverage(), pulled.first_levels);
+        may_be_deeper && pulled.coverage()[Points::kHangMayShowMuchLater] == 0) {
+      const ReferenceResult every_step = check_reference(
+          *merged_semantics(program, Reductions().without(Reduction::kEagerSteps)), {.max_states = 20'000});
+      expect(every_step.traces.empty() || every_step.traces[0].depth() >= std::min(least, pulled.path.size()),
+             "a hang shows later than its deliveries allow");
+    }
     TraceMaker maker(semantics);
     spell_out(model, pulled.path, *pulled.kind, std::ref(maker));
     maker.finish(*pulled.kind);
@@ -265,12 +278,20 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
   const bool is_decided = reached && !small.is_undecided && futures != Compared::kUndecided;
   comparison.haste = is_decided ? Haste::kDecided : Haste::kUndecided;
   comparison.reached = pulled_rules_reached(*model);
+  compare_verdicts(program, *merged_semantics(program, kHopeful), *compile(program, {kHopeful}),
+                   !merged.traces.empty(), merged.traces.empty() ? 0 : merged.traces[0].depth(),
+                   merged.coverage);
+  const std::shared_ptr<const Model> proving = compile(program, {careful(for_proof(kHopeful))});
+  const NativeSearch proof(*proving, proving->expander(), true);
+  expect(proof.is_undecided || proof.kind.has_value() == !merged.traces.empty(),
+         "a hopeful proof gives another verdict");
 }
 
 // Sure steps leave out only rests, so a bound that held up the way to one is all that they may fail to name.
 void expect_all_points(const Program& program, std::span<const uint8_t> levels,
                        std::span<const uint8_t> proof) {
-  std::set<uint32_t> spared = {Points::kHangMayShowLate};
+  std::set<uint32_t> spared = {Points::kStoresFull};
+  for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) spared.insert(point);
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     spared.insert(program.points.full(pair, Points::kPlacementQueue));
   }
@@ -291,6 +312,7 @@ void compare_proof(const Program& program, Reductions reductions, uint64_t max_s
     own_rows |= (kReductions[reduction].preserves & Preserved::kLeastDepth) == 0 ? bit_of(reduction) : 0;
     if (kReductions[reduction].over_approximates) careful = careful.without(reduction);
   }
+  if (!has_avoidable_end(program)) own_rows &= ~bit_of(Reduction::kFiniteRuns);
   if (own_rows == 0) return;
   if (careful != reductions) compare_proof(program, careful, max_states);
   const std::shared_ptr<const Model> usual = compile(program, {reductions});

@@ -12,6 +12,7 @@
 #include "random/event_loops.h"
 #include "random/idlers.h"
 #include "random/ticket_draws.h"
+#include "random/ways_out.h"
 
 namespace ringcheck {
 namespace {
@@ -73,6 +74,18 @@ TEST(PulledRules, AStateWithADueDeliveryHasNoRests) {
   EXPECT_TRUE(has_rests("await (unsure);"));
   EXPECT_TRUE(has_rests("await (undone);"));
   EXPECT_TRUE(has_rests("while (!unsure) { }"));
+}
+
+TEST(PulledRules, LoopsBesideAnAbortGetTheVerdictOfTheReference) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(compare_engines(build_program(random_quitters(seed)), 5'000, false).disagreement, "") << seed;
+  }
+}
+
+TEST(PulledRules, UnreadRacesHideNoHang) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_last_writes(seed)), 5'000).disagreement, "") << seed;
+  }
 }
 
 // A time-out can cut the writes in more than 36 ways.

@@ -21,17 +21,6 @@ def test_a_long_thread_within_the_limits_of_the_language_is_not_refused(tmp_path
     expect((done.returncode, "too long to compile" in done.stderr), right=(3, False), known=(2, True))
 
 
-@known_bug("verdicts-new-aborts-of-services-are-slow")
-def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path):
-    text = """fabric { link_failures = 1; } host tx { } host rx { mem word[6]: bool; }
-        qp lane[6]: tx <-> rx { reliable = true; } qp probe: tx <-> rx { path = 1; }
-        process writer[i in 6] on tx { write(lane[i], rx.word[i], true); poll(lane[i]); }
-        service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }"""
-    returns, aborts = (check(tmp_path, text % end) for end in ("return", "abort"))
-    assert returns["verdict"] == aborts["verdict"] == "safe"
-    expect(aborts["states"] > 10 * returns["states"], right=False, known=True)
-
-
 @known_bug("verdicts-new-late-loads-compile-slowly")
 def test_a_short_loop_that_loads_and_stores_needs_no_fence_to_compile_quickly_on_arm(tmp_path):
     """It compares processor time, which other programs do not use up. The ratio is about 70."""

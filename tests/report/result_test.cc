@@ -129,6 +129,7 @@ TEST(Caveats, AVariantWithoutAFabricEarnsNone) {
 TEST(Result, IsBehindAShorterEarlyTrace) {
   EXPECT_FALSE((Gist{Verdict::kViolation, 9, 4}.is_behind(4)));
   EXPECT_TRUE((Gist{Verdict::kViolation, 9, 5}.is_behind(4)));
+  EXPECT_FALSE((Gist{Verdict::kViolation, 9, 5, true}.is_behind(4)));
   EXPECT_TRUE((Gist{Verdict::kSafe, 9}.is_behind(4)));
 }
 

@@ -268,7 +268,7 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
 void ThreadWriter::write_abort(const Instruction& at) const {
   const Value excused = is_excused(at);
   code_.reach_if(excused, Points::kAborted);
-  Value is_cut = at.is_avoidable ? 1 : 0;
+  Value is_cut = at.is_avoidable && codegen_.plan.cuts != Cuts::kWaysOut ? 1 : 0;
   for (const uint32_t stream : at.own_streams) {
     is_cut = is_cut && is_delivered(codegen_, stream);
   }

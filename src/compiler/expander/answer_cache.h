@@ -40,6 +40,8 @@ class AnswerCache {
     std::ranges::copy(question.state, entry + 1);
   }
 
+  void clear() { words_.clear(); }
+
  private:
   // Never 0, which marks an empty place.
   static uint64_t head_of(const Question& question) { return (question.detail + uint64_t{1}) << 16U; }

@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "compiler/expander/late_hangs.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -21,6 +23,16 @@ constexpr size_t kWaymarkBytes = 2 << 20;
 constexpr uint64_t kShortSearchStates = 128;
 constexpr uint64_t kLuckyStates = 16;
 
+bool is_delivered_eagerly(const Plan& plan, uint32_t stream) {
+  for (const uint32_t thread : plan.usage.deliverers[stream]) {
+    const std::vector<Instruction>& code = plan.program.threads[thread].code;
+    for (Pc pc = 0; pc < code.size(); ++pc) {
+      if (code[pc].code == Code::kDeliver && !plan.eager[thread][pc]) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
@@ -29,7 +41,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       stepper_(table, layout.words, plan.program.points.count),
       actions_(table.actions),
       chain_(stepper_, actions_, plan),
-      has_cuts_(has_avoidable_end(plan.program)),
+      has_cuts_(plan.cuts == Cuts::kJudged),
       heeds_old_values_(!has_cuts_ && std::ranges::any_of(table.actions,
                                                           [&](const Action& action) {
                                                             return loads_old(plan.program, action);
@@ -53,7 +65,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       continue;
     }
     Tier tier = kFabric;
-    if (action.kind == ActionKind::kThread &&
+    if (action.kind == ActionKind::kThread && plan.cuts != Cuts::kWaysOut &&
         plan.program.threads[action.actor].code[action.pc].is_avoidable) {
       tier = kCuts;
     } else if (action.kind == ActionKind::kThread) {
@@ -74,6 +86,9 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
   }
   for (auto& [thread, deliverer] : deliverers) {
     deliverers_.push_back(std::move(deliverer));
+  }
+  for (uint32_t stream = 0; plan.program.sequences.empty() && stream < layout.streams.size(); ++stream) {
+    if (is_delivered_eagerly(plan, stream)) eager_deliveries_.push_back(layout.streams[stream].delivered);
   }
 }
 
@@ -125,7 +140,7 @@ int64_t RestJudge::take_walking_step() {
   const auto a_thread_moves = [&](uint32_t first, uint32_t end) {
     return any_candidate(kProcesses, kServices, [&](uint32_t action) {
       const uint32_t thread = actions_[action].actor;
-      if (thread < first || thread >= end || !moves(action)) {
+      if (thread < first || thread >= end || !moves_on(action)) {
         return false;
       }
       next_thread_ = thread + 1;
@@ -148,7 +163,7 @@ uint32_t RestJudge::for_goal(uint32_t thread_or_team) const {
 
 // From `here_`, if that is known. Most walks are too short to be worth a look.
 std::optional<int> RestJudge::steps_to_progress() {
-  if (steps_walked_ < kShortWalkSteps) {
+  if (steps_walked_ < kShortWalkSteps || named_words_ != nullptr) {
     return std::nullopt;
   }
   const uint32_t turn = for_goal(next_thread_);
@@ -193,7 +208,9 @@ Way RestJudge::walk(uint64_t stop_work) {
     if (const std::optional<int> left = steps_to_progress()) {
       return remember_walk(steps_walked_ + *left);
     }
+    uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
     const int64_t status = take_walking_step();
+    if (named_words_ != nullptr && word != kNone) named_words_->push_back(word);
     if (!is_enabled(status)) {
       return remember_walk(steps_walked_ + kNever);
     }
@@ -251,6 +268,14 @@ Way RestJudge::search_teams(uint64_t stop_work) {
   }
 }
 
+uint64_t RestJudge::eager_deliveries() const {
+  uint64_t deliveries = 0;
+  for (const Column& delivered : eager_deliveries_) deliveries += delivered.read(state_.data());
+  return deliveries;
+}
+
+void RestJudge::cast_doubt() { late_from_ = std::min(late_from_, std::bit_floor(eager_deliveries())); }
+
 // A way out that is only long is no sign of a hang. A state casts doubt only if both the long walk and the
 // chain fail, so their order changes no answer. The one that last found a way goes first.
 void RestJudge::go_on_with_busy_state(Phase failed) {
@@ -264,8 +289,7 @@ void RestJudge::go_on_with_busy_state(Phase failed) {
   } else if (std::exchange(has_second_try_, false)) {
     prefers_chain_ = !prefers_chain_;
   } else {
-    may_show_late_ = true;
-    return;
+    return cast_doubt();
   }
   prefers_chain_ ? begin_search(Phase::kBusyChain) : begin_walk(goal_, Phase::kLongWalk);
 }
@@ -280,7 +304,8 @@ bool RestJudge::take_phase(uint64_t stop_work) {
   const Phase ended = std::exchange(phase_, Phase::kJudged);
   if (ended == Phase::kWalk && way != Way::kProgress) {
     is_quiet_ = is_quiet();
-    if (is_quiet_ ? must_be_cut() : !heeds_busy_states()) return true;
+    if (is_quiet_ ? has_cuts_ && must_be_cut() : !heeds_busy_states() || eager_deliveries() >= late_from_)
+      return true;
   }
   if (!is_quiet_) {
     if (ended == Phase::kWithoutOldValues) short_search_.release();
@@ -289,7 +314,7 @@ bool RestJudge::take_phase(uint64_t stop_work) {
     heeds_old_values_ ? begin_search(Phase::kWithoutOldValues) : begin_decisive_search();
   } else if (ended == Phase::kWithoutOldValues) {
     short_search_.release();
-    may_show_late_ |= way == Way::kUndecided;
+    if (way == Way::kUndecided) cast_doubt();
     if (way != Way::kProgress) begin_decisive_search();
   } else if (ended == Phase::kChain && way != Way::kProgress) {
     Suspect found{StateHash(stored_).rank, {stored_.begin(), stored_.end()}, way == Way::kNone};
@@ -326,6 +351,7 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
   state_ = {state, stepper_.words};
   phase_ = Phase::kJudged;
   violation_.reset();
+  named_words_ = nullptr;
   if (done) {
     if (const int64_t finals = stepper_.run(kernel.check_finals, state); finals != kTaken && is_quiet()) {
       violation_ = violation_of(finals);
@@ -350,13 +376,24 @@ void RestJudge::begin_walk(uint32_t goal, Phase phase) {
   phase_ = phase;
 }
 
+bool RestJudge::walks_out(Stepper& caller, const uint64_t* state, std::vector<uint32_t>& words) {
+  begin(*caller.kernel, state, false);
+  named_words_ = &words;
+  while (phase_ == Phase::kWalk && walk(UINT64_MAX) == Way::kProgress) {
+    phase_ = Phase::kJudged;
+    take_next_goal();
+  }
+  const bool has_ways = std::exchange(phase_, Phase::kJudged) == Phase::kJudged;
+  return resume(caller, 0) && has_ways;
+}
+
 bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
   const uint64_t own_stop_work = counted_work_ + (stop_work - std::min(stop_work, caller.work()));
   while (phase_ != Phase::kJudged && take_phase(own_stop_work)) {
   }
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();
-  if (may_show_late_) caller.coverage()[Points::kHangMayShowLate] = 1;
+  if (late_from_ != UINT64_MAX) note_late_hang(caller.coverage(), late_from_);
   return phase_ == Phase::kJudged;
 }
 

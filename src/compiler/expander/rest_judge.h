@@ -27,7 +27,8 @@ class RestJudge {
 
   // Whether it must also be given the states that are not quiet, to tell if a hang may show late. That only
   // bears on `minimal`, which is lost anyway after an undecided level, and which random runs never claim.
-  bool heeds_busy_states() const { return heeds_busy_states_ && !undecided_ && !may_show_late_; }
+  bool heeds_busy_states() const { return heeds_busy_states_ && !undecided_ && late_from_ != 0; }
+  void ignore_busy_states() { heeds_busy_states_ = false; }
 
   // A suspect names `state`, or else `stored`, the state of the search that led to it. Both must last until
   // it is judged.
@@ -35,6 +36,10 @@ class RestJudge {
   // Counts its work on `caller`, and gives false if that reached `stop_work` first.
   bool resume(Stepper& caller, uint64_t stop_work);
   std::optional<ViolationKind> violation() const { return violation_; }
+
+  // Whether walks alone show that a state which is not done is not stuck. Adds the words that their steps
+  // name, and counts its work on `caller`.
+  bool walks_out(Stepper& caller, const uint64_t* state, std::vector<uint32_t>& words);
 
  private:
   // A state that is not quiet has kLongWalk and kBusyChain in the place of kChain and kShortSearch.
@@ -80,6 +85,8 @@ class RestJudge {
   void begin_walk(uint32_t goal, Phase phase = Phase::kWalk);
   void take_next_goal();
   bool take_phase(uint64_t stop_work);
+  uint64_t eager_deliveries() const;
+  void cast_doubt();
   void go_on_with_busy_state(Phase failed);
   void begin_search(Phase phase);
   void begin_decisive_search();
@@ -101,7 +108,9 @@ class RestJudge {
   bool heeds_old_values_;
   bool heeds_busy_states_;
   bool prefers_chain_ = false;  // To a long walk, which leaves nothing to remember if it runs out.
-  bool may_show_late_ = false;
+  // A state with at least so many eager deliveries can cast no more doubt than an earlier one has.
+  uint64_t late_from_ = UINT64_MAX;
+  std::vector<Column> eager_deliveries_;
   WaySearch short_search_;
   int long_walk_steps_;
   AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
@@ -124,6 +133,7 @@ class RestJudge {
   bool has_long_way_ = false;    // The walk met an earlier one, which shows that a long walk would succeed.
   bool has_second_try_ = false;  // Of the long walk and the chain.
   uint32_t next_thread_ = 0;
+  std::vector<uint32_t>* named_words_ = nullptr;  // During walks_out(), which can use no earlier walk.
   std::vector<Waymark> passed_;
   std::vector<uint64_t> passed_states_;
   std::vector<uint64_t> rest_;

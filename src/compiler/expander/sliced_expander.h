@@ -38,6 +38,9 @@ class SlicedExpander : public Expander {
         actions_(model.table.actions),
         stepper_(model.table, model.state_words(), model.program.points.count),
         judge_(model.plan, model.layout, model.table) {
+    // Neither a proof nor a search that was asked for small steps is followed by one for a shorter hang.
+    const Reductions asked = model.options.reductions;
+    if ((asked.waived & Preserved::kLeastDepth) != 0 || asked == kSmallSteps) judge_.ignore_busy_states();
     std::ranges::copy(model.initial_coverage(), stepper_.coverage().begin());
   }
 

@@ -16,7 +16,8 @@ constexpr size_t kFirstSlots = 64;
 constexpr size_t kMostSlotsPerState = 4;
 constexpr uint64_t kLookUpWork = 50;
 constexpr size_t kMostStatesPastRaises = 10'000;
-constexpr size_t kAllCutBytes = 4 << 20;
+constexpr size_t kAllCutBytes = 16 << 20;
+constexpr size_t kMostRememberedBytes = WaySearch::kMostBytes / 4 * 3;
 
 }  // namespace
 
@@ -35,7 +36,8 @@ WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Pl
     : stepper_(stepper),
       actions_(actions),
       program_(plan.program),
-      has_cuts_(has_avoidable_end(plan.program)),
+      has_cuts_(plan.cuts == Cuts::kJudged),
+      doubts_cuts_(plan.cuts == Cuts::kDoubted),
       is_hasty_(plan.may_hide_hangs),
       all_cut_(stepper.words, kAllCutBytes),
       next_(stepper.words) {}
@@ -59,23 +61,50 @@ void WaySearch::aim(std::span<const uint64_t> root, const Team& team, uint64_t c
   if (is_all_cut_ && team_ == &team && slot_of(root, StateHash(root)) != 0) {
     return;
   }
-  // A search with a smaller limit might have failed, and no answer may depend on what is remembered.
-  if (has_cuts_ && most_states == UINT64_MAX && all_cut_.find(question_of(root, team))) {
-    way_ = Way::kProgress;
-    return;
-  }
+  is_all_cut_ = is_all_cut_ && team_ == &team;
   team_ = &team;
+  // A search with a smaller limit might have failed, and no answer may depend on what is remembered.
+  shortcuts_ = has_cuts_ && most_states == UINT64_MAX ? Shortcuts::kNotMet : Shortcuts::kBarred;
+  if (shortcuts_ == Shortcuts::kNotMet) {
+    team_number_ = team_numbers_.try_emplace(&team, team_numbers_.size()).first->second;
+    way_ = Way::kProgress;
+    if (all_cut_.find(question_of(root, StateHash(root)))) return;
+  } else {
+    team_number_ = kNone;
+  }
   ceiling_ = ceiling;
-  most_states_ = std::min(
-      most_states, kMostBytes / (root.size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t)));
-  old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
-  raises_ = Raises::kNotMet;
+  most_states_ = std::min(most_states, kMostBytes / bytes_per_state());
+  begin_tries();
   start(root);
 }
 
-AnswerCache::Question WaySearch::question_of(std::span<const uint64_t> state, const Team& team) {
-  const uint32_t number = team_numbers_.try_emplace(&team, team_numbers_.size()).first->second;
-  return {state, number, StateHash(state).rest + number};
+void WaySearch::begin_tries() {
+  old_ = doubts_old_values_ ? Old::kNotMet : Old::kTrusted;
+  raises_ = Raises::kNotMet;
+}
+
+size_t WaySearch::bytes_per_state() const {
+  return std::span(next_).size_bytes() + sizeof(Frame) + kMostSlotsPerState * sizeof(uint32_t);
+}
+
+// States and steps each have kMostBytes.
+size_t WaySearch::bytes() const { return std::max(graph_.bytes(), (states_ + 1) * bytes_per_state()); }
+
+AnswerCache::Question WaySearch::question_of(std::span<const uint64_t> state, const StateHash& hash) const {
+  return {state, team_number_, hash.rest + team_number_};
+}
+
+void WaySearch::remember_all_cut() {
+  if (remembered_bytes_ + bytes() > kMostRememberedBytes) {
+    all_cut_.clear();
+    remembered_bytes_ = 0;
+    if (shortcuts_ == Shortcuts::kTaken) return;
+  }
+  remembered_bytes_ += bytes();
+  const std::vector<uint16_t> movers = graph_.movers(states_ + 1);
+  for (uint32_t index = 0; index < states_; ++index) {
+    all_cut_.keep(question_of(state_at(index), StateHash(state_at(index))), movers[index + 1]);
+  }
 }
 
 void WaySearch::start(std::span<const uint64_t> root) {
@@ -86,6 +115,7 @@ void WaySearch::start(std::span<const uint64_t> root) {
   end_ = begin_way(stepper_, program_, team_->goal, next_.data());
   if (has_cuts_) {
     std::ranges::fill(stepper_.coverage(), 0);
+    graph_.add_step(0, 0, {}, {}, {});  // So that it is not quiet.
   }
   way_ = enter(StateHash(next_), {});
 }
@@ -97,9 +127,7 @@ Way WaySearch::resume(uint64_t stop_work) {
     }
     if (const Way way = take_next_step(); way != Way::kUnfinished) {
       way_ = conclude(way);
-      for (uint32_t index = 0; is_all_cut_ && index < states_; ++index) {
-        all_cut_.keep(question_of(state_at(index), *team_), 0);
-      }
+      if (is_all_cut_ && team_number_ != kNone) remember_all_cut();
     }
   }
   return way_;
@@ -109,6 +137,11 @@ Way WaySearch::resume(uint64_t stop_work) {
 Way WaySearch::conclude(Way way) {
   if (way == Way::kProgress && old_ == Old::kTaken && !is_all_cut_) {
     way = Way::kUndecided;
+  }
+  if (way != Way::kProgress && std::exchange(shortcuts_, Shortcuts::kBarred) == Shortcuts::kTaken) {
+    begin_tries();
+    start(state_at(0));
+    return way_;
   }
   if (raises_ == Raises::kPassed) {
     const bool is_real = way == Way::kProgress && !std::exchange(is_all_cut_, false);
@@ -152,6 +185,9 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
+  if (status == kCutShort && doubts_cuts_) {
+    return Way::kUndecided;
+  }
   if (status == kCutShort && end_.before == Kernel::kNothingOwed &&
       stands_for(team_->goal, goals_given_up(actions_[action]))) {
     way = Way::kProgress;
@@ -166,7 +202,7 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   if (way == Way::kCut) {
-    graph_.add_cut(frame.state, deed.thread, goals_given_up(actions_[action]));
+    graph_.add_cut(frame.state + 1, deed.thread, goals_given_up(actions_[action]));
     return Way::kUnfinished;
   }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
@@ -182,12 +218,12 @@ const std::vector<uint32_t>& WaySearch::goals_given_up(const Action& action) con
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
 Way WaySearch::way_by_cuts() const {
   const uint32_t goal = end_.before == Kernel::kNothingOwed ? team_->goal : kAnyGoal;
-  if (!graph_.find_hang(program_, goal, states_).empty()) {
+  if (!graph_.find_hang(program_, goal, states_ + 1).empty()) {
     return Way::kNone;
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(program_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, goal, states_));
+                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, goal, states_ + 1));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
@@ -217,6 +253,18 @@ HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   return deed;
 }
 
+// If `next_` is remembered, adds the step to it. One that only tries a guard counts as the move that it leads
+// to.
+bool WaySearch::ends_at_remembered(const StateHash& hash, HangGraph::Deed deed) {
+  const std::optional<uint16_t> movers = all_cut_.find(question_of(next_, hash));
+  if (!movers) return false;
+  shortcuts_ = Shortcuts::kTaken;
+  deed.moves = deed.moves || (deed.thread < HangGraph::kMostMovers && (*movers >> deed.thread & 1) != 0);
+  graph_.add_step(path_.back().state + 1, 0, deed, served_, chores_);
+  if (!graph_.has_cuts()) graph_.add_cut(0, 0, {});
+  return true;
+}
+
 // Adds `next_` to the path, if it is new.
 Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   if (hash.rank > ceiling_) {
@@ -225,10 +273,17 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
   stepper_.count_work(kLookUpWork + 2 * next_.size());
   uint32_t& slot = slot_of(next_, hash);
   if (has_cuts_ && !path_.empty()) {
-    graph_.add_step(path_.back().state, slot != 0 ? slot - 1 : states_, deed, served_, chores_);
-  }
-  if (graph_.bytes() > kMostBytes) {
-    return Way::kTooLarge;
+    const bool is_remembered =
+        slot == 0 && shortcuts_ != Shortcuts::kBarred && ends_at_remembered(hash, deed);
+    if (!is_remembered) {
+      graph_.add_step(path_.back().state + 1, slot != 0 ? slot : states_ + 1, deed, served_, chores_);
+    }
+    if ((shortcuts_ == Shortcuts::kTaken ? remembered_bytes_ + bytes() : graph_.bytes()) > kMostBytes) {
+      return Way::kTooLarge;
+    }
+    if (is_remembered) {
+      return Way::kUnfinished;
+    }
   }
   if (slot != 0) {
     return Way::kUnfinished;

@@ -3,6 +3,11 @@
 // It takes one successor at a time, and a state's hash says which action is tried first. So no thread or arm
 // is starved, and searches that meet in a state tend to go on alike. Its end depends on the arguments of
 // begin() alone. For one thread at a time.
+//
+// Beside an avoidable end it remembers the states whose fair runs are all cut, and a first try stops at them.
+// All that follows such a state is another, so no hang and no way is left out. The try knows of fewer aborts
+// and chores, so it can only find more hangs. And it has only the room that those states would leave. So
+// where it finds no hang, nor would the whole search, and otherwise that search follows.
 #pragma once
 
 #include <deque>
@@ -28,7 +33,7 @@ enum class Way : uint8_t {
   kUnfinished,
   kProgress,
   kNone,       // The state is stuck.
-  kUndecided,  // A step passes a limit of the language, or the reductions may hide a fair run.
+  kUndecided,  // A step passes a limit of the language, a cut is doubted, or a fair run may be hidden.
   kCut,        // Only of one step: a run goes no further, and that is no way by itself.
   kTooLarge,   // There are too many states.
   kHigher,     // It reached a state above its ceiling.
@@ -72,7 +77,7 @@ class WaySearch {
   // A search that would take more than this is too large.
   static constexpr size_t kMostBytes = size_t{128} << 20U;
 
-  // If the program has an avoidable end, there can be no ceiling, and kProgress also
+  // If cuts are judged, there can be no ceiling, and kProgress also
   // stands for a state from which every fair run comes to such an end.
   WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan);
 
@@ -101,13 +106,18 @@ class WaySearch {
 
   void aim(std::span<const uint64_t> root, const Team& team, uint64_t ceiling, uint64_t most_states);
   void start(std::span<const uint64_t> root);
-  AnswerCache::Question question_of(std::span<const uint64_t> state, const Team& team);
+  AnswerCache::Question question_of(std::span<const uint64_t> state, const StateHash& hash) const;
   Way conclude(Way way);
+  void remember_all_cut();
+  void begin_tries();
+  size_t bytes_per_state() const;
+  size_t bytes() const;
   Way take_next_step();
   const std::vector<uint32_t>& goals_given_up(const Action& action) const;
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
+  bool ends_at_remembered(const StateHash& hash, HangGraph::Deed deed);
   bool list_actions(const uint64_t* state, const StateHash& hash);
   std::span<uint64_t> state_at(uint32_t index);
   uint32_t& slot_of(std::span<const uint64_t> state, const StateHash& hash);
@@ -115,12 +125,13 @@ class WaySearch {
   Stepper& stepper_;
   std::span<const Action> actions_;
   const Program& program_;
-  bool has_cuts_;  // It has an avoidable end.
+  bool has_cuts_;  // They are judged.
+  bool doubts_cuts_;
   // A hasty search leaves threads more old values than some of its runs have, so a way that loads one may not
   // be theirs.
   bool is_hasty_;
   bool doubts_old_values_ = false;
-  HangGraph graph_;  // Filled only then.
+  HangGraph graph_;  // Only if cuts are judged. Its state 0 stands for all that are remembered.
   const Team* team_ = nullptr;
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
@@ -131,8 +142,11 @@ class WaySearch {
   // A step that raises a count is a cut at first. If that leaves no way, it starts again and goes past them.
   enum class Raises : uint8_t { kNotMet, kCut, kPassed } raises_ = Raises::kNotMet;
   Way way_short_of_raises_ = Way::kUnfinished;
-  bool is_all_cut_ = false;  // It ended in kProgress after it had seen every state.
-  AnswerCache all_cut_;      // The states of earlier such searches, since the goals take turns.
+  bool is_all_cut_ = false;      // It ended in kProgress after it had seen every state.
+  AnswerCache all_cut_;          // The states of earlier such searches, with their HangGraph::movers().
+  size_t remembered_bytes_ = 0;  // What those searches took, since it was last empty.
+  enum class Shortcuts : uint8_t { kBarred, kNotMet, kTaken } shortcuts_ = Shortcuts::kBarred;
+  uint32_t team_number_ = 0;
   std::map<const Team*, uint32_t> team_numbers_;
 
   size_t states_ = 0;

@@ -4,6 +4,7 @@
 // pair that the events cannot describe in this state is explicit, and has none. For one thread at a time.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "compiler/code/kernel.h"
@@ -18,6 +19,30 @@ enum Trait : uint8_t {
   kUnordered = 4,  // Some event on that word does not follow the one before it.
   kReadByAdapter = 8,
   kOnDevice = 16,
+  kUnheeded =
+      32,  // While races may be left, one of these two comes with kUnordered, if only threads read the word.
+  kHeeded = 64,
+};
+
+// Which races are taken in every order. See unread_races.cc.
+struct Races {
+  Trait trait_of(uint32_t word) {
+    if (std::ranges::count(heeded, word) != 0) return kHeeded;
+    if (std::ranges::find(unheeded, word) == unheeded.end()) unheeded.push_back(word);
+    return kUnheeded;
+  }
+
+  // Gives false if none of them is unheeded.
+  bool heed(std::span<const uint32_t> words) {
+    const size_t before = heeded.size();
+    std::ranges::copy_if(unheeded, std::back_inserter(heeded),
+                         [&](uint32_t word) { return std::ranges::count(words, word) != 0; });
+    return heeded.size() != before;
+  }
+
+  bool may_be_left = false;
+  std::vector<uint32_t> heeded;
+  std::vector<uint32_t> unheeded;  // The other words that were asked about.
 };
 
 class Backlog {
@@ -46,12 +71,14 @@ class Backlog {
     const Touch& touch = touches_[id];
     const uint32_t traits = word_traits_[touch.word + 1] | (touch.shown == stamp_ ? kVisible : 0);
     const bool is_alone = id_in(touch.next) == kNone && static_cast<EventId>(on_word_[touch.word + 1]) == id;
-    return is_alone || touch.word == kNone || is_ordered(touch.word) ? traits : traits | kUnordered;
+    if (is_alone || touch.word == kNone || is_ordered(touch.word)) return traits;
+    return traits | kUnordered | (races.may_be_left && traits == kHasWord ? races.trait_of(touch.word) : 0);
   }
   // The words that only threads read, and that more than one actor is to write.
   uint32_t raced_words() const;
 
   Shapes shapes;
+  Races races;
 
  private:
   // An event, and above it the stamp of the state in which it is meant.

@@ -208,9 +208,14 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
       continue;
     }
     // A replay writes what its original did, and the two leave the same in either order.
-    if (!place_the_same(id, other)) {
-      list.push_back(other);
+    if (place_the_same(id, other)) {
+      continue;
     }
+    if (has(id, kUnheeded)) {
+      tape_.raise(Tape::kLeftRace);
+      break;
+    }
+    list.push_back(other);
   }
   if (event.writes && event.kind != ActionKind::kDrain && event.kind != ActionKind::kCommitStore &&
       has(id, kOnDevice)) {

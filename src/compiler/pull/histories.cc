@@ -117,8 +117,10 @@ void Histories::pursue(EventId id, uint32_t need, EventId next, EventId end, Sta
 void Histories::branch(EventId id, size_t first_clash, EventId end, State state, Then then) {
   const auto go_on = go_on_after(id, end, then);
   happen(id, state, go_on);
-  const uint32_t reverses =
-      events_[id].writes && events_.has(id, kHasWord) && !events_.has(id, kReadByAdapter) ? 1 : 0;
+  const uint32_t reverses = events_[id].writes && events_.has(id, kHasWord) &&
+                                    !events_.has(id, kReadByAdapter) && !events_.has(id, kHeeded)
+                                ? 1
+                                : 0;
   choose_from(id, first_clash, list.size(), 0, state, [&](State next, uint32_t) {
     if (reverses != 0 && (reversals_ == kMostReversals || tape_.has_more_raced_words(kMostRacedWords))) {
       listener_.history_was_cut(next);

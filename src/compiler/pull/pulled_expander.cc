@@ -14,8 +14,7 @@ class PulledExpander final : public SlicedExpander {
   explicit PulledExpander(const NativeModel& model)
       : SlicedExpander(model),
         words_(model.state_words()),
-        keeps_least_depth_((model.options.reductions.waived & Preserved::kLeastDepth) == 0),
-        puller_(std::make_unique<Puller>(model.pulls, stepper_, false)),
+        puller_(std::make_unique<Puller>(model.pulls, stepper_, false, &judge_)),
         outrun_(model.pulls),
         next_(words_) {}
 
@@ -63,7 +62,7 @@ class PulledExpander final : public SlicedExpander {
       at_.pulled = true;
       // One that was thrown out of, for want of memory, may have been left in any state.
       if (std::exchange(pulling_, true)) [[unlikely]] {
-        puller_ = std::make_unique<Puller>(model_.pulls, stepper_, false);
+        puller_ = std::make_unique<Puller>(model_.pulls, stepper_, false, &judge_);
       }
       flags_ = puller_->expand(state);
       pulling_ = false;
@@ -79,10 +78,9 @@ class PulledExpander final : public SlicedExpander {
 
   bool judge_rests(const uint64_t* state) {
     const Runs& rests = puller_->rests();
-    const size_t count = rests.size() + (keeps_least_depth_ && judge_.heeds_busy_states() &&
-                                                 puller_->is_busy() && !puller_->is_delivery_due()
-                                             ? 1
-                                             : 0);
+    const size_t count =
+        rests.size() +
+        (judge_.heeds_busy_states() && puller_->is_busy() && !puller_->is_delivery_due() ? 1 : 0);
     for (; at_.rest < count; ++at_.rest) {
       if (!std::exchange(at_.judging, true)) {
         judge_.begin(*stepper_.kernel, at_.rest < rests.size() ? rests.state(at_.rest) : state,
@@ -149,7 +147,6 @@ class PulledExpander final : public SlicedExpander {
   }
 
   size_t words_;
-  bool keeps_least_depth_;
   std::unique_ptr<Puller> puller_;
   bool pulling_ = false;
   OutrunValues outrun_;

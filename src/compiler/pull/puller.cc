@@ -18,7 +18,7 @@ constexpr int64_t kBudgetsOfAllRests = 16;
 
 }  // namespace
 
-Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths)
+Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths, RestJudge* scout)
     : table_(table),
       stepper_(stepper),
       backlog_(table),
@@ -27,7 +27,8 @@ Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths)
       histories_(table, events_, tape_, *this),
       deferred_polls_(table),
       most_events_(kMostWords / stepper.words),
-      candidates_(stepper.candidates) {
+      candidates_(stepper.candidates),
+      scout_(table.plan.reductions.applies(Reduction::kUnreadRaces) ? scout : nullptr) {
   if (table.plan.reductions.applies(Reduction::kSureSteps)) {
     headway_.emplace(table);
   }
@@ -175,6 +176,7 @@ int64_t Puller::expand(const uint64_t* state) {
   const int64_t budget = (table_.program.sequences.empty() ? 1 : kBudgetsOfAForm) *
                          std::min<int64_t>(kMostEvents + kMostTriesOfAnEvent * backlog_.size(), most_events_);
   tape_.budget += budget;
+  has_scouted_rests_ = false;
   is_busy_ = backlog_.is_busy() || !backlog_.visible().empty();
   take_steps(state);
   // Each rest is owed to a `final` and to a timer.
@@ -185,11 +187,13 @@ int64_t Puller::expand(const uint64_t* state) {
   }
   is_delivery_due_ = !owes_rests && !goes_on_ && (is_delivery_due_ || awaits_due_delivery());
   if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_) {
-    find_rests(budget);
+    with_fewest_races(state, flags, [&] { find_rests(budget); });
   } else if (backlog_.size() != 0 && (is_delivery_due_ ? deliveries_->may_fail(backlog_) : !headway_)) {
     // It has no rests, but an event that fails must be met in the first state that has it.
-    tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
-    tape_.rests.truncate(0);
+    with_fewest_races(state, flags, [&] {
+      tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
+      tape_.rests.truncate(0);
+    });
   }
   if (tape_.budget < 0) [[unlikely]] {
     tape_.begin();

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "compiler/expander/rest_judge.h"
 #include "compiler/pull/deferred_polls.h"
 #include "compiler/pull/due_deliveries.h"
 #include "compiler/pull/headway.h"
@@ -17,7 +18,8 @@ namespace ringcheck::compiler {
 
 class Puller final : private Histories::Listener {
  public:
-  Puller(const PullTable& table, Stepper& stepper, bool keeps_paths);
+  // With a scout, which must be idle at each expand(), it leaves out the rests that that finds a way out of.
+  Puller(const PullTable& table, Stepper& stepper, bool keeps_paths, RestJudge* scout = nullptr);
 
   // Gives the state's ScanFlags. What the three calls after it give lasts until the next.
   int64_t expand(const uint64_t* state);
@@ -30,7 +32,7 @@ class Puller final : private Histories::Listener {
   // If so, it has no rests, and no hang is near.
   bool is_delivery_due() const { return is_delivery_due_; }
   // Whether it may take further steps for the fabric to come to rest.
-  bool is_busy() const { return is_busy_ || tape_.rests.size() == 0; }
+  bool is_busy() const { return is_busy_ || (tape_.rests.size() == 0 && !has_scouted_rests_); }
 
  private:
   using State = Histories::State;
@@ -51,6 +53,8 @@ class Puller final : private Histories::Listener {
   void note_sureness(const Move& move, size_t first_step, const uint64_t* state);
   void take_visible_events();
   void find_rests(int64_t budget);
+  void with_fewest_races(const uint64_t* state, int64_t flags,
+                         Callback<void> come_to_rest);  // unread_races.cc
 
   // All the rest is part of a pull, and goes by the tape.
 
@@ -139,6 +143,9 @@ class Puller final : private Histories::Listener {
 
   int64_t most_events_;  // That the histories of a state may take, for their memory.
   ActionSet candidates_;
+  RestJudge* scout_;
+  std::vector<uint32_t> named_words_;
+  bool has_scouted_rests_ = false;
   bool is_busy_ = false;
   bool has_older_ = true;  // The ages of a load come one after another, and the next may have a value.
   bool goes_on_ = false;   // A thread makes headway from every rest of the state.

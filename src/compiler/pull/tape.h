@@ -29,6 +29,7 @@ class Tape {
     kSure = 2,        // The action that was pulled for has a step in every rest.
     kHeeds = 4,       // It has one in every rest after a time-out of the end that is in the bits above.
     kOldest = 8,      // It has no step that loads an older value.
+    kLeftRace = 16,   // Some order of an unheeded word's writes was left out.
   };
   static constexpr uint32_t kEndShift = 8;
 

@@ -207,6 +207,10 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
       undecided_depth = level - 1;
     }
   }
+  for (const uint32_t level : coverage.first_levels) {
+    if (end.trail || outcome.cause == Cause::kDepthLimit)
+      outcome.first_levels.push_back(std::min(level, end.levels));
+  }
   if (end.trail) {
     outcome.violation = {end.trail->kind,
                          outcome.depth,

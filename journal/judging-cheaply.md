@@ -1,0 +1,51 @@
+# Judging hangs cheaply
+
+Three jobs of the wide night spent nearly all their time on hangs. Times are processor seconds of one thread, from single runs of a build at -O1 on a busy machine, so they are good to about 30%.
+
+## `cursor-rewind` with an adapter's death
+
+It made 150 to 1,000 states a second. Once a death has lost data, a rest can only end in the receiver's `abort`, and the judge searched all that could follow it, in small steps.
+Earlier searches were remembered, but only a search's root was looked up. A new root one step from a known state thus cost a whole search.
+
+| | states a second |
+|---|---|
+| before | 1,070 in the first 7 s |
+| a first try stops at remembered states | 210,000 |
+| a proof, once runs are shown to be finite | 450,000, with no pauses |
+
+The first try could decide a search that is too large without it, and the verdict would then depend on timing. So the cache counts what its searches took, and the try has only the room that is left.
+
+Finite runs serve only proofs. Clearing the mark in the program would have been simpler, but a state that can both deadlock and abort is `stuck` before its deadlock is, so traces would have grown. The reference would also have lost its own view of the rule.
+
+## `nccl-port-failover`
+
+No run meets its `abort`, but every thread paused for it. The first design stopped at the first step or walk that met one. Which walks are taken depends on the order of states, so that point would have too.
+The hopeful search instead makes such a state undecided, for which a level already has one answer. A step that aborts beside a real way out then costs nothing either.
+
+At the middling size it has 1,632,612 states and takes 8.6 s. 0.4.0 had 14,182,593.
+
+At first it lost `minimal`, and took 16 s: a busy state at level 65 has no way out, the hang shows at 69, and the search with every step was too large. But that state has had five eager deliveries, each of which is a step there.
+Counting those settles it with no search, as it does wherever the busy state is in the violation's own level.
+
+Depths with pauses are greater than without. So an early trace of a hopeful search can look shorter than the job's shortest, and a minimal trace now replaces any early one.
+
+**Costs.** A job that loses hope compiles once more. Until then, its random runs cannot show a hang beside the `abort`.
+
+## `standby-replay` with `NO_CLOSE`
+
+Each order of racing writes on the way to a rest became a state. With unread races in one order, the middling job ends after 196,121 states and 8.4 s, much of which is compiling and replay. Without, it was stopped after 1,481,117 states and 16.5 s.
+
+A race counts as left only where two writes differ. So a replay of equal values needs no scout, whose walks use no memory of earlier ones.
+
+## What is left
+
+| middling job with a violation | all | without busy states | nor rests |
+|---|---|---|---|
+| `credit-ring` | 3.8 | 3.3 | 2.0 |
+| `cursor-rewind` | 11.7 | 11.8 | 3.9 |
+| `faa-revoke` | 3.9 | 2.9 | 2.5 |
+| `srd-reorder` | 16.8 | 13.7 | 13.4 |
+| `mpsc-tickets` | 7.5 | 6.3 | 6.0 |
+
+Proofs and `--small-steps` no longer judge busy states, but levels do. A state with no way out has a successor with none, so it should be enough to judge busy states, and the rests that sure steps skip, in the last level before the violation.
+That was not built: a search knows its last level only once it has let go of that level's states.

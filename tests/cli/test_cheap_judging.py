@@ -1,0 +1,54 @@
+"""What hangs cost a search by levels, in states."""
+from cli_support import run_json
+
+# The link can fail only once, so the second poll never does.
+SPARE_LINK = """fabric { link_failures = 1; }
+host a { } host b { mem x: 0..3; } qp q: a <-> b; qp spare: a <-> b { path = 1; }
+service sender on a {
+  write(q, b.x, 1);
+  if (poll(q) != OK) { write(spare, b.x, 1); if (poll(spare) != OK) { %s } }
+}
+process reader on b { await (x == 1); }"""
+
+RACES = """fabric { } host a { } host b { mem x[6]: 0..2; }
+qp p: a <-> b { depth = 8; unplaced = 8; } qp q: a <-> b { depth = 8; unplaced = 8; }
+process writer on a {
+  for (i in 0..5) { write(p, b.x[i], 1); write(q, b.x[i], 2); }
+}
+process reader on b { await (x[0] != 0); await (x[1] != %d); }"""
+
+# After its posts the poster waits for ever, and the invariant makes a step of each write.
+LATE_HANG = """fabric { } host a { mem never: bool; } host b { mem x: 0..3; }
+qp q: a <-> b { depth = 4; unplaced = 4; } stream s: 9; invariant b.x < 3;
+process poster on a { %s write(q, b.x, 1); write(q, b.x, 2); await (never); deliver(s, 9); }"""
+
+
+def check(tmp_path, text, *flags, status=0):
+    (tmp_path / "a.ring").write_text(text)
+    return run_json("check", tmp_path / "a.ring", *flags, status=status)[0]
+
+
+def test_an_abort_that_no_run_meets_costs_no_states(tmp_path):
+    aborts, fails = (check(tmp_path, SPARE_LINK % end) for end in ("abort;", "assert(false);"))
+    assert aborts["states"] == fails["states"]
+
+
+def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path):
+    text = """fabric { link_failures = 1; } host tx { } host rx { mem word[6]: bool; }
+        qp lane[6]: tx <-> rx { reliable = true; } qp probe: tx <-> rx { path = 1; }
+        process writer[i in 6] on tx { write(lane[i], rx.word[i], true); poll(lane[i]); }
+        service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }"""
+    returns, aborts = (check(tmp_path, text % end) for end in ("return", "abort"))
+    assert aborts["states"] <= 2 * returns["states"]
+
+
+def test_only_a_race_that_is_read_is_taken_in_each_order(tmp_path):
+    assert check(tmp_path, RACES % 0)["states"] < check(tmp_path, RACES % 0, "--without=unread-races")["states"]
+    for last in (1, 2):
+        assert check(tmp_path, RACES % last, status=1)["violation"]["kind"] == "stuck"
+
+
+def test_eager_deliveries_rule_out_a_shorter_hang_with_no_further_search(tmp_path):
+    deliveries = " ".join(f"deliver(s, {n});" for n in range(1, 9))
+    found = check(tmp_path, LATE_HANG % deliveries, "--exhaustive", "--max-states=2", status=1)["violation"]
+    assert (found["kind"], found["minimal"]) == ("stuck", True)
