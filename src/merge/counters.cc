@@ -9,6 +9,8 @@
 namespace ringcheck {
 namespace {
 
+constexpr size_t kMostGuarded = 64;  // Instructions between a test and the assignment that it guards.
+
 // The ways in which a value can move.
 using Trend = unsigned;
 constexpr Trend kRises = 1;
@@ -132,49 +134,84 @@ bool bounds(const Program& program, ExprId test, bool holds, ExprId value, uint3
          ((is_equal || (holds ? is_less : is_greater)) && compares(expr.b, expr.a));
 }
 
-// Whether every way to `pc` has just tested that.
-bool is_guarded(const Program& program, const Thread& thread, Pc pc, ExprId value, uint32_t variable) {
-  bool guarded = pc != 0;
-  for (Pc before = 0; before < thread.code.size(); ++before) {
+bool sets(const Instruction& at, uint32_t variable) {
+  return at.variable == variable || at.id_variable == variable || at.which_variable == variable;
+}
+
+// Whether the instruction may lie between a test and the assignment of that value to the variable. That must
+// be sure to come.
+bool leaves_alone(const Program& program, const Instruction& at, const Expr& value, uint32_t variable) {
+  bool reads = false;
+  for_each_operand(at, [&](ExprId operand) {
+    for_each_part(program, operand, [&](const Expr& part) {
+      reads = reads || (part.op == Op::kVar && part.value == variable);
+    });
+  });
+  return at.code == Code::kReach || at.code == Code::kJump ||
+         (at.other == kNone && at.arms.empty() && value.op == Op::kVar && value.a == kNone && !reads &&
+          !sets(at, variable) && !sets(at, value.value));
+}
+
+// Whether every way to `pc` has tested that. `between` gets the places that lie behind those tests.
+bool is_guarded(const Program& program, const Thread& thread, Pc pc, ExprId value, uint32_t variable,
+                std::set<Pc>& between) {
+  if (!between.insert(pc).second) {
+    return true;
+  }
+  bool guarded = pc != 0 && between.size() <= kMostGuarded;
+  for (Pc before = 0; guarded && before < thread.code.size(); ++before) {
     const Instruction& at = thread.code[before];
     for_each_target(at, [&](const Pc& next) {
-      if (next == pc && at.code == Code::kBranch) {
-        guarded = guarded && bounds(program, at.value, &next == &at.next, value, variable);
-      } else if (next == pc) {
-        guarded = guarded && (at.code == Code::kReach || at.code == Code::kJump) &&
-                  is_guarded(program, thread, before, value, variable);
-      }
+      guarded =
+          guarded &&
+          (next != pc ||
+           (at.code == Code::kBranch && bounds(program, at.value, &next == &at.next, value, variable)) ||
+           (leaves_alone(program, at, program.exprs[value], variable) &&
+            is_guarded(program, thread, before, value, variable, between)));
     });
   }
   return guarded;
 }
 
-bool may_lower(const Program& program, const Thread& thread, Pc pc, uint32_t variable) {
+// If it copies a scalar that was found no less, that scalar is the floor from the test on.
+bool may_lower(const Program& program, const Thread& thread, Pc pc, uint32_t variable,
+               std::vector<uint32_t>& floors) {
   const Instruction& at = thread.code[pc];
   if (at.code != Code::kAssign || at.variable != variable) {
-    return at.variable == variable || at.id_variable == variable || at.which_variable == variable;
+    return sets(at, variable);
   }
   const ExprId value = program.exprs[at.value].op == Op::kFit ? program.exprs[at.value].a : at.value;
   const Expr& expr = program.exprs[value];
-  return !adds_to(program, value, variable) &&
-         !(expr.op == Op::kMax &&
-           (is_scalar(program, expr.a, variable) || is_scalar(program, expr.b, variable))) &&
-         !is_guarded(program, thread, pc, value, variable);
+  if (adds_to(program, value, variable) || (expr.op == Op::kMax && (is_scalar(program, expr.a, variable) ||
+                                                                    is_scalar(program, expr.b, variable)))) {
+    return false;
+  }
+  std::set<Pc> between;
+  if (!is_guarded(program, thread, pc, value, variable, between)) {
+    return true;
+  }
+  for (const Pc each : between) {
+    floors[each] = expr.op == Op::kVar && expr.a == kNone ? expr.value : variable;
+  }
+  return false;
 }
 
 }  // namespace
 
-std::vector<bool> where_it_never_falls(const Program& program, const Thread& thread, uint32_t variable) {
-  std::vector<bool> rises(thread.code.size());
-  for (Pc pc = 0; pc < rises.size(); ++pc) {
-    rises[pc] = !may_lower(program, thread, pc, variable);
-  }
-  for (std::vector<bool> before; std::exchange(before, rises) != rises;) {
-    for (Pc pc = rises.size(); pc-- > 0;) {
-      for_each_target(thread.code[pc], [&](Pc next) { rises[pc] = rises[pc] && rises[next]; });
+std::vector<uint32_t> floors_of(const Program& program, const Thread& thread, uint32_t variable) {
+  std::vector<uint32_t> floors(thread.code.size(), variable);
+  for (Pc pc = 0; pc < floors.size(); ++pc) {
+    if (may_lower(program, thread, pc, variable, floors)) {
+      floors[pc] = kNone;
     }
   }
-  return rises;
+  for (std::vector<uint32_t> before; std::exchange(before, floors) != floors;) {
+    for (Pc pc = floors.size(); pc-- > 0;) {
+      for_each_target(thread.code[pc],
+                      [&](Pc next) { floors[pc] = floors[next] == kNone ? kNone : floors[pc]; });
+    }
+  }
+  return floors;
 }
 
 bool raises_for_good(const Program& program, const Thread& thread, Pc pc) {

@@ -11,8 +11,9 @@ namespace ringcheck {
 bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
                        Pc pc);
 
-// For each pc: whether no later instruction can lower the scalar.
-std::vector<bool> where_it_never_falls(const Program& program, const Thread& thread, uint32_t variable);
+// For each pc: a scalar whose value there is no greater than any that is read from this one later, or kNone.
+// It is mostly this one itself, and its value never falls along a run.
+std::vector<uint32_t> floors_of(const Program& program, const Thread& thread, uint32_t variable);
 
 // Whether the instruction raises a count that is never lowered or forgotten afterwards, so that it lies on no
 // cycle of states.

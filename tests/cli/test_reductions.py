@@ -49,3 +49,20 @@ def test_equal_additions_with_dropped_results_run_in_one_order(tmp_path):
         process sender on tx { for (n in 0..11) { fetch_add(link, rx.tail, min(2, 12 - n), sink); } }
         process receiver on rx { var seen: 0..24; while (seen < 22) { await (tail > seen); seen += 2; } }""")
     assert states_of(tmp_path / "a.ring") < 200
+
+
+def test_a_late_notice_forgets_its_number_in_a_long_stream(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { link_failures = 1; } host tx { } host rx { } stream s: N;
+        qp rail[i in 2]: tx <-> rx { path = i; } qp side: tx <-> rx { path = 2; reliable = true; }
+        process sender on tx {
+          var up: 0..1;
+          for (n in 1..N) { loop { send(rail[up], n); if (poll(rail[up]) == OK) { break; } up = 1; } recv(side); }
+        }
+        service receiver on rx {
+          var taken: 0..N;
+          loop { choose { when (r in 0..1: has_notice(rail[r])) {
+            var n: 0..N = recv(rail[r]);
+            if (n == taken + 1) { deliver(s, n); taken = n; send(side, 0); poll(side); }
+          } } }
+        }""")
+    assert states_of(tmp_path / "a.ring", "-DN=300") < 2.1 * states_of(tmp_path / "a.ring", "-DN=150")

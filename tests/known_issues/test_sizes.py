@@ -48,3 +48,27 @@ def test_a_reset_that_waits_for_drained_does_not_multiply_the_states(tmp_path):
     fresh, same = (check(tmp_path, text, f"-Dfabric.reuse={reuse}") for reuse in ("fresh", "same"))
     assert fresh["verdict"] == same["verdict"] == "safe"
     expect(same["states"] > 5 * fresh["states"], right=False, known=True)
+
+
+@known_bug("verdicts-new-payloads-remember-a-dead-rail")
+def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
+    text = """param N = 1; fabric { link_failures = 1; } host tx { } host rx { mem data[2]: 0..N; mem flag[2]: 0..N; }
+        qp rail[i in 2]: tx <-> rx { path = i; } qp side: tx <-> rx { path = 2; reliable = true; }
+        process producer on tx {
+          var up: 0..1;
+          for (n in 1..N) {
+            loop {
+              write(rail[up], rx.data[up], n, signaled = false); write(rail[up], rx.flag[up], n);
+              if (poll(rail[up]) == OK) { break; }
+              up = 1;
+            }
+            assert(recv(side) == n);
+          }
+        }
+        service consumer on rx {
+          var taken: 0..N;
+          loop { choose { when (r in 0..1: flag[r] > taken) { taken += 1; send(side, data[r]); poll(side); } } }
+        }"""
+    short, long = (check(tmp_path, text, f"-DN={length}") for length in (16, 32))
+    assert short["verdict"] == long["verdict"] == "safe"
+    expect(long["states"] > 3 * short["states"], right=False, known=True)

@@ -27,7 +27,8 @@ std::string with_threads(Dice& dice, const std::string& head, const std::string&
         {name, body});
   };
   return fill(
-      "host a { mem x: 0..3; mem go: bool; mem sink: mod 1; }\nhost b { mem w[2]: 0..7; mem go: bool; }\n$1\n"
+      "host a { mem x: 0..3; mem go: bool; mem sink: mod 1; }\nhost b { mem w[2]: 0..7; mem beat: bool; mem "
+      "go: bool; }\n$1\n"
       "qp idle: a <-> b { path = $2; reliable = true; }\nqp c: a <-> b { path = $2; $3 }\n$4$5$6\n",
       {head, dice.one_of({"0", "1"}), dice.maybe(70, "reliable = true;"), thread("sender on a", sender),
        thread("receiver on b", receiver),
@@ -47,6 +48,23 @@ std::string additions(Dice& dice) {
                       some_of(dice, 2, 4,
                               {"see(w[0]);", "see(w[0]);", "see(w[1]);", "close(q);", "close(q); settle(q);",
                                "await (go);", "await (w[0] != 0); write(c, a.go, 1);"}));
+}
+
+// Writes to a word that nothing reads, among others.
+std::string heartbeats(Dice& dice) {
+  const std::string posts =
+      some_of(dice, 3, 5,
+              {"write(q, b.beat, 1);", "write(q, b.beat, 1);", "write(q, b.w[0], 1);", "see(poll(q));",
+               dice.one_of({"write(q, b.w[1], 2);", "read(q, b.w[0], x);", "fetch_add(q, b.w[0], 1, sink);",
+                            "send(q, 1);", "flush(q);"})});
+  return with_threads(
+      dice,
+      fill("fabric { $1 }\nqp q: a <-> b { depth = 5; unplaced = $2; $3 }",
+           {dice.one_of({"", "link_failures = 1;", "link_failures = 1;", "nic_failures = 1;"}),
+            dice.one_of({"1", "2"}), dice.maybe(25, "placement = any;")}),
+      posts + some_of(dice, 0, 2, {"see(poll(q));", "close(q);", "see(drained(q));", "await (drained(q));"}),
+      some_of(dice, 1, 3,
+              {"see(w[0]);", "see(w[0]);", "see(w[1]);", "close(q);", "settle(q);", "see(has_notice(q));"}));
 }
 
 std::string sender_of(Dice& dice, bool is_srd) {
@@ -113,6 +131,9 @@ Variant random_pieces(uint64_t seed) {
 
 Variant random_rails(uint64_t seed) {
   Dice dice(seed);
+  if (seed % 3 == 1) {
+    return {{{"random.ring", heartbeats(dice)}}, {}};
+  }
   const bool is_srd = dice.chance(30);
   const std::string post = dice.one_of(
       {"write(rail[up], b.flag[up], n, id = n);", "write(rail[up], b.flag[up], n);", "send(rail[up], n);",
@@ -122,14 +143,17 @@ Variant random_rails(uint64_t seed) {
       post.starts_with("send")
           ? fill("if (!has_notice(rail[$1])) { continue; } var v: 0..3 = recv(rail[$1]);", {rail})
           : fill("var v: 0..3 = flag[$1];", {rail});
-  const std::string use = dice.one_of(
-      {"if (v > taken) { taken += 1; }", "if (v == taken + 1) { taken = v; }", "taken = max(taken, v);",
-       "if (v <= taken) { continue; } taken = v;", "if (v != taken) { taken = v; }",
-       "if (v < taken) { taken = v; } else if (v > taken) { taken += 1; }",
-       "if (v > taken) { taken += 1; } else { seen = v % 2; }",
-       "if (v > taken) { taken += 1; } else if (v + 1 == taken) { seen = 1; }",
-       "if (v > taken) { taken += 1; } else { seen = v; }",
-       "if (v > taken) { taken += 1; } else { var low: 0..1 = v; }"});
+  const std::string use =
+      dice.one_of({"if (v > taken) { taken += 1; }", "if (v == taken + 1) { taken = v; }",
+                   "taken = max(taken, v);", "if (v > taken) { seen = flag[0] > 0 && moved; taken = v; }",
+                   "if (v > taken) { seen = moved; taken = v; }",
+                   "if (v > taken) { if (moved) { taken = v; } else { seen = 1; } }",
+                   "if (v <= taken) { continue; } taken = v;", "if (v != taken) { taken = v; }",
+                   "if (v < taken) { taken = v; } else if (v > taken) { taken += 1; }",
+                   "if (v > taken) { taken += 1; } else { seen = v % 2; }",
+                   "if (v > taken) { taken += 1; } else if (v + 1 == taken) { seen = 1; }",
+                   "if (v > taken) { taken += 1; } else { seen = v; }",
+                   "if (v > taken) { taken += 1; } else { var low: 0..1 = v; }"});
   const std::string text = fill(
       "fabric { link_failures = 1; $1 }\nhost a { mem x: 0..3; }\nhost b { mem flag[2]: 0..3; mem seen: "
       "0..3; mem moved: bool; }\n"

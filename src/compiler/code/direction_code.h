@@ -48,6 +48,7 @@ class DirectionCode {
   void return_result(Value choice);
   void answer();
   void take_eager_steps();
+  void remove_item(Value index);  // From the placement queue. It is no step.
 
   // Results and notices under `landing = any` (direction_landing.cc).
   void land(Value choice) const;
@@ -242,7 +243,7 @@ class DirectionCode {
   void fetch_item(Value index) const;
   std::pair<Value, Value> update_of(Verb verb, Value old) const;
   Value first_untransmitted() const;
-  void remove_item(Value index);
+
   void move_notice();
   void delay_notice() const;
   void drop_delayed_notices() const;

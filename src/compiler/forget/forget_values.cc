@@ -37,36 +37,45 @@ void forget_classes(const Codegen& codegen, uint32_t thread, const ValueClasses&
   replace_values(codegen, classes.source, {code.table(lows, row), code.table(highs, row), leader_of, true});
 }
 
-void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
+// How far the cursor has come for good. It is the least of all numbers where it can still fall.
+Value floor_of(const Forgetting& forgetting, const PassedValues& passed) {
   const Codegen& codegen = forgetting.codegen;
   Emitter& code = codegen.code;
   const ThreadLayout& state = codegen.layout.threads[passed.thread];
-  const Type& values = passed.source.values;
-  std::vector<uint64_t> rises;
-  std::vector<uint64_t> seems_live;
-  for (const Pc pc : state.rests) {
-    rises.push_back(passed.rises[pc] ? 1 : 0);
-    seems_live.push_back(codegen.plan.liveness.live(passed.thread, pc, passed.cursor) ? 1 : 0);
+  const auto rests_where = [&](const auto& holds) {
+    std::vector<uint64_t> by_position;
+    std::ranges::transform(state.rests, std::back_inserter(by_position), holds);
+    return by_position.empty() ? 0 : code.table(by_position, state.position.get(code));
+  };
+  std::set<uint32_t> scalars(passed.floors.begin(), passed.floors.end());
+  scalars.erase(kNone);
+  Value floor = INT64_MIN;
+  for (const uint32_t scalar : scalars) {
+    const Value is_live =
+        rests_where([&](Pc pc) { return codegen.plan.liveness.live(passed.thread, pc, scalar); }) &&
+        !forgetting.prospects.of(passed.thread, [&](const Prospect& prospect) {
+          return prospect.dead_variables.count({scalar, 0});
+        });
+    const uint32_t column = state.scalar_of[scalar];
+    const Value value = (column == kNone ? 0 : state.scalars[column].get(code)) +
+                        codegen.program.threads[passed.thread].variables[scalar].type.low;
+    floor = select(rests_where([&](Pc pc) { return passed.floors[pc] == scalar; }),
+                   select(is_live, value, INT64_MAX), floor);
   }
-  const Value is_dead = forgetting.prospects.of(passed.thread, [&](const Prospect& prospect) {
-    return prospect.dead_variables.count({passed.cursor, 0});
-  });
-  code.when(rises.empty() ? 0 : code.table(rises, state.position.get(code)), [&] {
-    const Type& type = codegen.program.threads[passed.thread].variables[passed.cursor].type;
-    const uint32_t column = state.scalar_of[passed.cursor];
-    const Value cursor = column == kNone
-                             ? type.high
-                             : select(code.table(seems_live, state.position.get(code)) && !is_dead,
-                                      state.scalars[column].get(code) + type.low, type.high);
-    const auto entry = [&](const std::vector<int64_t>& table, Value value) {
-      return code.table(std::vector<uint64_t>(table.begin(), table.end()), value - values.low);
+  return floor;
+}
+
+void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
+  const Type& values = passed.source.values;
+  const Value cursor = floor_of(forgetting, passed);
+  const auto stand_in = [&](Value value) {
+    const auto entry = [&](const std::vector<int64_t>& table) {
+      return forgetting.code.table(std::vector<uint64_t>(table.begin(), table.end()), value - values.low);
     };
-    const Type followers = followers_of(values, [&](int64_t offset) { return passed.leaders[offset]; });
-    replace_values(codegen, passed.source, {followers.low, followers.high, [&](Value value) {
-                                              return select(cursor >= entry(passed.passed_at, value),
-                                                            entry(passed.leaders, value), value);
-                                            }});
-  });
+    return select(cursor >= entry(passed.passed_at), entry(passed.leaders), value);
+  };
+  const Type followers = followers_of(values, [&](int64_t offset) { return passed.leaders[offset]; });
+  replace_values(forgetting.codegen, passed.source, {followers.low, followers.high, stand_in});
 }
 
 Value is_delivered(const Codegen& codegen, uint32_t stream, Value number) {

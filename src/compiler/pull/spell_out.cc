@@ -48,13 +48,14 @@ class Speller {
     return count;
   }
 
-  std::vector<uint64_t> blanked(std::vector<uint64_t> state) {
-    stepper_.forget(state.data());
-    return state;
+  // A pull names pieces and items in its own way, and moves packets and words that small steps forget.
+  bool may_differ_in_a_pull(const Action& action) const {
+    const bool moves_words = action.kind == ActionKind::kPlace || action.kind == ActionKind::kVanish;
+    return model_.program.queue_pair_of(action.actor).has_pieces() || action.kind == ActionKind::kAccept ||
+           (moves_words && model_.plan.dead().ends[action.actor].unread_words);
   }
 
-  // A pull names pieces and items in its own way. This takes the small step that ends as the pull's did, and
-  // none if that changed only what is dead.
+  // Takes the small step that ends as the pull's did, and none if that changed only what is dead.
   void append_step_to(const Action& action, int64_t status, std::vector<uint64_t> target,
                       std::vector<uint64_t>& state) {
     const PullTable::Choices& actions = model_.pulls.directions[action.actor][action.kind];
@@ -87,7 +88,7 @@ class Speller {
       const Action& action = model_.table.actions[index];
       const int64_t status =
           stepper_.caller().take(index, choice, std::vector(pulled).data(), pulled.data()) & kStatusMask;
-      if (is_of_end(action.kind) && model_.program.queue_pair_of(action.actor).has_pieces()) {
+      if (is_of_end(action.kind) && may_differ_in_a_pull(action)) {
         append_step_to(action, status, pulled, from);
         continue;
       }
@@ -95,9 +96,7 @@ class Speller {
           std::exchange(choice, 0) > requests_in(from, action.actor)) {
         continue;
       }
-      if (action.kind == ActionKind::kAccept && status == kTaken && blanked(pulled) == from) {
-        continue;  // Its packet was dead.
-      }
+      
       spelt_.push_back(step_id(action.kind, action.actor, choice));
       if (stepper_.take(index, choice, from.data(), to.data()) == kTaken) {
         from.swap(to);

@@ -237,6 +237,20 @@ void add_leftovers(const Plan& plan, const std::vector<Followed>& followed, Dead
   }
 }
 
+// Whether it writes a word that nothing reads, as a heartbeat does, and placing that can neither fail nor let
+// an eager step go on.
+bool has_unread_words(const Plan& plan, EndId end) {
+  const Direction& direction = plan.directions[end];
+  const EndUsage& usage = plan.usage.ends[end];
+  const auto is_unread = [&](const Post* post) {
+    return is_write(post->verb) && !plan.usage.arrays[post->remote.array].read;
+  };
+  return std::ranges::any_of(usage.posts, is_unread) && !direction.eager && !direction.uses_device &&
+         direction.word_places == 0 && !direction.flushes_ranges && !usage.posts_notices() &&
+         !usage.posts_keys() && !usage.posts_any(has_source) &&
+         plan.usage.ends[peer_of(end)].settlers().empty();
+}
+
 DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndId end) {
   const Program& program = plan.program;
   const QueuePair& queue_pair = program.queue_pair_of(end);
@@ -261,6 +275,9 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
                                 !denial_shows && (pool == kNone || !program.pools[pool].is_private()),
                   .can_linger = can_linger(plan, end)};
+  rules.unread_words = unseen && !resets && has_unread_words(plan, end);
+  rules.late_unread_words =
+      rules.unread_words && late_for_good && !rules.late_probes && !is_behind_a_doorbell(program, end);
   // A read can still return, and a fetch shows its adapter the doorbells.
   rules.requests = rules.completions && rules.pieces && !usage.posts_any(is_read) &&
                    !(usage.posts_any(has_source) && is_behind_a_doorbell(program, end));

@@ -15,14 +15,16 @@ struct Plan;
 
 // The rules for what one end posts.
 struct DeadRules {
-  bool completions = false;      // Of an end in error, once no thread will use its send queue.
-  bool notices = false;          // At a responder in error, once no thread will receive there.
-  bool late_probes = false;      // Late reads and flushes.
-  bool old_keys = false;         // Late packets from the first that has an old key.
-  bool fresh_reset = false;      // Packets that a reset under `reuse = fresh` is bound to drop.
-  bool pieces = false;           // Of `srd` requests.
-  bool requests = false;         // Of `srd`, that can only get dead completions.
-  bool placement_order = false;  // Under `srd` and `ud`.
+  bool completions = false;        // Of an end in error, once no thread will use its send queue.
+  bool notices = false;            // At a responder in error, once no thread will receive there.
+  bool late_probes = false;        // Late reads and flushes.
+  bool unread_words = false;       // At the head of the placement queue.
+  bool late_unread_words = false;  // If no other packet is in flight.
+  bool old_keys = false;           // Late packets from the first that has an old key.
+  bool fresh_reset = false;        // Packets that a reset under `reuse = fresh` is bound to drop.
+  bool pieces = false;             // Of `srd` requests.
+  bool requests = false;           // Of `srd`, that can only get dead completions.
+  bool placement_order = false;    // Under `srd` and `ud`.
   bool datagram_order = false;
   bool peer_error = false;  // Whether the responder is in error, once nothing can reach it or tell.
   bool can_linger = false;  // What it sends can outlast any number of later messages.

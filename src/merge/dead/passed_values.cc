@@ -79,8 +79,8 @@ std::optional<PassedValues> find_passed_values(const Plan& plan, uint32_t thread
     if (code.variables[cursor].size != 1 || type.low < INT32_MIN || type.high > INT32_MAX) {
       continue;
     }
-    PassedValues passed{source, thread, cursor, where_it_never_falls(program, code, cursor)};
-    if (std::ranges::none_of(steps, [&](Pc pc) -> bool { return passed.rises[pc]; })) {
+    PassedValues passed{source, thread, cursor, floors_of(program, code, cursor)};
+    if (std::ranges::none_of(steps, [&](Pc pc) { return passed.floors[pc] != kNone; })) {
       continue;
     }
     if (const size_t followers = tabulate(imprinter, type, passed); followers > most) {

@@ -16,8 +16,10 @@ struct PassedValues {
 
   ValueSource source;
   uint32_t thread = 0;
-  uint32_t cursor = 0;  // A scalar of that thread. While it is dead, it counts as having its highest value.
-  std::vector<bool> rises;  // By pc: the cursor never falls from there on.
+  uint32_t cursor = 0;  // A scalar of that thread.
+  // By pc: the scalar that says how far the cursor has come, or kNone. A dead one says that it is at its
+  // highest.
+  std::vector<uint32_t> floors;
   // For each value, from the lowest: the one that stands for it, once the cursor has come so far.
   std::vector<int64_t> leaders;
   std::vector<int64_t> passed_at;

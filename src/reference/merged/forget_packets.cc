@@ -126,6 +126,12 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
   if (!end.requests.empty() && requests_are_dead(plan, fabric, state, id)) {
     return Step{StepKind::kTimeOut, id};
   }
+  const auto is_unread = [&](uint32_t address) { return !plan.usage.arrays[fabric.array_of(address)].read; };
+  if (const std::vector<Pending>& queue = state.ends[peer_of(id)].placement;
+      rules.unread_words && !queue.empty() && queue[0].kind == Pending::kWord &&
+      is_unread(queue[0].address)) {
+    return Step{StepKind::kPlace, peer_of(id)};
+  }
   if (!end.error || is_sending(end) || (end.in_flight.empty() && end.pieces.empty())) {
     return std::nullopt;
   }
@@ -135,7 +141,11 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
   const bool only_denial = rules.old_keys && has_old_key(plan, state, end.in_flight.front()) &&
                            up_to_old_key(plan, state, id).size() == 1 &&
                            is_abandoned(plan, fabric, state, peer_of(id));
-  if (only_denial || (rules.pieces && live_pieces(plan, state, id).empty())) {
+  const bool only_unread =
+      rules.late_unread_words && std::ranges::all_of(end.in_flight, [&](const Packet& packet) {
+        return is_write(packet.verb) && is_unread(packet.address);
+      });
+  if (only_denial || only_unread || (rules.pieces && live_pieces(plan, state, id).empty())) {
     return Step{StepKind::kVanish, id};
   }
   return std::nullopt;

@@ -82,14 +82,16 @@ void replace_values(const Plan& plan, State& state, const ValueSource& source, b
 
 void forget_passed(const Plan& plan, const Fabric& fabric, const PassedValues& passed, State& state) {
   const ThreadState& self = state.threads[passed.thread];
-  const bool is_live =
-      plan.liveness.live(passed.thread, self.pc, passed.cursor) &&
-      !prospect_of(plan, fabric, state, passed.thread).dead_variables.contains({passed.cursor, 0});
-  const int64_t cursor = is_live ? self.variables[fabric.offset_of(passed.thread, passed.cursor)]
-                                 : plan.program.threads[passed.thread].variables[passed.cursor].type.high;
+  const uint32_t floor = passed.floors[self.pc];
+  if (floor == kNone) {
+    return;
+  }
+  const bool is_live = plan.liveness.live(passed.thread, self.pc, floor) &&
+                       !prospect_of(plan, fabric, state, passed.thread).dead_variables.contains({floor, 0});
+  const int64_t cursor = is_live ? self.variables[fabric.offset_of(passed.thread, floor)] : INT64_MAX;
   replace_values(plan, state, passed.source, false, [&](int64_t value) {
     const int64_t offset = value - passed.source.values.low;
-    return passed.rises[self.pc] && cursor >= passed.passed_at[offset] ? passed.leaders[offset] : value;
+    return cursor >= passed.passed_at[offset] ? passed.leaders[offset] : value;
   });
 }
 
