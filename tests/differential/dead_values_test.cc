@@ -74,7 +74,8 @@ TEST(DeadValues, HeartbeatsDoNotPileUp) {
   const auto states = [](const std::string& unplaced) {
     return states_of({{{"t.ring", R"(
         fabric { link_failures = 1; } host tx { } host rx { mem beat: bool; } qp q: tx <-> rx;
-        process p on tx { for (n in 1..8) { write(q, rx.beat, true); poll(q); } })"}}, {{"fabric.unplaced", unplaced}}});
+        process p on tx { for (n in 1..8) { write(q, rx.beat, true); poll(q); } })"}},
+                      {{"fabric.unplaced", unplaced}}});
   };
   EXPECT_EQ(states("1"), states("6"));
 }

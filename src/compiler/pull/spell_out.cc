@@ -96,7 +96,7 @@ class Speller {
           std::exchange(choice, 0) > requests_in(from, action.actor)) {
         continue;
       }
-      
+
       spelt_.push_back(step_id(action.kind, action.actor, choice));
       if (stepper_.take(index, choice, from.data(), to.data()) == kTaken) {
         from.swap(to);
