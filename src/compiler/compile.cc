@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "compiler/expander/stepper.h"
 #include "compiler/forms/form_model.h"
+#include "compiler/marks/marked_model.h"
 #include "compiler/native_model.h"
 #include "compiler/pull/cover_runs.h"
 #include "compiler/pull/pulled_expander.h"
@@ -114,7 +115,7 @@ std::shared_ptr<const Model> compile(const Program& program, const CompileOption
   if (!program.sequences.empty()) {
     return compiler::compile_forms(program, options, std::move(source));
   }
-  return std::make_shared<compiler::NativeModel>(program, options, std::move(source));
+  return with_marks(std::make_shared<compiler::NativeModel>(program, options, std::move(source)));
 }
 
 }  // namespace ringcheck

@@ -150,6 +150,8 @@ class Model {
   // One that pulls nothing, so that each of its steps has one kind and one actor. Its states are the model's
   // too.
   virtual std::unique_ptr<Expander> small_expander() const { return expander(); }
+  // The model on which random runs are made. It lasts as this one does.
+  virtual const Model& for_runs() const { return *this; }
 };
 
 }  // namespace ringcheck

@@ -19,7 +19,7 @@ namespace ringcheck {
 class Hunt {
  public:
   // The clock must outlive it.
-  Hunt(std::shared_ptr<const Model> model, const SearchLimits& limits, MemberClock& clock);
+  Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits, MemberClock& clock);
 
   // Works for about a millisecond, if a search with this many states allows more and has had its share of the
   // time. Gives true if it did.

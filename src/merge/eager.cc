@@ -20,8 +20,20 @@ bool unseen_on_end(const EndUse& use, const EndUsage& end, uint32_t thread) {
   });
 }
 
-bool unseen(const Program& program, const Usage& usage, const std::vector<bool>& can_fail, uint32_t thread,
-            const Instruction& instruction) {
+// Whether the eager step at `start` can be followed by itself with only eager steps between.
+bool repeats(const Thread& thread, const std::vector<bool>& eager, Pc start) {
+  bool found = false;
+  walk(thread, thread.code[start].next, [&](Pc pc) {
+    found = found || pc == start;
+    return !found && (eager[pc] || !is_step(thread.code[pc].code));
+  });
+  return found;
+}
+
+}  // namespace
+
+bool is_unseen(const Program& program, const Usage& usage, const std::vector<bool>& can_fail, uint32_t thread,
+               const Instruction& instruction) {
   const Code code = instruction.code;
   if (kInstructions[code].commutes != Commutes::kEagerly || instruction.in_guard ||
       (usage.may_pause[thread] && enables(code, kFabricSteps)) || writes_memory(program, code) ||
@@ -66,24 +78,12 @@ bool unseen(const Program& program, const Usage& usage, const std::vector<bool>&
   });
 }
 
-// Whether the eager step at `start` can be followed by itself with only eager steps between.
-bool repeats(const Thread& thread, const std::vector<bool>& eager, Pc start) {
-  bool found = false;
-  walk(thread, thread.code[start].next, [&](Pc pc) {
-    found = found || pc == start;
-    return !found && (eager[pc] || !is_step(thread.code[pc].code));
-  });
-  return found;
-}
-
-}  // namespace
-
 std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
                                    const std::vector<bool>& can_fail, uint32_t thread_id) {
   const Thread& thread = program.threads[thread_id];
   std::vector<bool> eager(thread.code.size());
   for (Pc pc = 0; pc < eager.size(); ++pc) {
-    eager[pc] = unseen(program, usage, can_fail, thread_id, thread.code[pc]);
+    eager[pc] = is_unseen(program, usage, can_fail, thread_id, thread.code[pc]);
   }
   // A loop is best cut where the thread often waits anyway.
   for (const bool only_waiting : {true, false}) {

@@ -11,6 +11,10 @@
 
 namespace ringcheck {
 
+// Whether the step is eager, unless it is the one that its loop keeps.
+bool is_unseen(const Program& program, const Usage& usage, const std::vector<bool>& can_fail, uint32_t thread,
+               const Instruction& instruction);
+
 // By pc.
 std::vector<bool> find_eager_steps(const Program& program, const Usage& usage,
                                    const std::vector<bool>& can_fail, uint32_t thread);

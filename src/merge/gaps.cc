@@ -140,4 +140,10 @@ Gaps of_due_deliveries(const Plan& plan) {
 // A form's counters wrap round.
 Gaps of_sure_steps(const Plan& plan) { return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}}; }
 
+Gaps of_marks(const Plan& plan) {
+  if (plan.program.crashes > 0) return {{"a crash can come before any step"}};
+  return choose_readers(plan).empty() ? Gaps{{"no thread is a reader that could run ahead"}}
+                                      : of_pauses(plan);
+}
+
 }  // namespace ringcheck::gaps

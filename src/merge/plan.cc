@@ -161,10 +161,14 @@ Plan::Plan(const Program& checked, Reductions asked)
     directions.push_back(plan_direction(*this, end));
   }
   reductions = ChosenReductions(*this, asked);
+  readers = Readers(*this);
   const bool keeps_every_step = !reductions.applies(Reduction::kEagerSteps);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(keeps_every_step ? std::vector<bool>(program.threads[thread].code.size())
                                      : find_eager_steps(program, usage, can_fail, thread));
+    for (Pc pc = 0; pc < eager[thread].size(); ++pc) {
+      if (readers.hold_back(*this, thread, program.threads[thread].code[pc])) eager[thread][pc] = false;
+    }
   }
   buffered_posts = find_buffered_posts(*this, keeps_every_step);
 }

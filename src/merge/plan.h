@@ -11,6 +11,7 @@
 #include "merge/action.h"
 #include "merge/dead/dead_values.h"
 #include "merge/liveness.h"
+#include "merge/readers.h"
 #include "merge/reductions.h"
 #include "merge/stale_words.h"
 #include "merge/usage.h"
@@ -74,6 +75,7 @@ struct Plan {
   Cuts cuts;
   bool may_hide_hangs;  // Cuts are judged, though some fair runs are left out.
   ChosenReductions reductions;
+  Readers readers;
   std::vector<std::vector<bool>> eager;      // By thread and pc.
   std::vector<std::set<Pc>> buffered_posts;  // By thread. Its other posts wait for the store buffer to empty.
 

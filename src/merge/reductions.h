@@ -25,6 +25,7 @@ enum class Reduction : uint8_t {
   kUnreadRaces,
   kFiniteRuns,
   kSureSteps,
+  kMarks,
 };
 
 constexpr uint32_t bit_of(Reduction reduction) { return 1U << static_cast<uint32_t>(reduction); }
@@ -101,6 +102,7 @@ Gaps of_finite_runs(const Plan& plan);
 Gaps of_outrun_values(const Plan& plan);
 Gaps of_due_deliveries(const Plan& plan);
 Gaps of_sure_steps(const Plan& plan);
+Gaps of_marks(const Plan& plan);  // By thread.
 bool has_contested_queue(const Program& program);
 
 }  // namespace gaps
@@ -120,6 +122,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kUnreadRaces: return {"unread-races", kVerdicts, bit_of(kPulledSteps)};
     case kFiniteRuns: return {"finite-runs", Preserved::kSafety | Preserved::kHangs, bit_of(kEagerSteps), gaps::of_finite_runs};
     case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
+    case kMarks: return {.name = "marks", .preserves = Preserved::kSafety | Preserved::kHangs, .rests_on = bit_of(kSureSteps), .why_not = gaps::of_marks, .over_approximates = true};
   }
   return {};
 }

@@ -17,10 +17,11 @@
 // --quitters, for loops beside an `abort`;
 // --last-writes, for ways out that depend on a race;
 // --idlers, for hangs in which threads go on moving;
+// --races, for readers that a proof lets run ahead;
 // --triggers, for mutants of variants that once lost a run; or
 // --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
-// which is much quicker. compare_variants SEED [SOURCE]: prints that variant. compare_variants FILE.ring
-// [NAME=VALUE]...: compares them on a file.
+// which is much quicker; with --proof, only a proof with pulled steps. compare_variants SEED [SOURCE]: prints
+// that variant. compare_variants FILE.ring [NAME=VALUE]...: compares them on a file.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,6 +44,7 @@
 #include "random/idlers.h"
 #include "random/mutants.h"
 #include "random/pieces.h"
+#include "random/races.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
 #include "random/small_programs.h"
@@ -101,7 +103,8 @@ int print_variant(const Variant& variant) {
   return 0;
 }
 
-int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t count, bool only_pulled) {
+int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t count, std::string_view judge) {
+  const bool only_pulled = judge != "literal";
   std::map<std::string_view, uint64_t> rules;
   uint64_t judged = 0;
   uint64_t safe = 0;
@@ -111,8 +114,9 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
   std::map<Haste, uint64_t> hasty;
   for (uint64_t seed = first; seed < first + count; ++seed) {
     const Program program = build_program(variant_of(seed));
-    const Comparison result = only_pulled ? compare_pulled_steps(program, kMaxPulledStates)
-                                          : compare_engines(program, kMaxRandomStates, seed % 4 == 0);
+    const Comparison result = judge == "pulled" ? compare_first_proof(program, kMaxPulledStates)
+                              : only_pulled     ? compare_pulled_steps(program, kMaxPulledStates)
+                                                : compare_engines(program, kMaxRandomStates, seed % 4 == 0);
     for (const auto& [rule, reached] :
          only_pulled ? decltype(dead_rules_reached(program))() : dead_rules_reached(program)) {
       rules[rule] += reached && result.judged ? 1 : 0;
@@ -128,8 +132,8 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
       std::fflush(stdout);
     }
   }
-  fmt::print("{} variants, {} judged by {} steps, {} safe, {} disagreements\n", count, judged,
-             only_pulled ? "small" : "literal", safe, failed);
+  fmt::print("{} variants, {} judged by {} steps, {} safe, {} disagreements\n", count, judged, judge, safe,
+             failed);
   fmt::print("{} with deferred polls\n{} with outrun values\n", deferring, outrunning);
   fmt::print("{} with hasty searches that were decided\n{} with undecided ones\n", hasty[Haste::kDecided],
              hasty[Haste::kUndecided]);
@@ -169,6 +173,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--idlers"      ? ringcheck::random_idlers
                           : arguments.back() == "--quitters"    ? ringcheck::random_quitters
                           : arguments.back() == "--last-writes" ? ringcheck::random_last_writes
+                          : arguments.back() == "--races"       ? ringcheck::random_races
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test
@@ -177,7 +182,9 @@ int main(int argc, char** argv) try {
   return arguments.size() == 1 || arguments[1].starts_with("--")
              ? ringcheck::print_variant(variant_of(first))
              : ringcheck::compare_seeds(variant_of, first, std::stoull(arguments[1]),
-                                        std::ranges::count(arguments, "--pulled") != 0);
+                                        std::ranges::count(arguments, "--proof") != 0    ? "pulled"
+                                        : std::ranges::count(arguments, "--pulled") != 0 ? "small"
+                                                                                         : "literal");
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);
   return 2;

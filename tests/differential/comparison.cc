@@ -301,7 +301,9 @@ void expect_all_points(const Program& program, std::span<const uint8_t> levels,
 }
 
 // A proof may raise a false alarm only where it over-approximates, and gives the coverage of levels.
-void compare_proof(const Program& program, Reductions reductions, uint64_t max_states) {
+// Gives whether it has shown `safe`.
+bool compare_proof(const Program& program, Reductions reductions, uint64_t max_states,
+                   bool only_first = false) {
   Reductions waiving = reductions;
   waiving.waived |= Preserved::kLeastDepth;
   const Plan plan(program, waiving);
@@ -313,26 +315,27 @@ void compare_proof(const Program& program, Reductions reductions, uint64_t max_s
     if (kReductions[reduction].over_approximates) careful = careful.without(reduction);
   }
   if (!has_avoidable_end(program)) own_rows &= ~bit_of(Reduction::kFiniteRuns);
-  if (own_rows == 0) return;
-  if (careful != reductions) compare_proof(program, careful, max_states);
+  if (own_rows == 0) return false;
+  if (careful != reductions && !only_first) compare_proof(program, careful, max_states);
   const std::shared_ptr<const Model> usual = compile(program, {reductions});
   const std::shared_ptr<const Model> model = compile(program, {waiving});
   const bool keeps_steps = own_rows == bit_of(Reduction::kSureSteps);
   if (keeps_steps) compare_futures(*model, max_states);
   const NativeSearch levels(*usual, usual->expander(), true);
   const NativeSearch proof(*model, model->expander(), true);
-  if (levels.is_undecided || proof.is_undecided) return;
+  if (levels.is_undecided || proof.is_undecided) return false;
   expect(proof.kind || !levels.kind, "a proof misses a violation");
   expect(!proof.kind || levels.kind || careful != reductions, "a proof raises a false alarm");
-  if (proof.kind) return;
+  if (proof.kind) return false;
   const std::vector<bool> reached(levels.coverage().begin(), levels.coverage().end());
   expect_same_points(program, reached, proof.coverage(), "a proof's");
   if (keeps_steps) expect_all_points(program, levels.coverage(), proof.coverage());
-  if (std::ranges::equal(levels.coverage(), proof.coverage())) return;
+  if (std::ranges::equal(levels.coverage(), proof.coverage())) return true;
   const std::shared_ptr<const Model> roomier =
       compile(with_more_room(program, proof.coverage()), {reductions});
   expect(!NativeSearch(*roomier, roomier->expander(), true).kind,
          "a proof does not name a bound that matters");
+  return true;
 }
 
 struct Expanded {
@@ -485,6 +488,14 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
 }
 
 }  // namespace
+
+Comparison compare_first_proof(const Program& program, uint64_t max_states) {
+  try {
+    return {.judged = true, .safe = compare_proof(program, kHasty, max_states, true)};
+  } catch (const std::exception& error) {
+    return {.disagreement = error.what()};
+  }
+}
 
 Comparison compare_pulled_steps(const Program& program, uint64_t max_states) {
   Comparison comparison;

@@ -32,4 +32,7 @@ Comparison compare_engines(const Program& program, uint64_t max_states, bool opt
 // Only that part of it, in which small steps judge.
 Comparison compare_pulled_steps(const Program& program, uint64_t max_states);
 
+// Only that in which the search by levels judges a job's first proof. The variant must be small.
+Comparison compare_first_proof(const Program& program, uint64_t max_states);
+
 }  // namespace ringcheck

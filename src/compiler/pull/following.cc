@@ -111,7 +111,8 @@ int64_t has_room_for_notices(const PullTable& table, const uint64_t* state, uint
 Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc) {
   const Program& program = plan.program;
   const Instruction& at = program.threads[thread].code[pc];
-  if (plan.eager[thread][pc] || !plan.reductions.applies(Reduction::kFollowingSteps, thread)) {
+  if (plan.eager[thread][pc] || !plan.reductions.applies(Reduction::kFollowingSteps, thread) ||
+      plan.readers.hold_back(plan, thread, at)) {
     return Follows::kNever;
   }
   const auto only_if = [](bool holds, Follows follows) { return holds ? follows : Follows::kNever; };

@@ -169,6 +169,13 @@ void Puller::find_rests(int64_t budget) {
   }
 }
 
+void Puller::take_at_once(const uint64_t* state, uint32_t action) {
+  tape_.begin();
+  tape_.open(state, false);
+  tape_.budget = kMostEvents;
+  tape_.pull(action, 0, [&] { pull_for_action(table_.actions[action], false, State::kFirst); });
+}
+
 int64_t Puller::expand(const uint64_t* state) {
   tape_.begin();
   tape_.budget = 0;

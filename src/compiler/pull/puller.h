@@ -23,6 +23,8 @@ class Puller final : private Histories::Listener {
 
   // Gives the state's ScanFlags. What the three calls after it give lasts until the next.
   int64_t expand(const uint64_t* state);
+  // Takes only that action of a thread, with what follows it at once, and pulls nothing.
+  void take_at_once(const uint64_t* state, uint32_t action);
   const Runs& steps() const { return tape_.steps; }
   // The actions that pull nothing, and are left to the caller, since one can have millions of choices.
   std::span<const uint32_t> plain_actions() const { return plain_actions_; }

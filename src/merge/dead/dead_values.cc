@@ -26,7 +26,7 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
   for (uint32_t id = 0; id < program.arrays.size(); ++id) {
     arrays[id] = plan.usage.arrays[id].read && !program.arrays[id].device && !program.arrays[id].persistent &&
                  !program.arrays[id].is_crash_mark && program.arrays[id].size <= DeadValues::kMostWords &&
-                 !plan.stale.is_dated(id);
+                 !plan.stale.is_dated(id) && !plan.readers.keeps_values[id];
   }
   for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
     for (const Property& property : *properties) {

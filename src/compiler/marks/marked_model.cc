@@ -1,0 +1,171 @@
+#include "compiler/marks/marked_model.h"
+
+#include "compiler/marks/marker.h"
+#include "compiler/marks/scouting.h"
+#include "compiler/pull/pulled_expander.h"
+
+namespace ringcheck::compiler {
+namespace {
+
+class MarkedExpander final : public Expander {
+ public:
+  MarkedExpander(const MarkTable& table, size_t words)
+      : table_(table),
+        native_words_(table.model.state_words()),
+        words_(words),
+        marker_(std::make_unique<Marker>(table)),
+        inner_(table.model.expander()),
+        coverage_(table.model.program.points.count) {}
+
+  Expansion expand(std::span<const uint64_t> records) override { return begin(records, &Expander::expand); }
+  Expansion take_steps(std::span<const uint64_t> records) override {
+    return begin(records, &Expander::take_steps);
+  }
+  Expansion check_states(std::span<const uint64_t> records) override {
+    return begin(records, &Expander::check_states);
+  }
+
+  Expansion resume() override {
+    constexpr size_t kMostWordsOfACall = 32 << 10;
+    successors_.clear();
+    findings_.clear();
+    origins_.clear();
+    work_ = sum_ = 0;
+    const auto has_more = [&] { return record_ * words_ < records_.size(); };
+    while (has_more() && work_ < Stepper::kSliceWork && successors_.size() < kMostWordsOfACall) {
+      is_inside_ ? take(inner_->resume()) : open_record();
+      record_ += is_inside_ ? 0 : 1;
+    }
+    return {successors_, findings_, has_more(), work_, origins_, {}, sum_};
+  }
+
+  std::optional<Suspect> suspect() const override { return std::nullopt; }
+  void begin_levels(bool /*undecided*/) override {}
+
+  std::span<const uint8_t> coverage() const override {
+    for (const std::span<const uint8_t> part : {inner_->coverage(), marker_->stepper().coverage()}) {
+      std::ranges::transform(coverage_, part, coverage_.begin(), std::bit_or());
+    }
+    return coverage_;
+  }
+
+ private:
+  using Task = Expansion (Expander::*)(std::span<const uint64_t>);
+
+  Expansion begin(std::span<const uint64_t> records, Task task) {
+    records_ = records;
+    task_ = task;
+    record_ = 0;
+    is_inside_ = false;
+    return resume();
+  }
+
+  void open_record() {
+    // One that was thrown out of, for want of memory, may have been left in any state.
+    if (std::exchange(is_marking_, true)) [[unlikely]] {
+      coverage();
+      marker_ = std::make_unique<Marker>(table_);
+    }
+    const std::span<const uint64_t> state = records_.subspan(record_ * words_, native_words_);
+    const uint64_t work_before = marker_->stepper().work();
+    marks_.unpack(state.data() + native_words_);
+    if (marker_->open(state.data(), marks_)) raise_alarm();
+    const std::span<const uint64_t> at_once =
+        task_ == &Expander::check_states ? std::span<const uint64_t>() : marker_->take_at_once();
+    is_marking_ = false;
+    work_ += marker_->stepper().work() - work_before;
+    if (at_once.empty()) return take((*inner_.*task_)(state));
+    give(at_once);
+    for (size_t step = 0; task_ == &Expander::take_steps && step * native_words_ < at_once.size(); ++step) {
+      origins_.push_back({record_, pulled_step_id(step)});
+    }
+  }
+
+  void take(const Expansion& part) {
+    check_own_work(sum_of(part.records) == part.sum, "a successor changed before it got its marks");
+    give(part.records);
+    for (const Finding& finding : part.findings) findings_.push_back({record_, finding.kind, finding.step});
+    for (const Origin& origin : part.origins) origins_.push_back({record_, origin.step});
+    work_ += part.work;
+    is_inside_ = part.unfinished;
+    if (!is_inside_ && inner_->suspect()) {
+      raise_alarm();
+      inner_->begin_levels(false);
+    }
+  }
+
+  void give(std::span<const uint64_t> states) {
+    for (size_t at = 0; at < states.size(); at += native_words_) {
+      const Marks& marks = marker_->marks_after(&states[at]);
+      if (native_words_ + marks.all.size() >= words_) raise_alarm();
+      successors_.resize(successors_.size() + words_);
+      const std::span<uint64_t> record = std::span(successors_).last(words_);
+      std::copy_n(&states[at], native_words_, record.begin());
+      if (native_words_ + marks.all.size() < words_) marks.pack(record.subspan(native_words_));
+      sum_ += sum_of(record);
+      work_ += words_;
+    }
+  }
+
+  void raise_alarm() { findings_.push_back({record_, ViolationKind::kAssertion, 0}); }
+
+  const MarkTable& table_;
+  size_t native_words_;
+  size_t words_;
+  std::unique_ptr<Marker> marker_;
+  bool is_marking_ = false;
+  std::unique_ptr<Expander> inner_;
+  mutable std::vector<uint8_t> coverage_;
+
+  // The batch, and where to go on with it.
+  std::span<const uint64_t> records_;
+  Task task_ = nullptr;
+  uint32_t record_ = 0;
+  Marks marks_;
+  bool is_inside_ = false;  // The inner expander has more of the record to give.
+
+  // Of the current call.
+  std::vector<uint64_t> successors_;
+  std::vector<Finding> findings_;
+  std::vector<Origin> origins_;
+  uint64_t work_ = 0;
+  uint64_t sum_ = 0;
+};
+
+class MarkedModel final : public Model {
+ public:
+  MarkedModel(std::shared_ptr<const NativeModel> native, Scouted scouted)
+      : native_(std::move(native)),
+        table_(*native_, std::move(scouted.trust)),
+        initial_(native_->initial_state().begin(), native_->initial_state().end()) {
+    initial_.resize(initial_.size() + 1 + scouted.most_marks);
+  }
+
+  size_t state_words() const override { return initial_.size(); }
+  std::span<const uint64_t> initial_state() const override { return initial_; }
+  std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
+  std::span<const BitField> progress_fields() const override { return native_->progress_fields(); }
+  std::span<const BitField> fault_fields() const override { return native_->fault_fields(); }
+  void optimise() const override { native_->optimise(); }
+  std::unique_ptr<Expander> expander() const override {
+    return std::make_unique<MarkedExpander>(table_, state_words());
+  }
+  const Model& for_runs() const override { return *native_; }
+
+ private:
+  std::shared_ptr<const NativeModel> native_;
+  MarkTable table_;
+  std::vector<uint64_t> initial_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native) {
+  if (!native->plan.reductions.applies(Reduction::kMarks) || native->initial_violation()) return native;
+  std::optional<Scouted> scouted = scout_marks(*native);
+  if (!scouted || (native->state_words() + 1 + scouted->most_marks) * sizeof(uint64_t) > kMaxStateBytes)
+    return native;
+  return std::make_shared<MarkedModel>(std::move(native), std::move(*scouted));
+}
+
+}  // namespace ringcheck::compiler

@@ -1,0 +1,12 @@
+// A model whose states carry marks, and in which a step that commutes with all others is the only one. A race
+// is a finding, so it can only prove `safe`. docs/design/marks.md has the argument.
+#pragma once
+
+#include "compiler/native_model.h"
+
+namespace ringcheck::compiler {
+
+// Gives `native` itself where marks would not pay.
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native);
+
+}  // namespace ringcheck::compiler

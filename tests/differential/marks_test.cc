@@ -1,0 +1,81 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "compiler/compile.h"
+#include "differential/comparison.h"
+#include "language/frontend.h"
+#include "random/races.h"
+
+namespace ringcheck {
+namespace {
+
+// 0 after an alarm.
+size_t states_of_ring_proof(const std::string& text, int slots, Reductions reductions) {
+  const Program program = build_program({{{"a.ring", text}}, {{"SLOTS", std::to_string(slots)}}});
+  const std::shared_ptr<const Model> model = compile(program, {for_proof(reductions)});
+  const std::unique_ptr<Expander> expander = model->expander();
+  std::vector<std::vector<uint64_t>> open = {{model->initial_state().begin(), model->initial_state().end()}};
+  std::set<std::vector<uint64_t>> seen = {open[0]};
+  bool has_alarm = false;
+  while (!open.empty() && !has_alarm) {
+    const std::vector<uint64_t> state = std::move(open.back());
+    open.pop_back();
+    finish_batch(*expander, expander->expand(state), [&](const Expansion& part) {
+      has_alarm = has_alarm || !part.findings.empty();
+      for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(state)) {
+        if (const auto [next, is_new] = seen.emplace(at, at + std::ssize(state)); is_new)
+          open.push_back(*next);
+      }
+    });
+  }
+  return has_alarm ? 0 : seen.size();
+}
+
+std::string ring_with(const char* publish, const char* wait, const char* credit) {
+  return fmt::format(R"(
+      param SLOTS = 2;
+      fabric {{ depth = 64; unplaced = 64; stores = 32; signaled = false; frees = ack; }}
+      host tx {{ mem head: 0..40; }}
+      host rx {{ mem slot[SLOTS]: 0..40; mem tail: 0..40; mem full[SLOTS]: bool; mem stop: bool; }}
+      qp q: tx <-> rx {{ }} stream s: 40;
+      process producer on tx {{
+        for (sent in 0..39) {{
+          await (sent - head < SLOTS); write(q, rx.slot[sent % SLOTS], sent + 1); {}
+        }}
+        await (head == 40); write(q, rx.stop, true);
+      }}
+      process consumer on rx {{
+        for (taken in 0..39) {{ {} deliver(s, slot[taken % SLOTS]); {} write(q, tx.head, taken + 1); }}
+      }})",
+                     publish, wait, credit);
+}
+
+TEST(Marks, ARingsStatesDoNotGrowWithItsSlots) {
+  const char* by_tail = "write(q, rx.tail, sent + 1);";
+  for (const std::string& text :
+       {ring_with(by_tail, "await (tail > taken);", ""),
+        ring_with(by_tail, "choose { when (tail != taken) { } when (stop) { return; } }", ""),
+        ring_with("send(q, 0);", "recv(q);", ""),
+        ring_with("send(q, 0);", "await (has_notice(q)); recv(q);", ""),
+        ring_with("write(q, rx.full[sent % SLOTS], true);", "await (full[taken % SLOTS]);",
+                  "full[taken % SLOTS] = false; mfence;")}) {
+    const size_t states = states_of_ring_proof(text, 16, {});
+    EXPECT_GT(states, 0U) << text;
+    EXPECT_LT(2 * states, states_of_ring_proof(text, 16, careful({}))) << text;
+  }
+}
+
+TEST(Marks, ProofsMeetEveryOutcomeOfARace) {
+  int proved = 0;
+  for (int seed = 1; seed <= 60; ++seed) {
+    const Comparison comparison = compare_first_proof(build_program(random_races(seed)), 5'000);
+    EXPECT_EQ(comparison.disagreement, "") << seed;
+    proved += comparison.safe ? 1 : 0;
+  }
+  EXPECT_GE(proved, 45);
+}
+
+}  // namespace
+}  // namespace ringcheck
