@@ -64,7 +64,7 @@ def test_a_small_night_on_a_cluster(tmp_path):
     def run(*command):
         subprocess.run(command, check=True, timeout=900)
 
-    table, saved = tmp_path / "table.json", tmp_path / "night.json"
+    table, saved = tmp_path / "table.json", tmp_path / "night.jsonl"
     run(local.BENCH / "calibrate", "--most-states", "1e5", "--cores", "4", "--out", table)
     run(local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300")
     try:
@@ -72,6 +72,6 @@ def test_a_small_night_on_a_cluster(tmp_path):
             "--table", table, "--cluster", tmp_path / "cluster.json", "--out", saved)
     finally:
         run(local.RINGCHECK, "down", "--dir", tmp_path)
-    night = json.loads(saved.read_text())
+    *rows, night = map(json.loads, saved.read_text().splitlines())
     assert night["wrong"] == [] and night["workers"] == 2
-    assert {row["result"]["verdict"] for row in night["jobs"]} == {"safe", "violation", "incomplete"}
+    assert {row["result"]["verdict"] for row in rows} == {"safe", "violation", "incomplete"}
