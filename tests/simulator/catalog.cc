@@ -8,6 +8,7 @@
 
 #include "compiler/compile.h"
 #include "hunt/hunt.h"
+#include "job/final_progress.h"
 #include "job/plan.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -15,6 +16,7 @@
 #include "reference/merged/merged.h"
 #include "report/result.h"
 #include "search/test_group.h"
+#include "stretch/dealer/dealer.h"
 
 namespace ringcheck::simulator {
 namespace {
@@ -65,12 +67,30 @@ const std::vector<Recipe>& recipes() {
       {Shelf::kDefault, "fetch-add-tail", {{"FAULTS", "2"}, {"WINDOW", "2"}}},
       {Shelf::kDefault, "fetch-add-tail", {{"RINGS", "2"}, {"BUG", "NO_SETTLE"}}, {}, true},
       {Shelf::kDefault, "credit-ring", {{"MESSAGES", "any"}}},
+      {Shelf::kProofs, "credit-ring", {{"MESSAGES", "24"}}},
+      {Shelf::kProofs, "credit-ring", {{"MESSAGES", "12"}, {"RINGS", "2"}}},
+      {Shelf::kProofs, "credit-ring", {{"MESSAGES", "40"}}, {.max_states = 600}},
+      {Shelf::kProofs, "standby-replay", {{"MESSAGES", "12"}}, {}, true},
+      {Shelf::kProofs, "fetch-add-tail", {{"MESSAGES", "16"}}},
+      {Shelf::kProofs, "fetch-add-tail", {{"MESSAGES", "10"}, {"BUG", "NO_SETTLE"}}},
+      {Shelf::kProofs, "standby-replay", {{"MESSAGES", "10"}, {"BUG", "VALID_FLAG"}}},
   };
   return all;
 }
 
+// So stretches are held against levels, and not against themselves.
+SearchOutcome as_by_stretches(SearchOutcome by_levels, const SearchLimits& limits) {
+  if (by_levels.verdict != Verdict::kSafe || by_levels.states > limits.max_states ||
+      has_reached_stop(limits, by_levels))
+    return stretch::alarm_outcome();
+  by_levels.unordered = true;
+  by_levels.depth = 0;
+  by_levels.level_widths.clear();
+  return by_levels;
+}
+
 const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model> model,
-                                const SearchLimits& limits, bool hunts = false) {
+                                const SearchLimits& limits, bool hunts = false, uint64_t progress = 0) {
   MemberConfig config = small_config();
   config.limits = limits;
   config.tuning.large_states = 1;
@@ -83,24 +103,27 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
     return false;
   });
   SearchOutcome outcome = group.finish();
+  if (limits.any_order && progress >= kLongProgress) outcome = as_by_stretches(std::move(outcome), limits);
   if (hunts) {
     StoppedClock clock;
     for (Hunt hunt(model, limits, clock); !hunt.finish(outcome);) {
     }
   }
-  specimen.searches.push_back({std::move(model), limits, std::move(outcome), hunts});
+  specimen.searches.push_back({std::move(model), limits, std::move(outcome), hunts, progress});
   return specimen.outcome();
 }
 
 Result add_chain(Specimen& specimen, const Recipe& recipe) {
-  const PlanOptions options{
-      .limits = recipe.limits, .second_search = false, .states_before_parts = kShortStates};
+  PlanOptions options{.limits = recipe.limits, .second_search = false, .states_before_parts = kShortStates};
+  if (recipe.shelf == Shelf::kProofs) options.proofs.states_before = kShortStates;
   for (JobPlan plan(std::make_shared<const Program>(specimen.program), options);;) {
     const ringcheck::Search& due = plan.due();
     const std::shared_ptr<const Model> model = compile(*due.program, due.compile);
     if (recipe.in_full) model->optimise();
-    JobPlan::Step step = plan.next(
-        add_search(specimen, model, due.limits, recipe.in_full && plan.has_random_runs()), Errands());
+    JobPlan::Step step =
+        plan.next(add_search(specimen, model, due.limits, recipe.in_full && plan.has_random_runs(),
+                             final_progress(*due.program)),
+                  Errands());
     specimen.searches.back().plan = plan;
     if (auto* verdict = std::get_if<JobVerdict>(&step)) return result_of(std::move(*verdict), 0);
     plan = plan.after(std::get<NextSearch>(step));
@@ -143,7 +166,7 @@ void prepare(Specimen& specimen, const Recipe& recipe) {
                    .max_depth = recipe.limits.max_depth};
   specimen.program = build_program(specimen.spec.variant);
   // Without pulls, it has the reference's levels.
-  const bool pulls = recipe.shelf == Shelf::kDefault;
+  const bool pulls = recipe.shelf >= Shelf::kDefault;
   Result result = pulls ? add_chain(specimen, recipe) : add_only_search(specimen, recipe);
   specimen.result = {std::move(result.json), std::move(result.trace)};
   if (!pulls) hold_against_reference(specimen, recipe.limits);

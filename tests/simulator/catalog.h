@@ -19,6 +19,7 @@ struct Search {
   SearchLimits limits;
   SearchOutcome outcome;  // Of a calm run on one worker.
   bool hunts = false;     // It has random runs beside it.
+  uint64_t final_progress = 0;
   std::optional<JobPlan> plan;
 };
 
@@ -42,7 +43,10 @@ enum class Shelf : uint8_t {
   kShallow,  // Few levels, for large groups, in which a level takes many messages.
   kWide,     // Wide enough for a job to grow for speed.
   kDefault,  // Searched as users' jobs are by default: with pulled steps, and by parts.
+  kProofs,   // The same, but with a proof after a few states.
 };
+
+inline constexpr uint64_t kLongProgress = 4;  // As in SearchTuning.
 
 // Compiles and checks each specimen once, at its first use. Throws if the calm run and the reference checker
 // disagree.

@@ -13,7 +13,10 @@ namespace ringcheck::simulator {
 namespace {
 
 constexpr uint32_t kLastLevels = 4;
-constexpr std::array kSignsOfAFlip = {"changed in memory", "that the state has no room for"};
+constexpr std::array kSignsOfAFlip = {"changed in memory", "that the state has no room for",
+                                      "a stretch has not expanded the states that it found"};
+constexpr std::array kFaultsOfMembers = {"a member was lost", "a member has come back",
+                                         "a member has stalled", "another member has led"};
 
 bool mentions(std::string_view text, std::string_view part) {
   return text.find(part) != std::string_view::npos;
@@ -68,8 +71,9 @@ void Judge::see(Node node, const fleet::Report& report) {
       reached_[run.job] = std::max(reached_[run.job], status.level);
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
+    const Search& last = specimen_of(run.job).searches.back();
     if (status.phase == MemberPhase::kSearching &&
-        status.level + kLastLevels >= specimen_of(run.job).outcome().depth) {
+        status.level + kLastLevels >= (status.by_stretches ? last.final_progress : last.outcome.depth)) {
       on_moment(Moment::kLastLevels, node, run.job);
     }
   }
@@ -94,8 +98,11 @@ void Judge::see_frame(Node from, JobId job, std::string_view frame) {
 // shortage to explain them.
 void Judge::see_worker_log(Node node, const std::string& line) {
   world_.log("worker {}: {}", node, line);
-  if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
+  if (!line.starts_with("job ") || mentions(line, " spent, in ms: ") ||
+      mentions(line, " stretches: searching "))
+    return;
   const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
+  if (const char* event = explained_event_of_stretches(job, line)) return world_.count(event);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);
   // What a full disk refuses goes to the overflow, which that fault spares, or else to a little memory.
   const bool may_lack_waypoints = disk_faults_ || small_disks || (full_disks_ && !scenario_.overflows);
@@ -124,6 +131,22 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   } else {
     fail_unless_lenient("a rewind that no fault explains: " + line);
   }
+}
+
+const char* Judge::explained_event_of_stretches(JobId job, const std::string& line) {
+  const bool is_roomy = scenario_.memory == Memory::kRoomy;
+  const auto is_cause = [&](std::string_view cause) { return line.ends_with(cause); };
+  if (mentions(line, " ends its proof, since ")) return "alarms of stretches";
+  if (is_cause("a member has a later checkpoint")) return "stretches dealt from a checkpoint";
+  if (faults_ && std::ranges::any_of(kFaultsOfMembers, is_cause)) return "stretches dealt again";
+  if (disk_faults_ && is_cause("its checkpoint cannot be read")) return "damaged checkpoints of stretches";
+  if (!is_roomy && is_cause("stretches outgrew its memory")) return "stretches out of memory";
+  if (mentions(line, " goes on by levels") &&
+      (!is_roomy || scenario_.worker.tuning.most_value_states < SearchTuning().most_value_states)) {
+    short_of_room_.insert(job);
+    return "proofs that went on by levels";
+  }
+  return nullptr;
 }
 
 // With no fault, a job goes back only if its own states, checkpoint or waypoints did not fit.
@@ -173,6 +196,7 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
+  if (outcome.unordered && outcome.verdict == Verdict::kSafe) world_.count("proofs by stretches");
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   if (!specimen.search_at(stage).limits.traces)
     world_.count(has_any_length(specimen.program) ? "searches of forms" : "searches of parts");

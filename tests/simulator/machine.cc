@@ -221,6 +221,7 @@ fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/, C
                 return cluster_.judge.describe(node, id, stage, outcome);
               },
           .hunts = search.hunts,
+          .final_progress = search.final_progress,
           .limits = search.limits,
           .describe_early =
               [this, id = job.id, stage = job.stage.size()](const FoundViolation& found) {

@@ -45,7 +45,8 @@ void draw_jobs(Scenario& scenario, Shelf usual, Dice& dice) {
   const int jobs = large_fleet ? dice.between(3, 8) : dice.one_of({1, 1, 1, 2, 2, 3, 4});
   for (int index = 0; index < jobs; ++index) {
     const bool on_all = large_fleet && index == 0;
-    const Shelf shelf = on_all || dice.chance(5)                    ? Shelf::kShallow
+    const Shelf shelf = usual == Shelf::kProofs                     ? usual
+                        : on_all || dice.chance(5)                  ? Shelf::kShallow
                         : !large_fleet && dice.between(1, 150) == 1 ? Shelf::kWide
                                                                     : usual;
     const Specimen& drawn = specimen(shelf, dice.between(0, 1 << 20));
@@ -101,7 +102,7 @@ void draw_storm(Scenario& scenario, Dice& dice) {
 
 }  // namespace
 
-Scenario draw_scenario(uint64_t seed, Dice& dice) {
+Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf) {
   Scenario scenario{.workers = draw_workers(seed, dice)};
   if (scenario.workers <= kSmallFleet && dice.chance(scenario.workers >= 7 ? 60 : 10)) {
     scenario.memory = scenario.workers >= 7 && dice.chance(60) ? Memory::kTight : Memory::kCramped;
@@ -114,11 +115,21 @@ Scenario draw_scenario(uint64_t seed, Dice& dice) {
   scenario.scheduler.regroup_ms = spread(dice, 1, 50);
   if (scenario.workers <= kSmallFleet) scenario.worker.trial_states = spread(dice, 4, 512);
   scenario.worker.tuning = draw_tuning(scenario, dice);
-  draw_jobs(scenario, seed % 5 == 4 ? Shelf::kDefault : Shelf::kUsual, dice);
+  draw_jobs(scenario, shelf.value_or(seed % 5 == 4 ? Shelf::kDefault : Shelf::kUsual), dice);
   draw_room(scenario, dice);
   draw_storm(scenario, dice);
   scenario.racks = dice.one_of({1U, 2U, 3U, scenario.workers});
   if (dice.chance(50)) scenario.worker.tuning.most_lost_us = spread(dice, 16, 512) * scenario.step_us;
+  return scenario;
+}
+
+Scenario draw_proofs(uint64_t seed, Dice& dice) {
+  Scenario scenario = draw_scenario(seed, dice, Shelf::kProofs);
+  SearchTuning& tuning = scenario.worker.tuning;
+  tuning.long_progress = kLongProgress;
+  tuning.stretch_us = spread(dice, 1, 4096);
+  if (dice.chance(10)) tuning.most_value_states = spread(dice, 16, 256);
+  for (Submission& job : scenario.jobs) job.spec.workers = dice.chance(30) ? 0 : job.spec.workers;
   return scenario;
 }
 

@@ -64,7 +64,8 @@ struct Scenario {
   int storm_us = 0;  // No fault begins after this.
 };
 
-Scenario draw_scenario(uint64_t seed, Dice& dice);
+Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf = {});
+Scenario draw_proofs(uint64_t seed, Dice& dice);   // See Options::proofs.
 Scenario draw_walk(Dice& dice);                    // See Options::walks.
 Scenario draw_limited(uint64_t seed, Dice& dice);  // See Options::time_limits.
 

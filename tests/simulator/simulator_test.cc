@@ -71,6 +71,16 @@ TEST(Simulator, ALimitOnTimeEndsAJobNoSoonerAndLosesNoViolation) {
   EXPECT_GT(summary.total.counts["jobs explained when their time was up"], 0);
 }
 
+TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
+  Summary summary = simulate_nights(
+      {.first_seed = 1, .seeds = 250, .threads = kThreads, .keep_going = true, .options = {.proofs = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  for (const char* what : {"proofs by stretches", "alarms of stretches", "stretches dealt again",
+                           "stretches dealt from a checkpoint", "proofs that went on by levels"}) {
+    EXPECT_GT(summary.total.counts[what], 0) << what;
+  }
+}
+
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
   for (const uint64_t seed : {
            9593,    // An outcome reaches a new scheduler after it has begun the search again.

@@ -32,6 +32,7 @@ struct Options {
   // Every night has one broken variant, a fleet that it barely fits, and faults in the walk back.
   bool walks = false;
   bool time_limits = false;  // Jobs have limits on time that they may well reach.
+  bool proofs = false;       // Jobs try a proof, which goes by stretches.
 };
 
 struct Record {
