@@ -13,6 +13,7 @@ namespace ringcheck {
 namespace {
 
 constexpr int64_t kTickMs = 10;
+constexpr int64_t kBeatTurns = 10;
 constexpr size_t kLongestNameBytes = 200;
 
 }  // namespace
@@ -22,7 +23,7 @@ Fleet::Fleet(boost::asio::io_context& io, const FleetOptions& options)
       coordinator_(options),
       endpoint_(io, fleet::for_fragments({.tls = options.tls, .self = {std::string(build_id()), 0}}), *this),
       ticker_(io, kTickMs, [this] { tick(); }),
-      beater_(io, fleet::kBeatMs, [this] { beat(); }) {
+      beater_(io, fleet::kBeatMs / kBeatTurns, [this] { beat_on_some(); }) {
   net::raise_descriptor_limit();
   endpoint_.listen(net::parse_address(options.listen));
 }
@@ -59,6 +60,15 @@ void Fleet::tick() {
 void Fleet::beat() {
   for (const auto& [link, state] : links_) {
     if (state.stage == Stage::kNamed) beat_on(link, state);
+  }
+}
+
+// Links take turns, or thousands of beats and their answers would hold up all else once a second.
+void Fleet::beat_on_some() {
+  const auto turn = static_cast<uint64_t>(now_ms() * kBeatTurns / fleet::kBeatMs);
+  const uint64_t turns = turn - std::exchange(beat_turn_, turn);
+  for (const auto& [link, state] : links_) {
+    if (state.stage == Stage::kNamed && (link + turn) % kBeatTurns < turns) beat_on(link, state);
   }
 }
 

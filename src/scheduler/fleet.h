@@ -59,6 +59,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
 
   void tick();
   void beat();
+  void beat_on_some();
   void beat_on(net::LinkId link, const WorkerLink& state);
   void receive(net::LinkId link, fleet::FromWorker message);
   void on_open(net::LinkId link, const net::Identity& peer) override;
@@ -73,6 +74,7 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   fleet::SchedulerOptions options_;
   const FleetOptions coordinator_;
   uint32_t token_ = 0;
+  uint64_t beat_turn_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
   fleet::GroupAbridger abridger_;
   net::Endpoint endpoint_;

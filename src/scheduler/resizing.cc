@@ -17,6 +17,18 @@ constexpr int64_t kLongCompileMs = 10'000;
 // A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
 constexpr int64_t kLongestLeavingMs = 120'000;
 
+// Stable. It finds each key once, in the order that the items had.
+template <typename Item>
+void sort_by_key(std::vector<Item>& items, const auto& key_of) {
+  std::vector<std::pair<decltype(key_of(items.front())), size_t>> keys;
+  keys.reserve(items.size());
+  for (const Item& item : items) keys.emplace_back(key_of(item), keys.size());
+  if (std::ranges::is_sorted(keys)) return;
+  std::ranges::sort(keys);
+  const std::vector<Item> before = items;
+  std::ranges::transform(keys, items.begin(), [&](const auto& key) { return before[key.second]; });
+}
+
 uint32_t short_of(const JobEntry& job, uint32_t workers) {
   return workers - std::min<uint32_t>(workers, job.size() + job.recruits.size());
 }
@@ -95,14 +107,11 @@ class Resizer {
     }
     // Domains take turns, so that a group gets several.
     std::map<std::string_view, uint32_t> sizes;
-    std::map<const WorkerEntry*, uint32_t> turns;
-    std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
-      return std::pair(state.lot_of(*worker), std::string_view(worker->name));
-    });
-    for (const WorkerEntry* worker : free_) turns[worker] = sizes[worker->domain]++;
-    std::ranges::sort(free_, {}, [&](const WorkerEntry* worker) {
-      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes, turns[worker],
-                        state.lot_of(*worker), std::string_view(worker->name));
+    const auto by_lot = [&](const WorkerEntry* worker) { return state.lot_of(*worker); };
+    sort_by_key(free_, by_lot);
+    sort_by_key(free_, [&](const WorkerEntry* worker) {
+      return std::tuple(!swift(*worker), !worker->holds.empty(), ~worker->memory_limit_bytes,
+                        sizes[worker->domain]++);
     });
   }
 
@@ -112,13 +121,11 @@ class Resizer {
       meet_need(running_[place]);
       make_way(place);
     }
-    std::ranges::sort(running_, {}, [](const Allotment& s) {
-      return std::pair(1.0 * s.job->size() / s.target, s.job->id());
-    });
+    sort_by_key(running_,
+                [](const Allotment& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Allotment& share : running_) grow(share);
-    std::ranges::sort(running_, {}, [&](const Allotment& s) {
-      return std::pair(state_.move_ms(*s.job, s.target), s.job->id());
-    });
+    sort_by_key(running_,
+                [&](const Allotment& s) { return std::pair(state_.move_ms(*s.job, s.target), s.job->id()); });
     for (const Allotment& share : running_) {
       shrink(share);
       replace_slow(share);
@@ -142,6 +149,7 @@ class Resizer {
 
   // Gives the job up to `count` free workers that suit.
   void take(JobEntry& job, uint32_t count, const auto& suits) {
+    if (count == 0) return;
     std::erase_if(free_, [&](WorkerEntry* worker) {
       if (count == 0 || !state_.suits(job, *worker) || !suits(*worker)) return false;
       // In a search by stretches, nobody waits for a member that compiles.
@@ -162,8 +170,12 @@ class Resizer {
 
   uint32_t spare() const { return free_.size() - std::min<size_t>(free_.size(), lacking_); }
 
-  uint32_t spare_and_swift() const {
-    return std::min<uint32_t>(spare(), std::ranges::count_if(free_, [&](auto* w) { return swift(*w); }));
+  uint32_t spare_and_swift(uint32_t most = 1) const {
+    most = std::min(most, spare());
+    uint32_t count = 0;
+    for (auto worker = free_.begin(); count < most && worker != free_.end(); ++worker)
+      count += swift(**worker) ? 1 : 0;
+    return count;
   }
 
   // A job that has nowhere else to go stays on draining workers.
@@ -261,7 +273,7 @@ class Resizer {
     };
     if (is_stopped(job) && job.peak_workers <= 1)
       take(job, std::min(short_of(job, share.target), spare()), may_be_swift);
-    const uint32_t step = std::min(short_of(job, share.target), spare_and_swift());
+    const uint32_t step = spare_and_swift(short_of(job, share.target));
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
     if (is_forming(job) || recruiting || growth_pays(state_, share, step)) take_swift(job, step);
     if (2 * short_of(job, share.target) > job.size() + 1) wished_ += short_of(job, share.target);
@@ -336,7 +348,8 @@ class Resizer {
       state_.remove_member(job, worker);
       state_.remove_holder(job, worker);
     }
-    const bool drains = job.runs() && can_leave_drained(state_, job);
+    const bool drains = job.runs() && std::ranges::any_of(job.members, &MemberEntry::drains) &&
+                        can_leave_drained(state_, job);
     for (MemberEntry& member : job.members) {
       const bool spared = member.worker->drains() ? drains : member.guest && size >= share.need;
       if (spared && !std::exchange(member.leaving, true)) job.mark_changed();

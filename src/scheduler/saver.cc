@@ -30,6 +30,7 @@ constexpr uint32_t kNotesInFlight = 4;
 constexpr ptrdiff_t kAwaitedNotesInFlight = 16;
 constexpr int64_t kRetryMs = 250;
 constexpr int64_t kNoteGapMs = 1000;
+constexpr int64_t kRosterGapMsPerWorker = 2;  // So the roster costs the store no more in a larger fleet.
 constexpr int64_t kWaitsGapMs = 60'000;
 constexpr size_t kSavedKept = 100'000;
 
@@ -118,6 +119,7 @@ void Saver::retire(JobId id) {
 void Saver::write(Record record) {
   const JobEntry* job = state_.find(record.job);
   if (record.kind == Record::kRoster) {
+    roster_due_ms_ = state_.now_ms + kRosterGapMsPerWorker * std::ssize(state_.workers);
     auto rows = nlohmann::json::array();
     for (const auto& [name, worker] : state_.workers) {
       // One that is present may stay so for any later job.
@@ -186,6 +188,7 @@ void Saver::flush() {
   // Somebody is waiting to hear that a drain is saved.
   if (std::exchange(state_.notes_are_urgent, false) || state_.saved_drain_changes < state_.drain_changes)
     due_ms_ = 0;
+  if (state_.saved_drain_changes < state_.drain_changes) roster_due_ms_ = 0;
   const bool due = state_.now_ms >= due_ms_;
   if (state_.now_ms >= waits_due_ms_) save_waits();
   save_awaited_notes();
@@ -193,6 +196,7 @@ void Saver::flush() {
     const Record record = *next++;
     if (in_flight_.size() >= (record.kind == Record::kNote ? kNotesInFlight : kWritesInFlight)) return;
     if (in_flight_.contains(record) || (record.kind >= Record::kRoster && !due)) continue;
+    if (record.kind == Record::kRoster && state_.now_ms < roster_due_ms_) continue;
     if (record.kind == Record::kResult && awaits_early_trace(record.job)) continue;
     state_.unsaved.erase(record);
     write(record);

@@ -40,6 +40,7 @@ class Saver {
   std::set<Record> in_flight_;
   int64_t paused_until_ms_ = 0;
   int64_t due_ms_ = 0;  // For notes and the roster.
+  int64_t roster_due_ms_ = 0;
   int64_t waits_due_ms_ = state_.now_ms + kBeatMs;
   std::map<JobId, uint32_t> saved_;  // The newest jobs that ended here, each with its attempt.
 };

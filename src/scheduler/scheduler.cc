@@ -21,6 +21,8 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kPlanGapMs = 100;
+// A plan reads every worker, so a larger fleet has fewer, and they take no more of the core.
+constexpr int64_t kWorkersPerGapMs = 50;
 constexpr int64_t kOwnPauseMs = 1000;
 constexpr int64_t kKnockShownMs = 15'000;
 constexpr size_t kOtherBuildsKept = 10'000;
@@ -178,7 +180,9 @@ void Scheduler::other_build(const std::string& name) {
 void Scheduler::tick() {
   read_clock();
   if (deposed()) return;
-  if (state_.urgent || state_.now_ms - planned_ms_ >= kPlanGapMs) {
+  const int64_t least_gap_ms = std::ssize(state_.workers) / kWorkersPerGapMs;
+  if (state_.now_ms - planned_ms_ >=
+      (state_.urgent ? least_gap_ms : std::max(kPlanGapMs, 5 * least_gap_ms))) {
     state_.urgent = false;
     plan();
   }

@@ -13,7 +13,7 @@ constexpr int64_t kLongestConclusionMs = 3000;
 void trim_group(State& state, JobEntry& job) {
   state.dismiss_recruits(job);
   if (job.phase == Phase::kDescribing && job.spec->workers > 1) state.remove_members(job);
-  for (const MemberEntry& member : std::vector(job.members)) {
+  for (const MemberEntry& member : std::vector(job.members.rbegin(), job.members.rend())) {
     // The next search may go by levels, which so many would only slow.
     const bool is_spare = job.progress.by_stretches && member.id != job.leader && job.size() > job.need();
     if ((member.leaving || is_spare) && !member.drains()) state.remove_member(job, *member.worker);

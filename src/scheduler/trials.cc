@@ -10,7 +10,8 @@ namespace {
 // Guests that have outgrown their trials do not count up to the second limit, as they yield to newer ones.
 constexpr int kTrialsPerWorker = 2;
 constexpr size_t kGuestsPerWorker = 4;
-constexpr int64_t kLongestBlockMs = 10'000;  // By then, the trials that were in the way have ended.
+constexpr size_t kMostLooksAtWorkers = 250'000;  // In one plan. Each trial takes one at each.
+constexpr int64_t kLongestBlockMs = 10'000;      // By then, the trials that were in the way have ended.
 
 bool is_trial(const JobEntry* job) { return !job->is_large(); }
 
@@ -75,6 +76,10 @@ void start_trials(State& state, const std::vector<JobEntry*>& fresh) {
     return jobs.empty() ? std::pair(UINT32_MAX, JobId{}) : std::pair(running, jobs.front()->id());
   };
   for (size_t left = fresh.size(); left > 0 && state.in_service > 0; --left) {
+    if ((fresh.size() - left) * state.workers.size() > kMostLooksAtWorkers) {
+      state.urgent = true;
+      return;
+    }
     auto& [user, queue] = *std::ranges::min_element(users, {}, rank);
     // A user's turns go to their oldest and newest job alternately, so a late job need not sit out a sweep.
     const bool newest = state.newest_next.contains(user);
