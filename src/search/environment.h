@@ -65,6 +65,8 @@ class MemberClock {
   // Never goes back. A member also reads it before and after its work to learn its own speed, so a simulated
   // slow worker is a clock that advances more between two readings.
   virtual uint64_t now_us() = 0;
+  // The processor time of the calling thread, if the host knows it.
+  virtual std::optional<uint64_t> thread_us() { return {}; }
 };
 
 // They must outlive the member.

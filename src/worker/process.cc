@@ -71,6 +71,12 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   return result;
 }
 
+uint64_t used_us(clockid_t clock) {
+  timespec used{};
+  clock_gettime(clock, &used);
+  return used.tv_sec * 1'000'000 + used.tv_nsec / 1000;
+}
+
 uint64_t most_memory_bytes() { return machine_memory().total_bytes / 20 * 17; }
 
 uint64_t default_memory_bytes() {
@@ -147,11 +153,8 @@ class Process final : public WorkerHost {
     return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
   }
 
-  uint64_t cpu_us() override {
-    timespec used{};
-    clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
-    return used.tv_sec * 1'000'000 + used.tv_nsec / 1000;
-  }
+  uint64_t cpu_us() override { return used_us(CLOCK_PROCESS_CPUTIME_ID); }
+  std::optional<uint64_t> thread_us() override { return used_us(CLOCK_THREAD_CPUTIME_ID); }
 
   void send(LinkId link, FromWorker message) override { uplink_->send(link, message); }
   void send(const Peer& peer, const Envelope& envelope, Message message) override {

@@ -87,10 +87,10 @@ void Task::fail(Failed failed) {
   if (!failure_) fail_(failure_.emplace(std::move(failed)));
 }
 
-void Task::start() {
+void Task::start(std::shared_ptr<const Model> earlier) {
   disk_ = host_.open_logs(job_->id);
   if (found_) return;
-  attempt([&host = host_, job = job_, code = code_, stop = stop_.get_token()] {
+  attempt([&host = host_, job = job_, code = code_, earlier = std::move(earlier), stop = stop_.get_token()] {
     return host.compile(
         *job, stop, [=](CodeEffort effort, const CodeSource& own) { return code->get(effort, own, stop); });
   });
@@ -247,7 +247,7 @@ void Task::review() {
   if (std::exchange(worked_, false) || attempts_ > 0 || yields_memory) idle_us_ = 0;
   if (member_ == nullptr) return;
   const MemberStatus before = std::exchange(status_, member_->status());
-  if (status_.last_trouble != before.last_trouble)
+  if (!status_.last_trouble.empty() && status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
   if (status_.disk_unsound) fail({Failed::kMachine, "the disk keeps damaging states"});
   // Faster code is of no use to a member that only saves or hands over its states.

@@ -22,7 +22,9 @@ class Task final : public MemberNetwork {
        std::function<void(const Failed&)> fail, std::function<void(FromWorker)> tell);
   ~Task() override;
 
-  void start();
+  // `earlier` is the model of the job's last search here, if any. Its code is used again if it is the same.
+  void start(std::shared_ptr<const Model> earlier);
+  const std::shared_ptr<const Model>& model() const { return compiled_.model; }
   void assign(const Assign& assign);
   void receive(const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);

@@ -96,6 +96,7 @@ void Worker::closed(LinkId link) {
 
 void Worker::obey(const Start& start) {
   const JobId job = start.job->id;
+  std::shared_ptr<const Model> earlier = tasks_.contains(job) ? tasks_.at(job)->model() : nullptr;
   tasks_.erase(job);
   grow();
   if (std::ranges::find(logs_, job) == logs_.end()) logs_.push_back(job);
@@ -106,7 +107,7 @@ void Worker::obey(const Start& start) {
         if (link_ != 0) host_.send(link_, std::move(news));
       });
   task->turn = turn_;
-  tasks_.emplace(job, std::move(task)).first->second->start();
+  tasks_.emplace(job, std::move(task)).first->second->start(std::move(earlier));
 }
 
 void Worker::obey(const Assign& assign) {

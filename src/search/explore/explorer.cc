@@ -75,6 +75,8 @@ bool Explorer::work() {
     const uint64_t busy_us = (worked ? end_us - start_us : 0) + (start_us - std::min(start_us, due_us_));
     meter_.busy_us += busy_us;
     level_busy_us_ += busy_us;
+    const uint64_t thread_us = setup_.environment.clock->thread_us().value_or(thread_us_ + busy_us);
+    level_cpu_us_ += std::min(busy_us, thread_us - std::exchange(thread_us_, thread_us));
   }
   time_.charge(worked ? Activity::kSearching : idleness(), end_us);
   const bool saved = !all && !end_.trouble && save_some(!worked);
@@ -146,6 +148,7 @@ RoundReport Explorer::make_report() {
       .in_transit = in_transit_,
       .visited = visited_,
       .level_busy_us = auditing_ ? 0 : std::exchange(level_busy_us_, 0),
+      .level_cpu_us = auditing_ ? 0 : std::exchange(level_cpu_us_, 0),
       .total_busy_us = meter_.busy_us,
       .most_busy_us = meter_.busy_us,
       .total_memory_bytes = share_.stored_bytes(),

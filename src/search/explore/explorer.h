@@ -71,8 +71,10 @@ class Explorer {
 
   uint64_t due_us_ = 0;  // When the next call of work() is due.
   uint64_t level_busy_us_ = 0;
-  double own_rate_ = 0;  // States a microsecond, in the last level.
-  uint32_t level_;       // Of the round. In an audit, it may be the one after the share's.
+  uint64_t level_cpu_us_ = 0;
+  uint64_t thread_us_ = 0;  // At the end of the last work().
+  double own_rate_ = 0;     // States a microsecond, in the last level.
+  uint32_t level_;          // Of the round. In an audit, it may be the one after the share's.
   bool secured_ = false;
 
   bool auditing_ = true;

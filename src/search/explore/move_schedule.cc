@@ -63,7 +63,7 @@ void MoveSchedule::closed_round(const RoundReport& all) {
   if (rounds_ > 0 && all.expanded.count > 0) {
     knowledge_.history.worked_us += (now_us - now_us_) * epoch_.plan.members;
     knowledge_.history.expanded += all.expanded.count;
-    measure_level(progress_, static_cast<double>(all.level_busy_us) / 1e6, all.expanded.count,
+    measure_level(progress_, static_cast<double>(all.level_cpu_us) / 1e6, all.expanded.count,
                   epoch_.plan.members);
   }
   now_us_ = now_us;

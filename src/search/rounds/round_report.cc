@@ -46,6 +46,7 @@ void RoundReport::merge(const RoundReport& other) {
   starts.insert(starts.end(), other.starts.begin(), other.starts.end());
   keep_least(hop, other.hop);
   level_busy_us += other.level_busy_us;
+  level_cpu_us += other.level_cpu_us;
   total_busy_us += other.total_busy_us;
   most_busy_us = std::max(most_busy_us, other.most_busy_us);
   total_memory_bytes += other.total_memory_bytes;

@@ -76,6 +76,7 @@ struct RoundReport {
   std::optional<Hop> hop;
 
   uint64_t level_busy_us = 0;  // Since the last report.
+  uint64_t level_cpu_us = 0;   // The part of that on a processor.
   uint64_t total_busy_us = 0;
   uint64_t most_busy_us = 0;
   uint64_t total_memory_bytes = 0;
