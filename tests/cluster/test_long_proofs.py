@@ -4,19 +4,26 @@ from local_cluster import ROOT, eventually
 from worker_support import workers
 
 PORT = 27400
-PROOF = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DSLOTS=3", "-DMESSAGES=150"]
+RING = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DSLOTS=3"]
+STATES = 4_000_000  # Enough that a fast machine is still searching when the fault comes.
 ANSWER = "verdict", "states", "digest", "depth", "levels", "coverage"
 
 
 @pytest.fixture(scope="module")
-def checked(three_workers):
-    [result] = three_workers.jobs("check", *PROOF)
+def proof(three_workers):
+    [short] = three_workers.jobs("check", *RING, "-DMESSAGES=30")
+    return [*RING, f"-DMESSAGES={30 * STATES // short['states']}"]
+
+
+@pytest.fixture(scope="module")
+def checked(three_workers, proof):
+    [result] = three_workers.jobs("check", *proof)
     assert (result["verdict"], result["depth"], result["levels"]) == ("safe", None, [])
     return [result[key] for key in ANSWER]
 
 
-def start_on_all_workers(cluster):
-    job = cluster.jobs("submit", *PROOF, "--no-reuse")[0]["job"]
+def start_on_all_workers(cluster, proof):
+    job = cluster.jobs("submit", *proof, "--no-reuse")[0]["job"]
 
     def has_spread():
         progress = cluster.call(0, f"/jobs/{job}/progress")
@@ -27,16 +34,16 @@ def start_on_all_workers(cluster):
     return job
 
 
-def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, checked):
-    job = start_on_all_workers(cluster)
+def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, proof, checked):
+    job = start_on_all_workers(cluster, proof)
     [result] = cluster.jobs("wait", job)
     assert [result[key] for key in ANSWER] == checked
     assert f"{result['states']:,} states, " in cluster.run("status", job).stdout
     assert cluster.call(0, f"/jobs/{job}/progress")["levels"] == []
 
 
-def test_a_long_proof_outlives_a_worker(cluster, checked):
-    job = start_on_all_workers(cluster)
+def test_a_long_proof_outlives_a_worker(cluster, proof, checked):
+    job = start_on_all_workers(cluster, proof)
     eventually(lambda: cluster.call(0, f"/jobs/{job}")["states"] > checked[1] / 4)
     cluster.kill(next(name for name, worker in workers(cluster).items() if job in worker["jobs"]))
     [result] = cluster.jobs("wait", job)

@@ -75,6 +75,8 @@ TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
   Summary summary = simulate_nights(
       {.first_seed = 1, .seeds = 250, .threads = kThreads, .keep_going = true, .options = {.proofs = true}});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
+  // In these, a checkpoint is replaced while it is being loaded.
+  for (const uint64_t seed : {2666, 3458}) EXPECT_EQ(simulate_night(seed, {.proofs = true}).failure, "");
   for (const char* what : {"proofs by stretches", "alarms of stretches", "stretches dealt again",
                            "stretches dealt from a checkpoint", "proofs that went on by levels"}) {
     EXPECT_GT(summary.total.counts[what], 0) << what;

@@ -91,6 +91,7 @@ bool Holdings::take_entries() {
 }
 
 void Holdings::load_checkpoint(Open& open, Loading& loading) {
+  if (vault_.held().line > loading.place.line) return;  // The dealer starts again once it hears of that one.
   const auto enter = [&](const std::optional<ExitBatch>& batch) {
     if (batch && open.stretch.enter(*batch)) return;
     vault_.discard();
