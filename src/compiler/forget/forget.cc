@@ -117,9 +117,7 @@ void define_forget(const Codegen& codegen, const std::vector<DirectionCode>& dir
     codegen.code.note(kSpillNote, 0);
     const Forgetting forgetting{codegen, codegen.code, directions, ProspectCode(codegen)};
     forget_values(forgetting);
-    for (EndId end = 0; end < directions.size(); ++end) {
-      forget_packets(forgetting, end);
-    }
+    forget_packets(forgetting);
     for (EndId end = 0; end < directions.size(); ++end) {
       forget_queues(forgetting, end);
     }

@@ -55,7 +55,7 @@ void replace_values(const Codegen& codegen, const ValueSource& source, const Rep
 
 void forget_values(const Forgetting& forgetting);
 void forget_leftovers(const Forgetting& forgetting);
-void forget_packets(const Forgetting& forgetting, EndId end);
+void forget_packets(const Forgetting& forgetting);
 void forget_faults(const Forgetting& forgetting);
 void forget_words(const Forgetting& forgetting);
 

@@ -16,9 +16,12 @@ class PacketForgetter {
         state_(codegen_.layout.directions[end]),
         peer_(codegen_.layout.directions[peer_of(end)]) {}
 
-  void write() const {
+  void write_for_requests() const {
     code_.when(rules_.requests && direction_.responder_error() && direction_.has_requests(),
                [&] { forget_requests(); });
+  }
+
+  void write() const {
     if (rules_.pieces) {
       const Cell first = code_.cell(0);
       code_.repeat_while([&] { return first.get() < direction_.pieces(); },
@@ -195,6 +198,14 @@ class PacketForgetter {
 
 }  // namespace
 
-void forget_packets(const Forgetting& forgetting, EndId end) { PacketForgetter(forgetting, end).write(); }
+// An end is abandoned only once its requests have gone, so those go first.
+void forget_packets(const Forgetting& forgetting) {
+  for (EndId end = 0; end < forgetting.directions.size(); ++end) {
+    PacketForgetter(forgetting, end).write_for_requests();
+  }
+  for (EndId end = 0; end < forgetting.directions.size(); ++end) {
+    PacketForgetter(forgetting, end).write();
+  }
+}
 
 }  // namespace ringcheck::compiler

@@ -72,7 +72,8 @@ class MergedSteps {
   }
 
  private:
-  // Only an action that merging changes has a case. Dead pieces are forgotten, so a piece goes by its rank.
+  // Only an action that merging changes has a case. Dead pieces are forgotten and datagrams are sorted, so
+  // each goes by its rank.
   void list(ActionKind kind, uint32_t actor) const {
     const auto offer_if = [&](bool offered, const auto& act) {
       if (offered) {
@@ -100,7 +101,7 @@ class MergedSteps {
         return offer_if(plan_.directions[actor].late_notices, [&](StepBuilder& run) { return run.take({literal.kind, peer_of(actor)}); });
       case ActionKind::kOvertake: return list_overtakes(actor);
       case ActionKind::kAnswer: return offer_if(plan_.directions[actor].fences && !merged::packets_are_dead(plan_, state_, actor), take);
-      default: return kSteps[kind].subject == StepRow::kPiece ? offer_each(kind, actor, start_) : list_as_it_is(kind, actor);
+      default: return kSteps[kind].subject == StepRow::kPiece || is_of_datagram(kind) ? offer_each(kind, actor, start_) : list_as_it_is(kind, actor);
     }
     // clang-format on
   }
