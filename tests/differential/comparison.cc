@@ -355,25 +355,33 @@ Expanded expand_one(Expander& expander, const Words& state) {
   return all;
 }
 
-// Due deliveries keep the least depth, so each state has the findings that it has without them.
-void compare_due_deliveries(const Model& model, uint64_t max_states) {
+// The row leaves out only rests and keeps the least depth, so each state has the findings that it has without
+// it.
+void compare_findings(const Model& model, Reduction row, uint64_t max_states) {
   const Plan& plan = native(model).plan;
-  if (!plan.reductions.applies(Reduction::kDueDeliveries) || plan.program.streams.empty() ||
+  if (!plan.reductions.applies(row) || (row == Reduction::kDueDeliveries && plan.program.streams.empty()) ||
       model.initial_violation())
     return;
   const std::shared_ptr<const Model> other =
-      compile(plan.program, {native(model).options.reductions.without(Reduction::kDueDeliveries)});
+      compile(plan.program, {native(model).options.reductions.without(row)});
   const std::unique_ptr<Expander> with = model.expander();
   const std::unique_ptr<Expander> without = other->expander();
   std::vector<Words> states = {{model.initial_state().begin(), model.initial_state().end()}};
   std::set<Words> seen = {states[0]};
   for (size_t index = 0; index < std::min<uint64_t>(states.size(), max_states); ++index) {
     const Expanded all = expand_one(*without, states[index]);
-    expect(expand_one(*with, states[index]).findings == all.findings,
-           "a due delivery hides a violation of state {}", index);
+    expect(expand_one(*with, states[index]).findings == all.findings, "{} hides a violation of state {}",
+           kReductions[row].name, index);
     std::ranges::copy_if(all.successors, std::back_inserter(states),
                          [&](const Words& next) { return seen.insert(next).second; });
   }
+}
+
+void compare_rests(const Model& model, uint64_t max_states) {
+  compare_findings(model, Reduction::kDueDeliveries, max_states);
+  // With one goal, the futures tell if a race is left wrongly.
+  if (separate_goals(native(model).program) != 0)
+    compare_findings(model, Reduction::kUnreadRaces, max_states);
 }
 
 // Runs one more comparison, and names the switches if it fails.
@@ -459,7 +467,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_native(program, *semantics, merged, *model, optimise ? "optimised" : "plain", true);
   compare_pulled(program, *semantics, merged, *model, max_states);
   comparison.reached = pulled_rules_reached(*model);
-  compare_due_deliveries(*model, max_states);
+  compare_rests(*model, max_states);
   compare_hasty(program, merged, max_states, comparison);
   compare_proof(program, kHasty, max_states);
   compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
@@ -471,7 +479,7 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
   const Compared futures = compare_futures(*model, max_states);
   if (futures == Compared::kUndecided && is_hasty) return {.haste = Haste::kUndecided};
   if (futures != Compared::kAll) return {};
-  compare_due_deliveries(*model, max_states);
+  compare_rests(*model, max_states);
   const NativeSearch small(*model, model->small_expander(), is_hasty);
   if (small.is_undecided) return {.haste = Haste::kUndecided};
   const auto reached =

@@ -15,7 +15,7 @@ std::string pastime(Dice& dice) {
                       "when (k == 2) { k = 0; }",
                       "when (k == 2) { k = x; }",
                       "when (k < 2) { k += x; }",
-                      "when (k < 2) { k = j + 1; }",
+                      "when (k < 2) { j = x; k = j + 1; }",
                       "when (j == 0) { j += 1; x = 1; }",
                       "when (v[0] < 2) { v[1] = v[0] + 1; }",
                       "when (v[j] < 2) { v[j] += 1; }",
@@ -73,7 +73,7 @@ Variant random_last_writes(uint64_t seed) {
                         "process reader on b { await ($1); await ($2); }",
                         "process reader on b { await (quiet()); assert($1); }",
                         "process reader on b { }\nfinal b.x != $3;",
-                        "process reader on a { read(r, b.x, got); poll(r); await (got != $3); }",
+                        "process reader on a { read(r, b.x, got); await (got != $3); }",
                         "service one on b { loop { await (z[1] != 3); progress; } }\n"
                         "service other on b { loop { await ($1); progress; } }",
                         "stream s: 2;\nprocess reader on b { deliver(s, 1); await ($1); send(r, 1); poll(r); "
