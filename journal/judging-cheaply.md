@@ -37,6 +37,11 @@ Each order of racing writes on the way to a rest became a state. With unread rac
 
 A race counts as left only where two writes differ. So a replay of equal values needs no scout, whose walks use no memory of earlier ones.
 
+The first scout noted only the word of the step that a walk went on by. But a walk passes over a step that changes nothing, and such a step can still reach `progress`. A planted bug that survived led to this.
+The scout now notes the word of every step that it tries and finds enabled.
+
+With due deliveries too, the night's job takes 13,647,049 states and 44 s. 0.3.0 took 69 s.
+
 ## What is left
 
 | middling job with a violation | all | without busy states | nor rests |
@@ -46,6 +51,8 @@ A race counts as left only where two writes differ. So a replay of equal values 
 | `faa-revoke` | 3.9 | 2.9 | 2.5 |
 | `srd-reorder` | 16.8 | 13.7 | 13.4 |
 | `mpsc-tickets` | 7.5 | 6.3 | 6.0 |
+
+These were measured before due deliveries. In `nccl-port-failover` a walk takes 9 steps. Looking up earlier walks from the first step, or only after steps of threads, gained nothing that could be measured, and nor did a cache of 0.5 or 16 MiB.
 
 Proofs and `--small-steps` no longer judge busy states, but levels do. A state with no way out has a successor with none, so it should be enough to judge busy states, and the rests that sure steps skip, in the last level before the violation.
 That was not built: a search knows its last level only once it has let go of that level's states.

@@ -1,5 +1,5 @@
 """What hangs cost a search by levels, in states."""
-from cli_support import run_json
+from cli_support import ROOT, run_json
 
 # The link can fail only once, so the second poll never does.
 SPARE_LINK = """fabric { link_failures = 1; }
@@ -46,6 +46,12 @@ def test_only_a_race_that_is_read_is_taken_in_each_order(tmp_path):
     assert check(tmp_path, RACES % 0)["states"] < check(tmp_path, RACES % 0, "--without=unread-races")["states"]
     for last in (1, 2):
         assert check(tmp_path, RACES % last, status=1)["violation"]["kind"] == "stuck"
+
+
+def test_a_race_is_read_even_by_a_step_that_changes_nothing():
+    path = ROOT / "tests/litmus/stuck-once-a-race-ends-badly-beside-a-live-goal.ring"
+    [result] = run_json("check", path, "--exhaustive", status=1)
+    assert result["violation"]["depth"] == 0
 
 
 def test_eager_deliveries_rule_out_a_shorter_hang_with_no_further_search(tmp_path):

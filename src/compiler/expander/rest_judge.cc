@@ -120,16 +120,20 @@ bool RestJudge::must_be_cut() {
 }
 
 int64_t RestJudge::take_first_choice(uint32_t action) {
-  return stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
+  const uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
+  const int64_t status = stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
+  if (named_words_ != nullptr && is_enabled(status) && word != kNone) named_words_->push_back(word);
+  return status;
 }
 
 // From `here_` to `next_`.
 int64_t RestJudge::take_walking_step() {
   int64_t status = kNotEnabled;
   const auto moves = [&](uint32_t action) { return is_enabled(status = take_first_choice(action)); };
-  // A poll that finds nothing can be a step that changes nothing.
+  // A poll that finds nothing can be a step that changes nothing. So can one with a `progress`.
   const auto moves_on = [&](uint32_t action) {
-    return moves(action) && (status != kTaken || next_ != here_);
+    return moves(action) && (status != kTaken || next_ != here_ ||
+                             (end_.before == Kernel::kNothingOwed && stepper_.coverage()[end_.point] != 0));
   };
   const auto deliverer_moves = [&](const Deliverer& thread) {
     const auto [word, shift, bits] = thread.position;
@@ -208,9 +212,7 @@ Way RestJudge::walk(uint64_t stop_work) {
     if (const std::optional<int> left = steps_to_progress()) {
       return remember_walk(steps_walked_ + *left);
     }
-    uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
     const int64_t status = take_walking_step();
-    if (named_words_ != nullptr && word != kNone) named_words_->push_back(word);
     if (!is_enabled(status)) {
       return remember_walk(steps_walked_ + kNever);
     }
