@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "language/doorbells.h"
+#include "language/flow_graph.h"
 #include "language/passes/passes.h"
 #include "language/syntax/diagnostics.h"
 
@@ -37,10 +38,31 @@ bool can_be_outrun(const Program& program, const Doorbell& doorbell) {
          first_to_ring(program, doorbell) != nullptr;
 }
 
-// One thread's rings, posts, closes and resets keep their order. The adapter's reads of memory keep none.
+// Whether a `recv` can ring it while an earlier post on its adapter still waits behind a store.
+bool can_ring_ahead_of_a_post(const Program& program, const Doorbell& doorbell, const Thread& thread) {
+  std::vector<bool> waits(thread.code.size());
+  for (Pc pc = 0; pc < waits.size(); ++pc) waits[pc] = buffers_store(program, thread.code[pc].code);
+  spread(thread, true, of(Condition::kStoresCommitted), waits);
+  for (Pc pc = 0; pc < waits.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    waits[pc] = waits[pc] && at.code == Code::kPost && std::ranges::any_of(at.pick.ids, [&](EndId end) {
+                  return is_behind(program, doorbell, end);
+                });
+  }
+  spread(thread, true, of(Condition::kStoresCommitted), waits);
+  for (Pc pc = 0; pc < waits.size(); ++pc) {
+    if (waits[pc] && thread.code[pc].code == Code::kRecv && rings(program, doorbell, thread.code[pc]))
+      return true;
+  }
+  return false;
+}
+
+// Otherwise one thread's rings, posts, closes and resets keep their order. The adapter's reads of memory keep
+// none.
 bool is_seen_out_of_turn(const Program& program, const Doorbell& doorbell) {
   uint32_t users = 0;
   for (const Thread& thread : program.threads) {
+    if (can_ring_ahead_of_a_post(program, doorbell, thread)) return true;
     bool uses = false;
     for (const Instruction& at : thread.code) {
       uses = uses || rings(program, doorbell, at);
