@@ -131,7 +131,7 @@ std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& wr
 
 Piloted fly_with_room(const Program& written, const Bounds& raised) {
   const auto families = gauged_bounds(written, raised);
-  uint32_t ample = kLeastPilotRoom;
+  uint32_t ample = std::clamp(written.words + written.words / 2, kLeastPilotRoom, 8 * kLeastPilotRoom);
   for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
   Bounds room = raised;
   for (const auto& [name, family] : families) {

@@ -67,6 +67,40 @@ TEST(Marks, ARingsStatesDoNotGrowWithItsSlots) {
   }
 }
 
+TEST(Marks, AStateForgetsWhatAReplayWrote) {
+  const std::string text = R"(
+      param SLOTS = 2;
+      fabric { link_failures = 1; cpu = arm; depth = 4; unplaced = 64; stores = 32; signaled = false; frees = ack; }
+      host tx { mem head: 0..40; }
+      host rx { mem slot[SLOTS]: 0..40; mem lap[SLOTS]: bool; }
+      qp link[i in 2]: tx <-> rx { path = i; }
+      qp back: tx <-> rx { path = 2; reliable = true; }
+      qp control: tx <-> rx { path = 2; reliable = true; }
+      stream s: 40;
+      process producer on tx {
+        var active: 0..1;
+        for (sent in 0..39) {
+          await (sent - head < SLOTS);
+          loop {
+            write(link[active], rx.slot[sent % SLOTS], sent + 1);
+            write(link[active], rx.lap[sent % SLOTS], sent / SLOTS % 2 == 0, signaled = true);
+            if (poll(link[active]) == OK) { break; }
+            send(control, 0); recv(control); active = 1;
+          }
+        }
+      }
+      service manager on rx { recv(control); close(link[0]); settle(link[0]); close(link[0]); send(control, lap[0]); }
+      process consumer on rx {
+        for (taken in 0..39) {
+          await (lap[taken % SLOTS] == (taken / SLOTS % 2 == 0)); load_fence;
+          deliver(s, slot[taken % SLOTS]); write(back, tx.head, taken + 1);
+        }
+      })";
+  const size_t states = states_of_ring_proof(text, 16, {});
+  EXPECT_GT(states, 0U);
+  EXPECT_LE(states, states_of_ring_proof(text, 4, {}));
+}
+
 TEST(Marks, ProofsMeetEveryOutcomeOfARace) {
   int proved = 0;
   for (int seed = 1; seed <= 60; ++seed) {

@@ -46,7 +46,8 @@ void Marker::add_marks(uint32_t thread, const uint64_t* before, const uint64_t* 
     add(trials_.mark_of(load, before, table_.place_of(load.word).read(values)));
   }
   for (const uint32_t word : written_) {
-    if (table_.contested[table_.array_of(word)] == 0) continue;
+    if (table_.contested[table_.array_of(word)] == 0 || !table_.trust.by_word[table_.array_of(word)])
+      continue;
     Mark mark;
     mark.is_unread = 1;
     mark.reader = table_.threads[thread].reader;

@@ -51,7 +51,8 @@ bool loads_from(const Thread& thread, uint32_t array) {
 
 Trust Trust::none(const NativeModel& model) {
   const std::vector<bool> arrays(model.program.arrays.size());
-  return {std::vector(model.plan.readers.threads.size(), arrays), arrays};
+  return {std::vector(model.plan.readers.threads.size(), arrays), arrays,
+          std::vector(arrays.size(), model.plan.readers.threads.size() > 1)};
 }
 
 Trust Trust::all(const NativeModel& model) {
@@ -72,7 +73,7 @@ MarkTable::MarkTable(const NativeModel& native, Trust trusted)
       trust(std::move(trusted)),
       bit_of_end(model.program.ends()),
       contested(model.program.arrays.size()),
-      rememberers(contested.size()),
+
       threads(model.program.threads.size()) {
   for (uint32_t reader = 0; reader < trust.loads.size(); ++reader) {
     threads[model.plan.readers.threads[reader]].reader = reader;
@@ -157,6 +158,7 @@ void MarkTable::describe(uint32_t id) {
   facts.actions.resize(layout.rests.size());
   facts.may_commute.resize(layout.rests.size());
   facts.may_race.resize(layout.rests.size());
+  facts.remembered.resize(layout.rests.size());
   const bool may_go = model.plan.reductions.applies(Reduction::kMarks, id) && thread.dates.empty();
   for (const Action& action : model.table.actions) {
     if (action.kind != ActionKind::kThread || action.actor != id) continue;
@@ -175,7 +177,9 @@ void MarkTable::describe(uint32_t id) {
   }
   for (const auto& [array, use] : model.plan.stale.of(id)) {
     for (const Pc pc : layout.rests) {
-      if (use.remembers[pc]) rememberers[array].insert(id);
+      if (use.remembers[pc] && contested[array] != 0 && model.plan.readers.threads != std::vector{id}) {
+        facts.remembered[layout.position_of(pc)].push_back(array);
+      }
     }
   }
   std::ranges::copy_if(model.pulls.used_ends, std::back_inserter(facts.channels), [&](EndId end) {

@@ -13,6 +13,9 @@ struct Trust {
 
   std::vector<std::vector<bool>> loads;  // By reader and array.
   std::vector<bool> early;               // By array: a write to it may be taken before its time.
+  // By array: each word that is written early gets a mark. Otherwise all its words count as marked, so that a
+  // state need not remember which were. That takes a lone reader.
+  std::vector<bool> by_word;
 };
 
 struct MarkTable {
@@ -37,6 +40,8 @@ struct MarkTable {
     std::vector<uint32_t> actions;  // By position, how many start there.
     std::vector<bool> may_commute;  // By position.
     std::vector<bool> may_race;     // By position: a step there can touch a marked word in memory.
+    std::vector<std::vector<uint32_t>>
+        remembered;  // By position: arrays of which a write leaves it an old value.
     std::vector<std::pair<uint32_t, uint64_t>> locals;  // The bits of its position and variables, by word.
     std::vector<EndId> channels;                        // Of a reader: where its outputs are counted.
     std::vector<uint32_t> buffered_outputs;             // At most, for each of Plan::buffered_posts.
@@ -62,9 +67,9 @@ struct MarkTable {
   std::vector<uint64_t> bit_of_end;
   // For each array: the sources that write it, if they have a rival there.
   std::vector<uint64_t> contested;
-  std::vector<bool> is_marked;         // For each array: it can be.
-  std::vector<ThreadSet> rememberers;  // For each array: a write can leave them an old value.
-  std::vector<EndId> writing_ends;     // That can write such an array.
+  std::vector<bool> is_marked;  // For each array: it can be.
+
+  std::vector<EndId> writing_ends;  // That can write such an array.
   std::vector<OfThread> threads;
 
  private:

@@ -14,7 +14,9 @@ Marker::Marker(const MarkTable& table)
       used_(Trust::none(model_)),
       outlooks_(table.threads.size()),
       before_(stepper_.words),
-      scratch_(stepper_.words) {}
+      scratch_(stepper_.words) {
+  used_.by_word = table.trust.by_word;
+}
 
 std::optional<Race> Marker::open(const uint64_t* state, const Marks& marks) {
   constexpr uint64_t kWorkOfAThread = 64;
@@ -117,8 +119,7 @@ bool Marker::write_early(uint32_t thread, const Source& source, uint32_t index) 
   if (word != kNone) {
     const uint32_t array = table_.array_of(word);
     if (!table_.trust.early[array] ||
-        (source.thread != thread && table_.buffers(thread, word, before_.data())) ||
-        has_other(table_.rememberers[array], thread)) {
+        (source.thread != thread && table_.buffers(thread, word, before_.data()))) {
       return false;
     }
     written_.push_back(word);

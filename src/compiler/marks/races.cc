@@ -17,7 +17,7 @@ class RaceSearch {
       const bool is_known = kind == Item::kWord || kind == Item::kUpdate;
       if (!is_known && kind != Item::kSource && kind < Item::kAtomic) continue;
       const uint32_t word = targets[queue.read(state_, at, Part::kAddress)];
-      if (marks_.on(word).empty() || is_denied(end, queue, at)) continue;
+      if (word == kNone || !table_.is_marked[table_.array_of(word)] || is_denied(end, queue, at)) continue;
       const int64_t value = queue.read(state_, at, Part::kValue);
       check_order(word, table_.bit_of_end[end], kNone);
       if (kind == atomic_item(Verb::kFetchAdd) && static_cast<uint64_t>(value) < Mark::kValues) {
@@ -39,6 +39,11 @@ class RaceSearch {
       check_value(word, stores.read(state_, at, Part::kValue), facts.reader);
     }
     const int64_t position = pulled.position.read(state_);
+    for (const uint32_t remembered : facts.remembered[position]) {
+      const Array& array = model_.program.arrays[remembered];
+      for (uint32_t word = array.first; word < array.first + array.size; ++word)
+        check_order(word, 0, facts.reader);
+    }
     for (uint32_t index = facts.may_race[position] ? facts.actions[position] : 0; index-- > 0;) {
       const Trial trial = trials.run(pulled.positions[position].action + index, state_);
       if (trial.word == kNone) continue;
@@ -88,7 +93,9 @@ class RaceSearch {
   // `reader` is the one that touches the word, if any. What it does itself is ordered with its marks.
   void check_order(uint32_t word, uint64_t source, uint32_t reader) {
     if ((marks_.early & table_.contested[table_.array_of(word)] & ~source) != 0 &&
-        std::ranges::any_of(marks_.on(word), [&](Mark mark) { return mark.reader != reader; })) {
+        (table_.trust.by_word[table_.array_of(word)]
+             ? std::ranges::any_of(marks_.on(word), [&](Mark mark) { return mark.reader != reader; })
+             : reader == kNone)) {
       race = race.value_or(Race{word, kNone});
     }
   }
@@ -116,7 +123,7 @@ class RaceSearch {
 
 std::optional<Race> find_race(const MarkTable& table, Trials& trials, const uint64_t* state,
                               const Marks& marks) {
-  if (marks.all.empty()) return std::nullopt;
+  if (marks.all.empty() && marks.early == 0) return std::nullopt;
   RaceSearch search(table, state, marks);
   const auto check_all = [&] {
     for (const EndId end : table.writing_ends) {

@@ -50,7 +50,10 @@ class Scout {
   bool has_seen_a_run = false;  // To its end.
 
  private:
-  bool has_time() const { return work_ + marker.stepper().work() < kScoutingWork; }
+  // A large ring has dear steps, and takes many to go round.
+  bool has_time() const {
+    return work_ + marker.stepper().work() < kScoutingWork * std::clamp<uint64_t>(length_ / 1024, 1, 8);
+  }
 
   bool spends_fault(const uint64_t* state, const uint64_t* next) const {
     return std::ranges::any_of(model_.fault_fields(), [&](BitField field) {
@@ -111,7 +114,13 @@ std::optional<Scouted> scout_marks(const NativeModel& model) {
     const MarkTable table(model, trust);
     Scout scout(table);
     if (const std::optional<Race> race = scout.run_all()) {
-      (race->reader == kNone ? trust.early : trust.loads[race->reader])[table.array_of(race->word)] = false;
+      const uint32_t array = table.array_of(race->word);
+      if (race->reader != kNone) {
+        trust.loads[race->reader][array] = false;
+      } else {
+        trust.early[array] = !trust.by_word[array];
+        trust.by_word[array] = true;
+      }
       continue;
     }
     if (!scout.pays()) return std::nullopt;
