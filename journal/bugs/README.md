@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 358 entries: 320 fixed, 26 partly fixed, 12 open.
+Of 372 entries: 338 fixed, 23 partly fixed, 11 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -346,7 +346,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [verdicts-new](verdicts-new-unlock-passes-too-few-stores.md) | Under `cpu = arm`, an unlock that waits for a late load passed too few later stores | fixed | yes |
 | [service-new](service-new-concurrent-submissions-pass-quota.md) | Concurrent submissions passed the store's quota | fixed | yes |
 | [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed | yes |
-| [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | open |  |
+| [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | fixed | yes |
 
 ## Found in 0.4.0 or since
 
@@ -399,18 +399,32 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [store](store-new-restore-forgets-a-revoked-worker.md) | A restore or a lost entry forgot that a worker was revoked | fixed |
 | [verdicts](verdicts-drained-srd-end-makes-no-ok.md) | A closed `srd` end that is `drained` makes no `OK` | fixed | yes |
 | [verdicts](verdicts-late-receive-stays-unseen.md) | A job did not search a late receive that only EFA's doorbell could miss | fixed |
-| [verdicts](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md) | Beside a live lane, the code decides whether an `abort` ends a dead lane's work | open |
-| [verdicts](verdicts-new-drain-is-taken-for-work.md) | The marker of a drain is taken for new work | partly fixed |
+| [verdicts](verdicts-new-abort-beside-a-dead-lane-goes-by-the-code.md) | Beside a live lane, one thread alone decided whether its `abort` ended a dead lane's work | fixed | yes |
+| [verdicts](verdicts-new-drain-is-taken-for-work.md) | The marker of a drain is taken for new work | fixed | yes |
 | [verdicts](verdicts-new-early-tests-repeat-for-ever.md) | Under `cpu = arm`, a thread can take its early tests for ever | fixed |
 | [verdicts](verdicts-new-endless-old-values-have-no-budget.md) | Old values that pile up for ever get a search without a budget | fixed |
 | [verdicts](verdicts-new-hang-beside-a-heartbeat-rests-on-order.md) | A hang beside an endless heartbeat is undecided if it rests on order | open |
-| [verdicts](verdicts-new-refused-retries-excuse-a-timer.md) | An `srd` standby that refuses every try excuses a timer | partly fixed |
-| [verdicts](verdicts-new-timer-is-blamed-for-another-channel.md) | A timer is blamed for an error on another channel | partly fixed |
+| [verdicts](verdicts-new-refused-retries-excuse-a-timer.md) | An `srd` standby that refuses every try excuses a timer | fixed | yes |
+| [verdicts](verdicts-new-timer-is-blamed-for-another-channel.md) | A timer is blamed for an error on another channel | fixed | yes |
 | [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | open |
 | [verdicts](verdicts-nothing-passed-a-recv.md) | Nothing passed a `recv` that followed no store | fixed |
 | [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | fixed |
 | [jobs](jobs-new-last-mix-crashes.md) | The last mix of sizes crashed its job | fixed |
 | [strays](strays-two-runs-neither-followed-nor-withheld.md) | Two runs with strays were neither followed nor withheld | fixed |
 | [verdicts](verdicts-new-neighbours-make-receives-endless.md) | An end's receives were taken for endless beside four others | fixed |
-| [verdicts](verdicts-new-news-by-a-completion-makes-no-fallback.md) | News that comes by a completion makes no fallback | partly fixed |
+| [verdicts](verdicts-new-news-by-a-completion-makes-no-fallback.md) | News that comes by a completion makes no fallback | fixed | yes |
 | [long](long-write-never-fails-a-responder-that-is-ahead.md) | A long write never failed a responder that was ahead | fixed |
+| [core](core-new-late-success-frees-a-blanked-place.md) | A late success frees a place that was blanked | fixed |
+| [core](core-new-trace-accepts-a-dead-read.md) | A trace accepts a dead read | fixed |
+| [store](store-bookmarks-held-fifty-revocations.md) | A restore forgot all but the last fifty revoked workers | fixed |
+| [store](store-last-moment-is-given-up-untold.md) | A restore gave up untold a job that a lost disk got in its last moment | fixed |
+| [verdicts](verdicts-new-buffered-post-shows-a-later-receive.md) | A buffered post shows its adapter a later receive | fixed |
+| [verdicts](verdicts-new-chosen-error-passes-for-a-forced-abort.md) | An error that a run could choose passed for one that forces an `abort` | fixed |
+| [verdicts](verdicts-new-dead-requests-are-forgotten-too-late.md) | Dead `srd` requests are forgotten after the rule that waits for them | fixed |
+| [verdicts](verdicts-new-endless-failover-is-taken-for-a-drain.md) | The failover of a process that works for ever is taken for a drain | fixed |
+| [verdicts](verdicts-new-flush-shows-words-outside-its-range.md) | A flush makes words outside its range visible | fixed |
+| [verdicts](verdicts-new-payloads-remember-a-dead-rail.md) | A payload behind a passed flag remembers when its rail died | open |
+| [verdicts](verdicts-new-probe-with-the-text-of-an-attempt.md) | A probe with the text of an attempt hid a dead lane | fixed |
+| [verdicts](verdicts-new-shared-queue-makes-a-probe-an-attempt.md) | A shared completion queue made an attempt of a probe | fixed |
+| [verdicts](verdicts-new-trace-names-another-datagram.md) | A trace names another datagram than the search did | fixed |
+| [verdicts](verdicts-stale-packets-in-any-order.md) | Stale packets came in orders that no RC responder takes | partly fixed |
