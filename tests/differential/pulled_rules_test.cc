@@ -88,6 +88,18 @@ TEST(PulledRules, UnreadRacesHideNoHang) {
   }
 }
 
+TEST(PulledRules, TheCoverOfALargeRingIsReachedBeforeTheSearch) {
+  const Variant variant =
+      load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring", {{"SLOTS", "64"},
+                                                                               {"WINDOW", "32"},
+                                                                               {"WORDS", "4"},
+                                                                               {"MESSAGES", "160"},
+                                                                               {"BUG", "ONE_TOO_MANY"},
+                                                                               {"fabric.stores", "8"},
+                                                                               {"fabric.unplaced", "164"}});
+  EXPECT_FALSE(compiler::NativeModel(build_program(variant), {}, {}).pulls.watches);
+}
+
 // A time-out can cut the writes in more than 36 ways.
 TEST(PulledRules, AProofLeavesOutTheRestsThatAThreadGoesOnFrom) {
   const auto rests = [](const char* sequel, uint8_t waived) {

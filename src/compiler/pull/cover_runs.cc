@@ -8,7 +8,10 @@ namespace {
 
 constexpr int kMostRuns = 64;
 constexpr int kMostStepsOfARun = 1 << 14;
-constexpr uint64_t kMostWork = 32 * Stepper::kSliceWork;
+// A wide state has dearer steps, and needs more of them to come to an extreme.
+constexpr uint64_t kWorkPerWord = 2 * Stepper::kSliceWork;
+constexpr size_t kLeastWordsOfWork = 16;
+constexpr size_t kMostWordsOfWork = 512;
 
 // Most covers ask for an extreme, such as a full ring. So each run ranks the actors, and lets the highest
 // that can move do so. Now and then it moves one to the bottom, which also gets it out of a loop that spins.
@@ -76,8 +79,10 @@ void reach_covers(const Program& program, const ActionTable& table, const Kernel
   Stepper stepper(table, initial_state.size(), program.points.count);
   stepper.kernel = &kernel;
   const auto is_reached = [&](const Property& cover) { return stepper.coverage()[cover.point] != 0; };
+  const uint64_t most_work =
+      kWorkPerWord * std::clamp(initial_state.size(), kLeastWordsOfWork, kMostWordsOfWork);
   const auto goes_on = [&] {
-    return stepper.work() < kMostWork && !std::ranges::all_of(program.covers, is_reached);
+    return stepper.work() < most_work && !std::ranges::all_of(program.covers, is_reached);
   };
   for (int seed = 0; seed < kMostRuns && goes_on(); ++seed) {
     CoverRun run(table, stepper, initial_state, seed);
