@@ -13,10 +13,10 @@ using generator::fill;
 std::string news_for_consumer(Dice& dice) {
   return fill(
       dice.one_of({"write($1, b.x, $2);", "write($1, b.x, 1);", "write($1, b.x, 1); write($3, b.x, $2);",
-                   "write($1, b.y, $2);", "write_from($1, b.x, y);", "send($1, $2);", "send($1, 1);",
-                   "write($1, b.y, $2, imm = 1);", "write_from($1, b.n, y);", "read($1, b.y, old);",
-                   "fetch_add($1, b.n, $2, x);", "fetch_add($1, b.x, 1, x);", "y = $2;", "poll($1);",
-                   "k = x;", "k = x; close($1);"}),
+                   "write($1, b.y, $2);", "write($1, b.x, $2); poll($1); write($1, b.x, 1);",
+                   "write_from($1, b.x, y);", "send($1, $2);", "send($1, 1);", "write($1, b.y, $2, imm = 1);",
+                   "write_from($1, b.n, y);", "read($1, b.y, old);", "fetch_add($1, b.n, $2, x);",
+                   "fetch_add($1, b.x, 1, x);", "y = $2;", "poll($1);", "k = x;", "k = x; close($1);"}),
       {dice.one_of({"p", "p", "p", "q"}), dice.one_of({"0", "1", "2"}), dice.one_of({"p", "q"})});
 }
 

@@ -56,9 +56,8 @@ bool Puller::is_inevitable(EventId id) const {
     const EventSpan placed = event.needs[1];
     return placed.empty() || is_inevitable(placed.first);
   }
-  return event.kind == ActionKind::kCommitStore ||
-         (event.kind == ActionKind::kPlace && !event.is_of_piece &&
-          events_.is_done(events_.lanes(event.actor).accept_of(id)));
+  if (event.kind != ActionKind::kPlace || event.is_of_piece) return event.kind == ActionKind::kCommitStore;
+  return events_.is_done(events_.lanes(event.actor).accept_of(id)) || !can_fail(event.actor);
 }
 
 // A guard that fails is a step too, if its load ends old values.
@@ -77,28 +76,37 @@ bool Puller::holds_after(EventId id, State state, Callback<bool, State> holds) {
   return held.value_or(false) && endings_ == endings;
 }
 
-// A rest has had the writes of the word up to some point, and those before `first_unsure` in any case.
-bool Puller::passes_after_writes(const Move& move, EventId id, EventId first_unsure, State state) {
-  const bool may_stop = id == first_unsure;
-  if (may_stop && !passes(move, state)) return false;
-  if (id == kNone) return true;
+// The next write of its word, if that comes after it.
+EventId Puller::next_in_order(EventId id) const {
   const EventId next = events_.next_on_word(id);
+  return next != kNone && events_[next].follows.contains(id) ? next : kNone;
+}
+
+// For this write and those in order after it. Each can be the word's last, unless an inevitable one follows.
+bool Puller::passes_after_writes(const Move& move, EventId id, State state) {
+  const EventId next = next_in_order(id);
+  const bool may_be_last = next == kNone || !is_inevitable(next);
   return holds_after(id, state, [&](State written) {
-    return passes_after_writes(move, next, may_stop ? next : first_unsure, written);
+    return (!may_be_last || passes(move, written)) &&
+           (next == kNone || passes_after_writes(move, next, written));
   });
 }
 
 bool Puller::load_passes_at_rest(const Move& move, const Try& first, State state) {
   const EventId head = tape_.first_on_word(first.note);
-  if (head == kNone || events_.has(head, kUnordered) || events_.has(head, kOnDevice)) return false;
-  EventId first_unsure = head;
+  bool is_written = false;
   for (EventId id = head; id != kNone; id = events_.next_on_word(id)) {
     const Event& event = events_[id];
     if (event.kind != ActionKind::kCommitStore && (event.kind != ActionKind::kPlace || event.is_update))
       return false;
-    if (id == first_unsure && is_inevitable(id)) first_unsure = events_.next_on_word(id);
+    is_written = is_written || is_inevitable(id);
   }
-  return passes_after_writes(move, head, first_unsure, state);
+  if (!is_written || events_.has(head, kOnDevice)) return false;
+  for (EventId id = head; id != kNone; id = events_.next_on_word(id)) {
+    if (!passes_after_writes(move, id, state)) return false;
+    while (next_in_order(id) != kNone) id = next_in_order(id);
+  }
+  return true;
 }
 
 // Whether the action has a step in every rest, though it may have to wait for a write or a notice first.

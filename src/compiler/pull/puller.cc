@@ -195,7 +195,8 @@ int64_t Puller::expand(const uint64_t* state) {
   is_delivery_due_ = !owes_rests && !goes_on_ && (is_delivery_due_ || awaits_due_delivery());
   if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
-  } else if (backlog_.size() != 0 && (is_delivery_due_ ? deliveries_->may_fail(backlog_) : !headway_)) {
+  } else if (backlog_.size() != 0 && (is_delivery_due_ || !headway_) &&
+             (!deliveries_ || deliveries_->may_fail(backlog_))) {
     // It has no rests, but an event that fails must be met in the first state that has it.
     with_fewest_races(state, flags, [&] {
       tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });

@@ -117,7 +117,8 @@ class Puller final : private Histories::Listener {
   bool awaits_due_delivery();
   bool passes_at_rest(const Move& move, State state);
   bool load_passes_at_rest(const Move& move, const Try& first, State state);
-  bool passes_after_writes(const Move& move, EventId id, EventId first_unsure, State state);
+  bool passes_after_writes(const Move& move, EventId id, State state);
+  EventId next_in_order(EventId id) const;
   bool passes(const Move& move, State state);
   bool holds_after(EventId id, State state, Callback<bool, State> holds);
   bool is_inevitable(EventId id) const;
