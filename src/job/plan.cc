@@ -9,6 +9,7 @@
 #include "base/build_id.h"
 #include "base/wire.h"
 #include "compiler/expander/late_hangs.h"
+#include "job/final_progress.h"
 #include "job/larger_bounds.h"
 #include "job/length/length_round.h"
 #include "job/second_search.h"
@@ -27,6 +28,8 @@ namespace {
 constexpr uint64_t kStatesForHangs = 1'000'000;
 constexpr uint64_t kStatesOfACompile = 4'000;
 constexpr uint64_t kStatesBeforePilot = 10'000;
+// Even if nothing has waited yet. A wait in so long a proof is an alarm, which only levels can explain.
+constexpr uint64_t kMessagesWorthAPilot = 64;
 
 // Whether a search with every step could meet a hang before that depth, though this one did not. Random
 // runs may have met one that this search met only later.
@@ -454,7 +457,8 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
   }
   if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
     if (!may_prove()) return undecided(cut_short(outcome), next.waiting);
-    if (!next.room.raised.empty()) heed_pilot(next, outcome, errands);
+    if (!next.room.raised.empty() || final_progress(*job_) >= kMessagesWorthAPilot)
+      heed_pilot(next, outcome, errands);
     if (next.round.empty() && !has_any_length(*job_))
       next.room.anticipate(due_, needs_after(outcome, Claimed::kSafe).late_receives);
     return go_on(next);  // That was the opening.
