@@ -128,3 +128,15 @@ def test_minimal_does_not_depend_on_which_state_was_judged_first(tmp_path, arms)
     [whole] = run_json(*check, status=1)
     [limited] = run_json(*check, "--max-states", whole["states"], status=1)
     assert limited["violation"]["minimal"]
+
+
+def test_an_event_that_wakes_a_thread_puts_off_none_that_fails(tmp_path):
+    path = tmp_path / "a.ring"
+    path.write_text("""
+        fabric { }
+        host a { mem one: 0..1 = 1; mem old: 0..1; }
+        host b { mem x: 0..1; mem two: 0..2 = 2; }
+        qp p: a <-> b; qp q: a <-> b;
+        process poster on a { write_from(p, b.x, one); read(q, b.two, old); poll(p); }""")
+    found = violation(path)
+    assert (found["kind"], found["depth"], found["minimal"]) == ("range", 1, True)

@@ -3,9 +3,10 @@
 // has it. docs/design/pulling.md has the argument. This is what the variant alone says of that. Immutable.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
-#include "compiler/pull/backlog.h"
+#include "compiler/pull/pull_table.h"
 
 namespace ringcheck::compiler {
 
@@ -23,9 +24,6 @@ class DueDeliveries {
     return delivered_.differ_in(state, next) || has_bound_thread(next);
   }
 
-  // Whether one of the events may give a word a value outside its type, or overfill a pool.
-  bool may_fail(const Backlog& backlog) const;
-
  private:
   struct Deliverer {
     Place position;
@@ -34,8 +32,6 @@ class DueDeliveries {
 
   std::vector<Deliverer> deliverers_;
   BitSet delivered_;
-  std::vector<uint32_t> failing_parts_;  // They copy words to a smaller type, or hold late receives.
-  std::vector<EndId> overflowing_ends_;  // They have atomics on a type that does not wrap.
 };
 
 }  // namespace ringcheck::compiler

@@ -146,6 +146,16 @@ inline void Puller::take_steps(const uint64_t* state) {
   }
 }
 
+// An event that fails must be met in the first state that has it.
+void Puller::meet_failing_events(const uint64_t* state, int64_t flags) {
+  passes_wakings_ = true;
+  with_fewest_races(state, flags, [&] {
+    tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
+    tape_.rests.truncate(0);
+  });
+  passes_wakings_ = false;
+}
+
 void Puller::find_rests(int64_t budget) {
   int64_t left = kBudgetsOfAllRests * budget;
   const auto pull = [&] {
@@ -193,15 +203,15 @@ int64_t Puller::expand(const uint64_t* state) {
     heeded_ = 0;
   }
   is_delivery_due_ = !owes_rests && !goes_on_ && (is_delivery_due_ || awaits_due_delivery());
-  if ((tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_) {
+  const bool seeks_rests = (tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_;
+  // The way to a rest takes every event, unless one of them lets a thread go on.
+  const auto waits = [&](const PullTable::OfThread* thread) { return thread->position_in(state).eager; };
+  if ((is_delivery_due_ || !headway_) && failing_events_.may_be_in(backlog_) &&
+      (!seeks_rests || std::ranges::any_of(table_.waiters, waits))) {
+    meet_failing_events(state, flags);
+  }
+  if (seeks_rests) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
-  } else if (backlog_.size() != 0 && (is_delivery_due_ || !headway_) &&
-             (!deliveries_ || deliveries_->may_fail(backlog_))) {
-    // It has no rests, but an event that fails must be met in the first state that has it.
-    with_fewest_races(state, flags, [&] {
-      tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
-      tape_.rests.truncate(0);
-    });
   }
   if (tape_.budget < 0) [[unlikely]] {
     tape_.begin();

@@ -11,6 +11,7 @@
 #include "compiler/expander/rest_judge.h"
 #include "compiler/pull/deferred_polls.h"
 #include "compiler/pull/due_deliveries.h"
+#include "compiler/pull/failing_events.h"
 #include "compiler/pull/headway.h"
 #include "compiler/pull/histories.h"
 
@@ -54,6 +55,7 @@ class Puller final : private Histories::Listener {
   bool makes_headway(const Move& move, size_t step, const uint64_t* state) const;
   void note_sureness(const Move& move, size_t first_step, const uint64_t* state);
   void take_visible_events();
+  void meet_failing_events(const uint64_t* state, int64_t flags);
   void find_rests(int64_t budget);
   void with_fewest_races(const uint64_t* state, int64_t flags,
                          Callback<void> come_to_rest);  // unread_races.cc
@@ -136,6 +138,7 @@ class Puller final : private Histories::Listener {
   Events events_;
   Histories histories_;
   DeferredPolls deferred_polls_;
+  FailingEvents failing_events_{table_};
   std::optional<DueDeliveries> deliveries_;
   std::vector<uint32_t>
       delivering_;  // The state's actions of which each step delivers, or binds a thread to.
@@ -158,9 +161,10 @@ class Puller final : private Histories::Listener {
 
   // Of one pull.
   bool keeps_wakings_ = false;
-  bool is_doubtful_ = false;  // A history may have left its action without a step.
-  bool was_retried_ = false;  // After a history.
-  uint64_t endings_ = 0;      // How many histories have ended, in any way.
+  bool passes_wakings_ = false;  // An event that lets a thread go on counts as having no history.
+  bool is_doubtful_ = false;     // A history may have left its action without a step.
+  bool was_retried_ = false;     // After a history.
+  uint64_t endings_ = 0;         // How many histories have ended, in any way.
   std::vector<Tape::Note> views_;
   std::vector<EventId> clashes_;
 };

@@ -28,7 +28,7 @@ bool is_ready_after_time_out(const Program& program, const Instruction& at) {
 }  // namespace
 
 void Puller::thread_woke(State state) {
-  ++endings_;
+  endings_ += passes_wakings_ ? 0 : 1;
   is_doubtful_ = true;
   if (keeps_wakings_) {
     record(kTaken, state);
