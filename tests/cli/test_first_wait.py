@@ -144,7 +144,10 @@ def test_a_hang_stays_beside_notices_that_nobody_receives_any_more(tmp_path):
 COUNTS_BEATS = """param LAST = 9; fabric { } host tx { } host rx { mem beat: 0..3; mem count: 0..LAST; }
     qp link: tx <-> rx;
     service heart on tx { var n: mod 2; loop { n = %s; write(link, rx.beat, n); poll(link); } }
-    process listener on rx { for (i in 1..LAST) { count = i; mfence; var seen: 0..3 = beat; } assert(false); }
+    process listener on rx {
+      for (i in 1..LAST) { count = i; mfence; if (beat == 0) { var is_low: bool = true; } }
+      assert(false);
+    }
     invariant rx.beat + rx.count < 100;"""
 
 
@@ -190,7 +193,9 @@ GROWS = """param WRITES = 9; fabric { } host tx { } host rx { mem x: 0..3; } qp 
     process writer on tx {
       for (i in 1..WRITES) { var v: 0..3 = any(0, 3); write(link, rx.x, v); poll(link); }
     }
-    service reader on rx { loop { assert(x < 4); await (x == 3); await (x != 3); } }"""
+    service reader on rx {
+      loop { if (x == 0) { var is_low: bool = true; } await (x == 3); await (x != 3); }
+    }"""
 
 
 def test_no_budget_ends_a_variant_whose_waiting_ends(tmp_path):
