@@ -29,11 +29,14 @@ def replays(trace: bytes) -> bool:
 
 
 def count_is_right(job: Job, states: int) -> bool:
-    """What a search forgets can depend on the size of a variant, so a count that misses the table's
-    polynomial is held against a search on this machine."""
+    """A proof has fewer states, and what a search forgets can depend on the size of a variant. So a count
+    that misses the table's polynomial is held against a search on this machine, if that is small enough."""
     if states == job.states:
         return True
-    again = local.check(local.family_file(job.family), job.defines, "--exhaustive", "--workers", "1",
+    if states > MOST_STATES_COUNTED_AGAIN:
+        return not job.exhaustive and states < job.states
+    method = ["--exhaustive"] if job.exhaustive else []
+    again = local.check(local.family_file(job.family), job.defines, *method, "--workers", "1",
                         "--max-states", str(MOST_STATES_COUNTED_AGAIN)).result
     return bool((again["verdict"], again["states"]) == (job.verdict, states))
 
