@@ -21,7 +21,7 @@ constexpr uint64_t kStepsPerPlace = 30;
 constexpr uint32_t kMostPilotRuns = 300;
 constexpr uint64_t kLeastPatience = 64;
 constexpr uint32_t kLeastPilotRoom = 192;
-constexpr uint32_t kMostOldValues = 64;  // The code grows with them.
+constexpr uint32_t kFirstOldValues = 64;  // The code grows with them.
 constexpr uint32_t kPilotRoomGrowth = 4;
 // A search costs far more than the pilot if one of so many of its steps led to a new state.
 constexpr uint64_t kStepsPerNewState = 4;
@@ -129,16 +129,16 @@ std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& wr
   return families;
 }
 
-Piloted fly_with_room(const Program& written, const Bounds& raised) {
+Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old_values = kFirstOldValues) {
   const auto families = gauged_bounds(written, raised);
-  uint32_t ample = std::clamp(written.words + written.words / 2, kLeastPilotRoom, 8 * kLeastPilotRoom);
+  uint32_t ample = std::clamp(5 * written.words / 2, kLeastPilotRoom, 8 * kLeastPilotRoom);
   for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
   Bounds room = raised;
   for (const auto& [name, family] : families) {
     for (const DefaultBound& bound : family)
       room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
   }
-  if (written.cpu == Cpu::kArm && !written.states_stores) room["stores"] = kMostOldValues;
+  if (written.cpu == Cpu::kArm && !written.states_stores) room["stores"] = old_values;
   const std::shared_ptr<const Model> model =
       compile(with_bounds(written, room), {careful(for_proof(kHasty))});
   if (model->initial_violation()) return {};
@@ -154,7 +154,12 @@ Piloted fly_with_room(const Program& written, const Bounds& raised) {
     const uint32_t enough = std::min(most + most / 4 + 2, room[least.name]);
     // With much room, a search would never come to the wait at an endless bound.
     const bool is_much = enough > larger_value(least.name, least.value).value_or(0);
-    if (most >= enough || (is_much && is_endless(written, least.name))) return {};
+    if (is_much && is_endless(written, least.name)) return {};
+    if (most >= enough) {
+      const uint32_t more = std::min(written.words, most_of(least.name, least.value));
+      const bool has_more = least.pair == kNone && written.cpu == Cpu::kArm && more > old_values;
+      return has_more ? fly_with_room(written, raised, more) : Piloted();
+    }
     for (const DefaultBound& bound : family) {
       if (most > bound.value) needed[bound.name] = enough;
     }

@@ -26,6 +26,7 @@ bool is_event_loop(const Plan& plan, uint32_t id, int64_t streams) {
 std::vector<bool> arrays_that_show_writes(const Plan& plan) {
   const Program& program = plan.program;
   std::vector<bool> arrays;
+  arrays.reserve(program.arrays.size());
   for (const Array& array : program.arrays) {
     arrays.push_back(!array.device && !array.is_lock && array.doorbell_of == kNone &&
                      !plan.stale.is_dated(arrays.size()));

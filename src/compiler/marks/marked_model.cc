@@ -17,13 +17,11 @@ class MarkedExpander final : public Expander {
         inner_(table.model.expander()),
         coverage_(table.model.program.points.count) {}
 
-  Expansion expand(std::span<const uint64_t> records) override { return begin(records, &Expander::expand); }
+  Expansion expand(std::span<const uint64_t> records) override { return begin(records, Task::kExpand); }
   Expansion take_steps(std::span<const uint64_t> records) override {
-    return begin(records, &Expander::take_steps);
+    return begin(records, Task::kTakeSteps);
   }
-  Expansion check_states(std::span<const uint64_t> records) override {
-    return begin(records, &Expander::check_states);
-  }
+  Expansion check_states(std::span<const uint64_t> records) override { return begin(records, Task::kCheck); }
 
   Expansion resume() override {
     constexpr size_t kMostWordsOfACall = 32 << 10;
@@ -50,7 +48,7 @@ class MarkedExpander final : public Expander {
   }
 
  private:
-  using Task = Expansion (Expander::*)(std::span<const uint64_t>);
+  enum class Task : uint8_t { kExpand, kTakeSteps, kCheck };
 
   Expansion begin(std::span<const uint64_t> records, Task task) {
     records_ = records;
@@ -71,12 +69,16 @@ class MarkedExpander final : public Expander {
     marks_.unpack(state.data() + native_words_);
     if (marker_->open(state.data(), marks_)) raise_alarm();
     const std::span<const uint64_t> at_once =
-        task_ == &Expander::check_states ? std::span<const uint64_t>() : marker_->take_at_once();
+        task_ == Task::kCheck ? std::span<const uint64_t>() : marker_->take_at_once();
     is_marking_ = false;
     work_ += marker_->stepper().work() - work_before;
-    if (at_once.empty()) return take((*inner_.*task_)(state));
+    if (at_once.empty()) {
+      return take(task_ == Task::kExpand  ? inner_->expand(state)
+                  : task_ == Task::kCheck ? inner_->check_states(state)
+                                          : inner_->take_steps(state));
+    }
     give(at_once);
-    for (size_t step = 0; task_ == &Expander::take_steps && step * native_words_ < at_once.size(); ++step) {
+    for (size_t step = 0; task_ == Task::kTakeSteps && step * native_words_ < at_once.size(); ++step) {
       origins_.push_back({record_, pulled_step_id(step)});
     }
   }
@@ -119,7 +121,7 @@ class MarkedExpander final : public Expander {
 
   // The batch, and where to go on with it.
   std::span<const uint64_t> records_;
-  Task task_ = nullptr;
+  Task task_ = Task::kExpand;
   uint32_t record_ = 0;
   Marks marks_;
   bool is_inside_ = false;  // The inner expander has more of the record to give.

@@ -41,7 +41,8 @@ class Scout {
     return std::nullopt;
   }
 
-  bool pays() const { return 64 * steps_at_once >= steps; }
+  // In a tiny variant, marks cost nothing.
+  bool pays() const { return steps_at_once != 0 && 16 * steps_at_once + 256 >= steps; }
 
   Marker marker;
   uint64_t steps = 0;
