@@ -36,9 +36,10 @@ TEST(Reductions, ARowComesAfterThoseThatItRestsOn) {
 TEST(Reductions, NoneIsOffForAPlainVariant) { EXPECT_THAT(reductions_off(writer(""), {}), IsEmpty()); }
 
 TEST(Reductions, OneThatIsSwitchedOffIsNamedAndThoseOnItAreNot) {
+  const Program with_reader = writer("", "} service reader on b { await (x == 1);");
   for (const Reduction reduction : kReductions) {
     const uint8_t waived = ~kReductions[reduction].preserves & Preserved::kLeastDepth;
-    EXPECT_THAT(reductions_off(writer(""), Reductions{.waived = waived}.without(reduction)),
+    EXPECT_THAT(reductions_off(with_reader, Reductions{.waived = waived}.without(reduction)),
                 ElementsAre(FieldsAre(kReductions[reduction].name, testing::_, IsEmpty())));
   }
 }
