@@ -13,7 +13,10 @@ Earlier searches were remembered, but only a search's root was looked up. A new 
 | a first try stops at remembered states | 210,000 |
 | a proof, once runs are shown to be finite | 450,000, with no pauses |
 
+With all other reductions, the night's job is `safe` after 21,880,883 states and 44 s. 0.3.0 took 35 s.
+
 The first try could decide a search that is too large without it, and the verdict would then depend on timing. So the cache counts what its searches took, and the try has only the room that is left.
+No test holds that yet. A planted bug that lets the try's hangs count survived 270 seeds of `--quitters`, whose aborts have no goals.
 
 Finite runs serve only proofs. Clearing the mark in the program would have been simpler, but a state that can both deadlock and abort is `stuck` before its deadlock is, so traces would have grown. The reference would also have lost its own view of the rule.
 
@@ -23,6 +26,7 @@ No run meets its `abort`, but every thread paused for it. The first design stopp
 The hopeful search instead makes such a state undecided, for which a level already has one answer. A step that aborts beside a real way out then costs nothing either.
 
 At the middling size it has 1,632,612 states and takes 8.6 s. 0.4.0 had 14,182,593.
+The night's size is still slow. It was stopped after 531 s with 118,607,346 states, just past the 115,293,498 at which 0.3.0 ends in 257 s, and had no shortest trace yet. Levels from about 87 on are far slower than the rest, which was not profiled.
 
 At first it lost `minimal`, and took 16 s: a busy state at level 65 has no way out, the hang shows at 69, and the search with every step was too large. But that state has had five eager deliveries, each of which is a step there.
 Counting those settles it with no search, as it does wherever the busy state is in the violation's own level.
