@@ -43,7 +43,8 @@ def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path
 
 
 def test_only_a_race_that_is_read_is_taken_in_each_order(tmp_path):
-    assert check(tmp_path, RACES % 0)["states"] < check(tmp_path, RACES % 0, "--without=unread-races")["states"]
+    every_order = check(tmp_path, RACES % 0, "--without=unread-races")
+    assert check(tmp_path, RACES % 0)["states"] < every_order["states"]
     for last in (1, 2):
         assert check(tmp_path, RACES % last, status=1)["violation"]["kind"] == "stuck"
 

@@ -155,7 +155,8 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
     ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error on standby came from the protocol"]),
     ("abort-on-what-another-thread-saw", ["BROKEN=true", "NAMES=true"], ["neighbour aborts", "on standby"]),
     ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
-    ("progress-of-a-lane-that-another-thread-drops", ["ARM=RETRIES"], ["While both has", "`abort for NAME;`"]),
+    ("progress-of-a-lane-that-another-thread-drops", ["ARM=RETRIES"],
+     ["While both has", "`abort for NAME;`"]),
     ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
     ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
 def test_a_message_names_who_is_to_blame(file, defines, words):
@@ -164,7 +165,8 @@ def test_a_message_names_who_is_to_blame(file, defines, words):
 
 
 def test_a_report_shows_the_protocols_error_and_how_to_name_queue_pairs():
-    summary = " ".join(check(ROOT / "tests/litmus/abort-after-an-orderly-close.ring", status=1)["violation"]["summary"])
+    result = check(ROOT / "tests/litmus/abort-after-an-orderly-close.ring", status=1)
+    summary = " ".join(result["violation"]["summary"])
     assert "first error on setup was that sender, at abort-after-an-orderly-close.ring:" in summary
     assert "closed it before any fault" in summary and "`abort(q, ...);`" in summary
 

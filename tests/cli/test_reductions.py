@@ -26,8 +26,8 @@ def test_an_unknown_name_is_refused_with_the_known_ones():
 
 
 def test_a_profile_and_a_search_at_its_limit_say_what_was_off(tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { mem word: 0..200; } completions cq on tx: 1;
-        qp lane[2]: tx <-> rx { completions = cq; }
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { mem word: 0..200; }
+        completions cq on tx: 1; qp lane[2]: tx <-> rx { completions = cq; }
         process sender on tx { for (n in 1..200) { write(lane[n % 2], rx.word, n); poll(cq); } }""")
     for option, status in (("--profile", 0), ("--max-states=500", 3)):
         output = run("check", tmp_path / "a.ring", option, status=status).stdout
@@ -52,11 +52,13 @@ def test_equal_additions_with_dropped_results_run_in_one_order(tmp_path):
 
 
 def test_a_late_notice_forgets_its_number_in_a_long_stream(tmp_path):
-    (tmp_path / "a.ring").write_text("""param N = 1; fabric { link_failures = 1; } host tx { } host rx { } stream s: N;
+    (tmp_path / "a.ring").write_text("""param N = 1; fabric { link_failures = 1; } host tx { } host rx { }
+        stream s: N;
         qp rail[i in 2]: tx <-> rx { path = i; } qp side: tx <-> rx { path = 2; reliable = true; }
         process sender on tx {
           var up: 0..1;
-          for (n in 1..N) { loop { send(rail[up], n); if (poll(rail[up]) == OK) { break; } up = 1; } recv(side); }
+          for (n in 1..N) { loop { send(rail[up], n); if (poll(rail[up]) == OK) { break; } up = 1; }
+                            recv(side); }
         }
         service receiver on rx {
           var taken: 0..N;

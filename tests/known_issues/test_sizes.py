@@ -52,7 +52,8 @@ def test_a_reset_that_waits_for_drained_does_not_multiply_the_states(tmp_path):
 
 @known_bug("verdicts-new-payloads-remember-a-dead-rail")
 def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
-    text = """param N = 1; fabric { link_failures = 1; } host tx { } host rx { mem data[2]: 0..N; mem flag[2]: 0..N; }
+    text = """param N = 1; fabric { link_failures = 1; } host tx { }
+        host rx { mem data[2]: 0..N; mem flag[2]: 0..N; }
         qp rail[i in 2]: tx <-> rx { path = i; } qp side: tx <-> rx { path = 2; reliable = true; }
         process producer on tx {
           var up: 0..1;
@@ -67,7 +68,9 @@ def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
         }
         service consumer on rx {
           var taken: 0..N;
-          loop { choose { when (r in 0..1: flag[r] > taken) { taken += 1; send(side, data[r]); poll(side); } } }
+          loop {
+            choose { when (r in 0..1: flag[r] > taken) { taken += 1; send(side, data[r]); poll(side); } }
+          }
         }"""
     short, long = (check(tmp_path, text, f"-DN={length}") for length in (16, 32))
     assert short["verdict"] == long["verdict"] == "safe"
