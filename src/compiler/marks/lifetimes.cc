@@ -110,7 +110,9 @@ uint64_t Marker::barriers(const uint64_t* next) {
     }
   }
   for (const Source& source : table_.sources) {
-    if (source.end != kNone && !may_reset && !table_.has_error(source.end, next) &&
+    // An eager direction serves a flush with whatever step lets it, so no run can leave that out.
+    if (source.end == kNone || model_.plan.directions[source.end].eager) continue;
+    if (!may_reset && !table_.has_error(source.end, next) &&
         table_.flushes(source.end, next) < table_.flushes(source.end, state_)) {
       passed |= source.bit;
     }
