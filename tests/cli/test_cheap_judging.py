@@ -55,6 +55,18 @@ def test_a_race_is_read_even_by_a_step_that_changes_nothing():
     assert result["violation"]["depth"] == 0
 
 
+def test_a_trace_replays_beside_an_unread_race_with_too_many_orders_to_list(tmp_path):
+    text = """fabric { } host a { } host b { mem x: 0..12; mem flag: 0..2; }
+        qp lane[6]: a <-> b; qp flags: a <-> b { path = 1; reliable = true; }
+        process writer on a {
+          for (n in 1..12) { write(lane[n % 6], b.x, n); }
+          write(flags, b.flag, 1); write(flags, b.flag, 2);
+        }
+        process reader on b { await (flag != 0); assert(flag != 1); }
+        service auditor on b { await (flag == 2); var seen: 0..12 = x; await (x == seen + 1); }"""
+    assert check(tmp_path, text, "--exhaustive", status=1)["violation"]["kind"] == "assertion"
+
+
 def test_eager_deliveries_rule_out_a_shorter_hang_with_no_further_search(tmp_path):
     deliveries = " ".join(f"deliver(s, {n});" for n in range(1, 9))
     found = check(tmp_path, LATE_HANG % deliveries, "--exhaustive", "--max-states=2", status=1)["violation"]

@@ -18,7 +18,8 @@ class Speller {
   explicit Speller(const NativeModel& model)
       : model_(model),
         stepper_(model.table, model.state_words(), model.program.points.count),
-        puller_(model.pulls, stepper_, true),
+        scout_(model.plan, model.layout, model.table),
+        puller_(model.pulls, stepper_, true, &scout_),
         outrun_(model.pulls),
         state_(model.initial_state().begin(), model.initial_state().end()),
         running_(!model.initial_violation()) {
@@ -155,6 +156,7 @@ class Speller {
 
   const NativeModel& model_;
   Stepper stepper_;
+  RestJudge scout_;  // As in the search, or a state could have other steps here.
   Puller puller_;
   OutrunValues outrun_;
   std::vector<uint64_t> state_;

@@ -70,11 +70,11 @@ void Tape::begin() {
   rests.truncate(0);
   starts.truncate(0);
   timers_.clear();
-  path_to_start_.clear();
   flags = 0;
 }
 
 int64_t Tape::open(const uint64_t* state, bool lazily) {
+  path_to_start_.clear();
   const int64_t scanned = stepper_.scan(state);
   const size_t known_events = backlog_.shapes.events.size();
   backlog_.read(*stepper_.kernel, state, stepper_.candidates, lazily);

@@ -1,8 +1,8 @@
 // Orders of racing writes multiply, and each gives other rests. But if only threads read a word, the order of
 // its writes changes nothing except that word. So each such race is taken in one order, and a scout walks
 // from those rests. A way out that names no such word is a way out after every order. Those that it does name
-// are taken in each order in the next try. Whatever else happens, all is done again with every race in order,
-// so the steps are always the first of those that a puller with no scout gives.
+// are taken in each order in the next try. Whatever else happens, all is done again with every race in order.
+// A puller with no scout can pass its budget where this does not, so the two number their steps differently.
 #include "compiler/pull/puller.h"
 
 namespace ringcheck::compiler {
