@@ -16,7 +16,6 @@ namespace ringcheck {
 namespace {
 
 constexpr std::string_view kStoresName = "stores";
-constexpr uint32_t kLeastRaisedBound = 8;
 // Finding a queue endless means filling it. So a bound passes these only if the variant's own sizes put it
 // past.
 constexpr uint32_t kMostRaisedAtRequester = 255;

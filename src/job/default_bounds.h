@@ -76,6 +76,9 @@ Bounds missed_recvs(const Program& searched, const std::vector<bool>& reached);
 // holds if no other store can be in its way, or have to make way for it.
 bool late_receives_lose_no_run(const Program& searched);
 
+// No hidden bound is raised to less, since a smaller `stores` would count as stated, and give other code.
+inline constexpr uint32_t kLeastRaisedBound = 8;
+
 // How far a job raises the bound of that name by itself, from `value`.
 uint32_t most_of(std::string_view name, uint32_t value);
 

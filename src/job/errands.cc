@@ -199,9 +199,7 @@ bool Errands::is_endless(const Variant& written, const std::string& bound) const
 }
 
 Piloted Errands::fly_pilot(const Variant& written, const Bounds& raised) const {
-  return unless_too_large([&] {
-    return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
-  });
+  return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
 }
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {

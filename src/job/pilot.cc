@@ -122,8 +122,10 @@ class PilotRuns {
 std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& written, const Bounds& raised) {
   std::map<std::string, std::vector<DefaultBound>> families;
   for (const DefaultBound& bound : default_bounds(written, with_bounds(written, raised))) {
-    if (bound.pair == kNone ||
-        (bound.queue == Points::kPlacementQueue && !written.queue_pairs[bound.pair].has_pieces()))
+    // Room for old values is dear to compile, so it is given only once a step has waited for it.
+    if (bound.pair == kNone
+            ? written.cpu != Cpu::kArm || raised.contains(bound.name)
+            : bound.queue == Points::kPlacementQueue && !written.queue_pairs[bound.pair].has_pieces())
       families[bound.name.substr(0, bound.name.find('['))].push_back(bound);
   }
   return families;
@@ -138,7 +140,7 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
     for (const DefaultBound& bound : family)
       room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
   }
-  if (written.cpu == Cpu::kArm && !written.states_stores) room["stores"] = old_values;
+  if (written.cpu == Cpu::kArm && families.contains("stores")) room["stores"] = old_values;
   const std::shared_ptr<const Model> model =
       compile(with_bounds(written, room), {careful(for_proof(kHasty))});
   if (model->initial_violation()) return {};
@@ -151,7 +153,7 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
     }
     const uint32_t most = runs.fill(std::move(pairs));
     const DefaultBound& least = *std::ranges::min_element(family, {}, &DefaultBound::value);
-    const uint32_t enough = std::min(most + most / 4 + 2, room[least.name]);
+    const uint32_t enough = std::min(std::max(most + most / 4 + 2, kLeastRaisedBound), room[least.name]);
     // With much room, a search would never come to the wait at an endless bound.
     const bool is_much = enough > larger_value(least.name, least.value).value_or(0);
     if (is_much && is_endless(written, least.name)) return {};

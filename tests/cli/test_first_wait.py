@@ -222,6 +222,20 @@ def test_the_answer_does_not_depend_on_the_threads(option, status):
         assert one.get(key) == three.get(key)
 
 
+def test_nor_on_whether_the_pilot_fits_in_memory(tmp_path):
+    text = """fabric { cpu = arm; } host tx { } host rx { mem x: 0..60; mem f[4]: 0..3; mem never: bool; }
+        qp link: tx <-> rx;
+        process writer on tx { for (i in 1..60) { write(link, rx.x, i); poll(link); } }
+        process reader on rx {
+          for (i in 0..2) { f[i] = 1; } await (x == 60); if (x == 3) { never = true; }
+        }
+        service idle[i in 4] on rx {
+          await (never); loop { f[i] = f[(i + 1) % 4]; f[i] = f[(i + 2) % 4]; f[i] = f[(i + 3) % 4]; }
+        }"""
+    result = check(tmp_path, text, "--memory=256MiB", "--workers=1", "--exhaustive", status=3)
+    assert result["reason"].startswith("sizing the queues needs more than")
+
+
 def test_a_missed_late_receive_is_a_way_out_on_arm(tmp_path):
     text = """fabric { cpu = arm; } host tx { mem ok: bool; mem got: bool; } host rx { mem flag: bool; }
         receives pool on rx: 1 = 0; qp q: tx <-> rx { transport = srd; receives = pool; } qp side: tx <-> rx;
