@@ -296,8 +296,9 @@ NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early)
 std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
                                                       const SearchOutcome& too_large) const {
   if (!now.waiting.empty() || now.phase != Phase::kUsual || now.kept || now.room.raised.empty()) return {};
-  const bool adds_steps = std::ranges::any_of(now.room.raised, [](const auto& bound) {
-    return kind_of(bound.first) == kLateReceivesOfPair.name || kind_of(bound.first) == kCopiesOfPair.name;
+  const bool adds_steps = std::ranges::any_of(now.room.raised, [&](const auto& bound) {
+    return (kind_of(bound.first) == kLateReceivesOfPair.name && !now.room.anticipates) ||
+           kind_of(bound.first) == kCopiesOfPair.name;
   });
   if (adds_steps) return {};  // The round without them was safe, or had a hang that they may end.
   Progress last;
@@ -399,7 +400,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   Needs needs = seeks_hang ? Needs() : needs_after(outcome, Claimed::kShortest);
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
-    next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
+    next.room.heed_missed_recvs(due_, outcome);
     heed_pilot(next, outcome, errands);
     return go_on(next, std::move(kept));
   }
@@ -451,7 +452,7 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
   if (has_reached_stop(due_.limits, outcome)) {
     // The round's earlier searches stand: where no step waited, more room changes nothing.
     next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
-    next.room.raised.merge(missed_recvs(*due_.program, {outcome.coverage.begin(), outcome.coverage.end()}));
+    next.room.heed_missed_recvs(due_, outcome);
     heed_pilot(next, outcome, errands);
     return go_on(next);
   }
@@ -605,9 +606,11 @@ JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
     return verdict;
   }
   const SearchOutcome& larger = progress_.too_large;
-  verdict.withhold(larger.cause,
-                   fmt::format("{}; the default bounds show no violation, but make a step wait{}",
-                               larger.reason, waiting.empty() ? "" : "; " + how_to_state(*job_, waiting)));
+  verdict.withhold(
+      larger.cause,
+      fmt::format("{}; the default bounds show no violation, but {}", larger.reason,
+                  waiting.empty() ? "leave out some runs"
+                                  : fmt::format("make a step wait; {}", how_to_state(*job_, waiting))));
   if (larger.states > 0) {
     std::tie(outcome.states, outcome.depth, outcome.collision_probability) =
         std::tie(larger.states, larger.depth, larger.collision_probability);

@@ -78,11 +78,19 @@ void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Erra
   }
 }
 
+void Room::heed_missed_recvs(const Search& search, const SearchOutcome& outcome) {
+  Bounds missed = missed_recvs(*search.program, {outcome.coverage.begin(), outcome.coverage.end()});
+  anticipates |= !missed.empty();
+  raised.merge(missed);
+}
+
 void Room::anticipate(const Search& search, const Bounds& late_receives) {
   if (late_receives.empty() || !late_receives_lose_no_run(*search.program)) return;
   Bounds with_them = raised;
   with_them.insert(late_receives.begin(), late_receives.end());
-  if (can_be_searched(*search.written, with_them)) raised = with_them;
+  if (!can_be_searched(*search.written, with_them)) return;
+  raised = with_them;
+  anticipates = true;
 }
 
 bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {

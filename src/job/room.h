@@ -24,6 +24,7 @@ struct Room {
   SizeMixes mixes;
   // What was full when some mix was left undecided. The job can then only find a violation.
   Bounds skipped;
+  bool anticipates = false;  // It has late receives, though no round without them has ended.
 
   bool is_endless(const Search& search, const std::string& bound) const;
 
@@ -39,6 +40,9 @@ struct Room {
   // For a search that ended at its first wait. A bound that proves endless goes back to its default, and ends
   // no more searches.
   void raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands);
+
+  // For such a search too. Takes the late receives for which a notice has lacked the receive of a `recv`.
+  void heed_missed_recvs(const Search& search, const SearchOutcome& outcome);
 
   // After an opening. Takes the late receives that it needs at once, if a round without them would add
   // nothing.

@@ -80,6 +80,52 @@ TEST(Pilot, ItRaisesNothingBesideAnEndlessBound) {
   EXPECT_THAT(fly_pilot(heartbeat, {}).needed, testing::IsEmpty());
 }
 
+// With fewer, a variant would get the code that is meant for a small stated buffer.
+TEST(Pilot, ItGivesAStoreBufferAtLeastEightPlaces) {
+  const Program three_stores = build_program({{{"t.ring", R"(fabric { } host a { mem x[3]: bool; }
+    process writer on a { for (i in 0..2) { x[i] = true; } }
+    process reader on a { await (x[2]); assert(x[0] && x[1]); })"}}});
+  EXPECT_EQ(fly_pilot(three_stores, {}).needed.at("stores"), 8);
+}
+
+TEST(Pilot, ItsRoomHidesNoViolationThatTheDefaultsShow) {
+  const Variant ring{{{"t.ring", R"(param BUG = 0; const SLOTS = 24; const MESSAGES = 60; fabric { }
+    host tx { mem head: 0..MESSAGES; } host rx { mem slot[SLOTS]: 0..MESSAGES; mem count: 0..1; }
+    qp link: tx <-> rx; stream all: MESSAGES;
+    process producer on tx {
+      for (n in 0..MESSAGES - 1) {
+        await (n - head < SLOTS);
+        if (BUG != 0 || n != 55) { write(link, rx.slot[n % SLOTS], n + 1); poll(link); }
+      }
+      fetch_add(link, rx.count, BUG, tx.head);
+    }
+    service consumer on rx {
+      for (n in 0..MESSAGES - 1) {
+        await (slot[n % SLOTS] > n); deliver(all, slot[n % SLOTS]); write(link, tx.head, n + 1); poll(link);
+      }
+    }
+    final rx.count == 0;)"}}};
+  for (const auto& [bug, kind] : {std::pair("0", "stuck"), {"1", "final"}, {"2", "range"}}) {
+    const auto program = std::make_shared<const Program>(build_program({ring.files, {{"BUG", bug}}}));
+    EXPECT_EQ(name_of(search_on_threads(compile(*program), {}).violation.value().kind), kind);
+    const nlohmann::json result = tries_of({program, {.proofs = {.states_before = kOpening}}}).result;
+    EXPECT_EQ(result.at("raised").at("unplaced.link"), fly_pilot(*program, {}).needed.at("unplaced.link"));
+    EXPECT_EQ(result.at("violation").at("kind"), kind);
+  }
+}
+
+TEST(Proofs, AJobThatIsTooLargeWithLateReceivesStillSearchesWithoutThem) {
+  const auto program = std::make_shared<const Program>(build_program({{{"t.ring", R"(
+    fabric { unplaced = 3; stores = 2; depth = 4; notices = 4; } host tx { } host rx { mem idle: bool; }
+    receives pool on rx: 2; qp link: tx <-> rx { transport = ud; receives = pool; }
+    process sender on tx { for (i in 1..12) { send(link, 0); poll(link); } }
+    service receiver on rx { for (i in 1..12) { recv(link); post_recv(pool); } assert(idle); })"}}}));
+  const uint64_t enough = search_on_threads(compile(*program), {}).states;
+  const Tries tries =
+      tries_of({program, {.limits = {.max_states = enough}, .proofs = {.states_before = enough / 4}}});
+  EXPECT_EQ(tries.result.at("verdict"), "violation");
+}
+
 TEST(Proofs, OneWithLateReceivesIsEnoughUnlessTheirThreadStores) {
   const auto proofs_with = [](const std::string& statement) {
     Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/coupled-night/srd-reorder.ring",
@@ -101,6 +147,26 @@ TEST(Proofs, SoDoesOneForAnyLength) {
   const Tries tries = tries_of(plan_of_one_round({{"MESSAGES", "any"}}));
   EXPECT_EQ(tries.kinds.back(), "proof");
   EXPECT_EQ(tries.result.at("verdict"), "safe");
+}
+
+// The sender is sure to go on at each `await`, where the queue may be full.
+TEST(Proofs, OneNamesEachBoundThatHidesAViolationOfARest) {
+  const Variant late_first{{{"t.ring", R"(fabric { cpu = sc; } host tx { mem go: bool; }
+    host rx { mem x: 0..1; mem pad: bool; }
+    qp link: tx <-> rx; qp side: tx <-> rx;
+    process sender on tx {
+      write(link, rx.x, 1); poll(link);
+      for (i in 1..2) { write(link, rx.pad, true); poll(link); await (!go); }
+      write(side, rx.x, 0); poll(side); flush(side); poll(side);
+    }
+    service other on tx { go = false; }
+    final rx.x != 1;)"}}};
+  for (const char* places : {"1", "2", "3"}) {
+    const Program program = build_program({late_first.files, {{"fabric.unplaced", places}}});
+    const SearchOutcome proof = search_on_threads(compile(program, {for_proof(kHasty)}), {});
+    EXPECT_EQ(proof.violation.has_value(), places == std::string("3"));
+    EXPECT_TRUE(proof.violation || proof.coverage.at(program.points.full(0, Points::kPlacementQueue)) != 0);
+  }
 }
 
 TEST(Proofs, LevelsExplainAnAlarm) {
