@@ -50,3 +50,4 @@ The pilot costs 0.3 to 1 s with its compile. It flies only after three searches 
 | the profile | 1 to 3 | only after a limit, as before |
 
 The round without late receives is no mere repeat. With a store in the way, the late one [lacks some of its runs](bugs/verdicts-new-close-passes-a-late-receive.md).
+A tester held the two rounds against each other in literal steps. In 867 random variants that qualify, the late one reached every mix of words and errors that the first did.

@@ -62,6 +62,7 @@ The ring with a queue of 128, 256 messages and a link failure is now `safe` in 2
 - Ignoring histories that wake a thread gained nothing, so they still spoil sureness.
 - Two planted bugs survived because they were harmless. No `reset` is sure, so an error cannot be undone along sure steps. And a step that pulls a time-out makes headway by that error, unless there is an avoidable end.
 - Beside an avoidable end we found no argument for more than deliveries. A fair hang can depend on a quiet state that a sure post would pass.
+- We wrote that a proof is the same with more room under a bound that it does not name. Under `srd` and `ud` a tester found four that are smaller, since a small `unplaced` adds steps there. None had another verdict or coverage.
 
 ## What is left
 

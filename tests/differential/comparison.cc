@@ -300,6 +300,20 @@ void expect_all_points(const Program& program, std::span<const uint8_t> levels,
   }
 }
 
+// So an `unplaced` that a safe proof does not name has changed nothing in it. Under `srd` and `ud` it can
+// have added steps.
+void expect_same_proof_with_more_places(Program program, Reductions reductions, const NativeSearch& proof) {
+  for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
+    if (proof.coverage()[program.points.full(pair, Points::kPlacementQueue)] == 0 &&
+        !program.queue_pairs[pair].has_pieces())
+      program.queue_pairs[pair].unplaced += 4;
+  }
+  const std::shared_ptr<const Model> model = compile(program, {reductions});
+  const NativeSearch roomier(*model, model->expander(), true);
+  expect(!roomier.kind && roomier.levels == proof.levels,
+         "with more places a proof has the levels {}, not {}", roomier.levels, proof.levels);
+}
+
 // A proof may raise a false alarm only where it over-approximates, and gives the coverage of levels.
 // Gives whether it has shown `safe`.
 bool compare_proof(const Program& program, Reductions reductions, uint64_t max_states,
@@ -333,8 +347,11 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   if (std::ranges::equal(levels.coverage(), proof.coverage())) return true;
   const std::shared_ptr<const Model> roomier =
       compile(with_more_room(program, proof.coverage()), {reductions});
-  expect(!NativeSearch(*roomier, roomier->expander(), true).kind,
-         "a proof does not name a bound that matters");
+  const NativeSearch with_room(*roomier, roomier->expander(), true);
+  expect(!with_room.kind, "a proof does not name a bound that matters");
+  if (!with_room.is_undecided)
+    expect_same_points(program, reached, with_room.coverage(), "with more room, a proof's");
+  if (keeps_steps) expect_same_proof_with_more_places(program, waiving, proof);
   return true;
 }
 

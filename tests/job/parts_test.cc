@@ -169,6 +169,24 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartPostsOnWhatItClosed) {
   EXPECT_TRUE(compare_with_whole(two_links("loss = 2", fmt::format(kThreads, "").c_str())).proved);
 }
 
+// In the whole, the quitter's fault can fail the closer's path or adapter, or take the last of the budget.
+TEST(Parts, WhateverFaultComesBeforeACloseAnAbortIsProvedOnlyIfTheWholeExcusesIt) {
+  constexpr auto kThreads = R"(
+    qp spare: a <-> b {{ reliable = true; }}
+    process quitter on a {{ send(link[0], 0); if (poll(link[0]) != OK) {{ abort; }} }}
+    service closer on a {{ write(link[1], b.data[1], 1); {} }})";
+  int proved = 0;
+  for (const char* faults : {"loss = 2", "link_failures = 1", "nic_failures = 1"}) {
+    for (const char* closing : {"close(spare); poll(link[1]);",
+                                "if (poll(link[1]) != OK) { close(link[1]); write(link[1], b.data[1], 1); }",
+                                "await (failed(link[1])); close(spare); write(spare, b.data[1], 1);"}) {
+      SCOPED_TRACE(fmt::format("{}: {}", faults, closing));
+      proved += compare_with_whole(two_links(faults, fmt::format(kThreads, closing).c_str())).proved ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(proved, 3);
+}
+
 TEST(Parts, AnAbortThatNamesItsQueuePairIsProvedBesideAnothersMistake) {
   EXPECT_TRUE(compare_with_whole(two_links("loss = 1", R"(
     process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort(link[0]); } }

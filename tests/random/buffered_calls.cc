@@ -69,7 +69,43 @@ std::string post_behind_unseen_store(Dice& dice) {
                "send(q, 0); missed = poll(q) != OK; }"});
 }
 
+std::string steps_around_receive(Dice& dice, bool stores) {
+  const auto step = [&]() -> std::string {
+    if (stores && dice.chance(40)) return dice.one_of({"x = 1;", "x = 2;", "y = 2;"});
+    return dice.one_of({"", "", "r = y;", "r = x;", "r = has_notice(q);", "recv(q);", "recv(q);", "close(p);",
+                        "close(q);", "write(p, b.flag, 1);", "write(p, b.flag, 1); r = poll(p);",
+                        "send(q, 0);", "r = has_room(p);", "recv(p);", "mfence;", "post_recv(pool);"});
+  };
+  return fill("$1 $2 post_recv(pool); $3 $4",
+              {step(), dice.maybe(30, step()), step(), dice.maybe(50, step())});
+}
+
 }  // namespace
+
+Variant random_receive_posts(uint64_t seed) {
+  Dice dice(seed);
+  const std::string text = fill(
+      "fabric { $1 }\n"
+      "host a { mem x: mod 4; mem y: mod 4; mem second: 0..4; }\n"
+      "host b { mem flag: mod 4; mem first: 0..4; mem seen: 0..4; }\n"
+      "receives pool on a: 4 = $2;\n"
+      "qp q: a <-> b { receives = pool; $3 }\nqp p: a <-> b { $4 }\nqp report: a <-> b { reliable = true; }\n"
+      "service poster on a { var r: 0..4; $5 write(report, b.first, r); }\n"
+      "service other on a { var r: 0..4; $6 }\n"
+      "service peer on b { var r: 0..4; $7 send(q, 1); r = poll(q); $8 seen = r; }\n"
+      "process idle on b { }\n",
+      {dice.one_of({"", "", "", "stores = 1;", "stores = 1;", "cpu = arm;", "loss = 1;"}),
+       dice.one_of({"0", "0", "1"}),
+       dice.one_of({"", "rnr = fail;", "rnr = fail;", "transport = srd;", "transport = ud;"}),
+       dice.one_of({"", "", "depth = 1; when_full = wait;", "rnr = fail;"}),
+       steps_around_receive(dice, dice.chance(25)),
+       dice.one_of({"", "", "", "post_recv(pool);", "y = 1; mfence; second = has_notice(q);",
+                    "x = 3; recv(q); second = y;", "second = has_room(p);", "x = 3; close(q);"}),
+       dice.one_of({"", "await (flag == 1);", "write(p, a.y, 1); poll(p);", "send(p, 0); poll(p);",
+                    "flag = 2; recv(q); r = flag;"}),
+       dice.maybe(30, "send(q, 2); r = poll(q);")});
+  return {{{"random.ring", text}}, {}};
+}
 
 Variant random_buffered_calls(uint64_t seed) {
   Dice dice(seed);

@@ -10,4 +10,8 @@ namespace ringcheck {
 // and the peer watch the same queues and words.
 Variant random_buffered_calls(uint64_t seed);
 
+// A variant in which threads post receives for `q` between their loads, calls and perhaps stores, while the
+// peer sends. Each thread tells a word of what it saw. No receive is late.
+Variant random_receive_posts(uint64_t seed);
+
 }  // namespace ringcheck

@@ -1,0 +1,73 @@
+// A job leaves out its round without late receives where late_receives_lose_no_run() says that it may.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "job/default_bounds.h"
+#include "language/frontend.h"
+#include "random/buffered_calls.h"
+#include "reference/checker/checker.h"
+
+namespace ringcheck {
+namespace {
+
+// Literal steps, which note what each state has in the first `words` words, and which ends have failed.
+class SightRecorder final : public Semantics {
+ public:
+  SightRecorder(const Program& program, uint32_t words) : inner_(literal_semantics(program)), words_(words) {}
+
+  const Fabric& fabric() const override { return inner_->fabric(); }
+  void start(Observer* observer, const TransitionVisitor& visit) const override {
+    inner_->start(observer, visit);
+  }
+  void expand(const State& state, Observer* observer, const TransitionVisitor& visit) const override {
+    std::vector<int64_t> sight(state.memory.begin(), state.memory.begin() + words_);
+    for (const EndState& end : state.ends) sight.push_back(end.has_failed() ? 1 : 0);
+    sights_.insert(std::move(sight));
+    inner_->expand(state, observer, visit);
+  }
+  void key(const State& state, std::string& bytes) const override { inner_->key(state, bytes); }
+  bool quiet(const State& state) const override { return inner_->quiet(state); }
+
+  const std::set<std::vector<int64_t>>& sights() const { return sights_; }
+
+ private:
+  std::unique_ptr<Semantics> inner_;
+  uint32_t words_;
+  mutable std::set<std::vector<int64_t>> sights_;
+};
+
+// Gives false if the variant does not qualify, or is too large.
+bool compare_with_late_receives(const Variant& variant) {
+  const Program prompt = build_program(variant);
+  if (!late_receives_lose_no_run(prompt)) return false;
+  const Program late = with_bounds(prompt, {{"late_receives.q", 1}});
+  const uint32_t declared = build_program({variant.files, {{"fabric.cpu", "sc"}}}).words;
+  const SightRecorder first(prompt, declared);
+  const SightRecorder second(late, declared);
+  const ReferenceOptions all_runs{.max_states = 10'000, .all_kinds = true};
+  const ReferenceResult without = check_reference(first, all_runs);
+  // Once a notice has lacked the receive of a `recv`, the first round can have runs that are not real.
+  if (!without.reason.empty() || !missed_recvs(prompt, without.coverage).empty()) return false;
+  const ReferenceResult with = check_reference(second, all_runs);
+  if (!with.reason.empty()) return false;
+  EXPECT_TRUE(std::ranges::includes(second.sights(), first.sights()));
+  const auto kind_of_trace = [](const Trace& trace) { return trace.violation.kind; };
+  for (const Trace& trace : without.traces)
+    EXPECT_EQ(std::ranges::count(with.traces, kind_of_trace(trace), kind_of_trace), 1);
+  return true;
+}
+
+TEST(LateReceives, LoseNoRunWhereAJobTakesThemAtOnce) {
+  uint64_t judged = 0;
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    const Variant variant = random_receive_posts(seed);
+    SCOPED_TRACE(variant.files[0].text);
+    judged += compare_with_late_receives(variant) ? 1 : 0;
+  }
+  EXPECT_GT(judged, 40);
+}
+
+}  // namespace
+}  // namespace ringcheck
