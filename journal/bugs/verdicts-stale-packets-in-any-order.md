@@ -50,4 +50,4 @@ Tidying a trace could also drop a packet that only used up a number, so such a t
 Copies, unlike stale packets, skip nothing after a mere reset, which assumes that the first number does not fall among them. `reuse = fresh` has none of this.
 
 **Tests.** The litmus tests `stale-packets-skip-no-number`, `stale-packets-never-go-back` and `copies-of-stale-packets-keep-their-order`, in which seven cases failed before.
-tests/cli/test_sequence_numbers.py has the second fix. `test_a_stale_packet_whose_number_was_used_is_a_duplicate` in tests/known_issues is expected to fail.
+tests/cli/test_sequence_numbers.py has the second fix. Two tests in tests/known_issues are expected to fail: one lacks its `safe`, and one its violation.

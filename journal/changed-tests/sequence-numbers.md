@@ -4,3 +4,9 @@
 - `stale-atomic-runs-ahead-of-one-accepted-before-it.ring` sends a write first, whose number the new atomic takes. Without it the run that the file is about is unreal.
 - `stale-packets-never-go-back.ring` does the same under `RESETS_BETWEEN=1`.
 - Not for that cause: `test_expected_result` no longer demands that a search with late receives has fewer states than small steps without them.
+
+## A second reader (a model)
+
+- The two tests of `stale` were not wrong: their packets can come in order, which is a real violation, and the old text of `RECONNECTS` is now `incomplete`. The new texts test the bound as strictly. The old one is kept as an expected failure in tests/known_issues.
+- The two litmus files were wrong. In each, the run took a packet whose number a later one had used. The added write frees that number, and the expectations are unchanged.
+- `test_expected_result` was weaker than it had to be. It now holds such a search against small steps with the same late receives.

@@ -39,8 +39,9 @@ def test_expected_result(path, tmp_path):
             assert fast["bounds"] == reference["bounds"]
             assert caveats_but_of_bounds(fast) == caveats_but_of_bounds(reference)
             # The count of chosen steps is of the variant as written, which has no late receives.
-            has_more_runs = any(name.startswith("late_receives") for name in pulled.get("raised") or {})
-            assert has_more_runs or pulled["states"] <= fast["states"]
+            if late := [f"-Dfabric.{name}=1" for name in pulled.get("raised", {}) if "late_receives" in name]:
+                [fast] = run_json(*command, *late, "--workers", 2, "--small-steps", "--exhaustive", status=0)
+            assert pulled["states"] <= fast["states"]
             continue
         for result in (reference, fast, pulled):
             assert result["violation"]["kind"] in kinds or not kinds
