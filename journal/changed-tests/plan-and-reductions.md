@@ -14,4 +14,5 @@ Read by a tester (a model) who did not change them.
 - `Room.OneFullMemberDoesNotStopAGroupThatHasRoom`: a record is smaller, so its 11 budgets are about 0.7 of the old. Each must still run out of memory and give the right answer. As strict.
 - `Balance.ASlowMember...` and `Balance.AGroupThatWasSlowToLoad...`: `is_tree` gives the lanes the steps that pruning left them. Limits and assertions are unchanged.
 - `GeneratedCode.FailsACheckAtASpill...`: a spill was an error of the variant, and is now a failed check, which is retried elsewhere. Outdated by design, and as strict.
-- `test_parts_are_raised_too`: the pilot raises all the elements of a declaration, so "two bounds" was outdated by design. But "at least these two" let any other be raised. It now also demands that the others are `unplaced`, and that the four links have one value.
+- `test_parts_are_raised_too`: the first pilot raised five bounds there, so "two bounds" became "at least these two", which is weaker. The job raises just those two again, and the test now demands that.
+- `expect_all_points` let a proof leave `stores` unnamed under any CPU, for seeds 116 and 134 of `--last-writes`. Both have `arm`, where a write on the way to a skipped rest pushes out an old value. It is now allowed only there, and the proof must have the same levels with four more places.

@@ -241,9 +241,7 @@ def test_a_proof_for_any_length_raises_them_too(tmp_path, broken_at):
 
 def test_parts_are_raised_too():
     result = check(ROOT / "bench/wide-night/cursor-rewind.ring", "-DRINGS=2", status=0)
-    assert result["method"] == "parts" and result["raised"].keys() >= {"unplaced.link[1]", "unplaced.link[3]"}
-    assert all(name.startswith("unplaced.") for name in result["raised"])
-    assert len({result["raised"][f"unplaced.link[{index}]"] for index in range(4)}) == 1
+    assert result["method"] == "parts" and result["raised"].keys() == {"unplaced.link[1]", "unplaced.link[3]"}
     assert all(wait["bound"] == "depth" for wait in result["bounds"]["waited"])
 
 

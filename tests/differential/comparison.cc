@@ -290,7 +290,9 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
 // Sure steps leave out only rests, so a bound that held up the way to one is all that they may fail to name.
 void expect_all_points(const Program& program, std::span<const uint8_t> levels,
                        std::span<const uint8_t> proof) {
-  std::set<uint32_t> spared = {Points::kStoresFull};
+  std::set<uint32_t> spared;
+  if (program.cpu == Cpu::kArm)
+    spared.insert(Points::kStoresFull);  // A write there can push out an old value.
   for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) spared.insert(point);
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     spared.insert(program.points.full(pair, Points::kPlacementQueue));
@@ -300,9 +302,11 @@ void expect_all_points(const Program& program, std::span<const uint8_t> levels,
   }
 }
 
-// So an `unplaced` that a safe proof does not name has changed nothing in it. Under `srd` and `ud` it can
-// have added steps.
-void expect_same_proof_with_more_places(Program program, Reductions reductions, const NativeSearch& proof) {
+// So such a bound has changed nothing in a safe proof that does not name it. Under `srd` and `ud` it can have
+// added steps.
+void expect_same_proof_with_more_places(Program program, Reductions reductions, const NativeSearch& levels,
+                                        const NativeSearch& proof) {
+  if (levels.coverage()[Points::kStoresFull] != proof.coverage()[Points::kStoresFull]) program.stores += 4;
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     if (proof.coverage()[program.points.full(pair, Points::kPlacementQueue)] == 0 &&
         !program.queue_pairs[pair].has_pieces())
@@ -351,7 +355,7 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   expect(!with_room.kind, "a proof does not name a bound that matters");
   if (!with_room.is_undecided)
     expect_same_points(program, reached, with_room.coverage(), "with more room, a proof's");
-  if (keeps_steps) expect_same_proof_with_more_places(program, waiving, proof);
+  if (keeps_steps) expect_same_proof_with_more_places(program, waiving, levels, proof);
   return true;
 }
 
