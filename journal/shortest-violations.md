@@ -3,7 +3,7 @@
 Violating jobs were a third of the coupled night and most of the wide one. Their traces had to stay shortest.
 
 These are seconds of one core at the nights' sizes, from single runs of a `-O1` build on a busy machine (about ±30%). "Before" already had the pilot and unread races.
-"After" also has the cheaper scans and queues that were made in the same hour. Each depth is unchanged.
+"After" also has the cheaper scans and queues that were made in the same hour. Where both runs ended, the depth is the same.
 
 | job | before | after | what helped here |
 |---|---|---|---|
@@ -12,6 +12,10 @@ These are seconds of one core at the nights' sizes, from single runs of a `-O1` 
 | `stripes-flush` | 29 | 10 | the pilot; due deliveries |
 | `duplex-credits` | 20 | 9 | due deliveries |
 | `faa-revoke` | 49 | 31 | the pilot; due deliveries |
+| `mpsc-tickets` | 91 | 55 | nothing: other changes halved its states |
+| `srd-reorder` | | 31 | one search for two |
+| `standby-replay` | | 53 | due deliveries |
+| `nccl-port-failover` | | over 558 | due deliveries |
 | `failback-arm` | 33 | 22 to 38 | nothing: most is replay |
 
 ## Repeated searches
@@ -64,5 +68,6 @@ They were not built, and nothing new was measured. An oracle leaves 2 to 3.7 tim
 ## What is left
 
 - In `nccl-port-failover` four states of five are not quiet, and their walks are 60% of the counted work. They only serve `minimal`.
+  Its hang shows at depth 95, after 112 million states. It was stopped early in the search in smaller steps, which may take as many again, with `minimal` still false.
 - The replay of `failback-arm`'s hang lists it on the reference checker for 8 s, and again for each early trace that is a hang.
 - `mpsc-tickets` has 19 million states, most with a consumer that waits at a hole.
