@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include "stretch/proofs.h"
+#include "support/meddled_model.h"
 
 namespace ringcheck {
 namespace {
@@ -99,6 +100,55 @@ TEST_F(Faults, AStalledOwnersStretchIsDealtAgainWithoutTheScheduler) {
   group.pause(members[2], 1'000'000'000);
   finish();
   EXPECT_EQ(group.leader().status().suspects, std::vector{members[2]});
+}
+
+// With the default tuning, that is 12 s.
+uint64_t short_absence_us(const SearchTuning& tuning) { return tuning.suspect_after_us * 12 / 5; }
+
+TEST_F(Faults, InACalmFleetAShortAbsenceCostsNoSearch) {
+  for (const size_t index : {1, 2}) group.pause(members[index], short_absence_us(group.config.tuning));
+  EXPECT_EQ(finish().recoveries, 0);
+}
+
+TEST_F(Faults, InAFailingFleetNobodyWaitsThatLong) {
+  group.assignment.losses_per_worker_s = 0.001;
+  group.assign();
+  for (const size_t index : {1, 2}) group.pause(members[index], short_absence_us(group.config.tuning));
+  EXPECT_GE(finish().recoveries, 1);
+}
+
+TEST(Pauses, OneInTheMiddleOfAStepMakesNoMemberSlow) {
+  const MemberConfig config = proof_config();
+  std::function<void()> pause;
+  const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+    if (pause) std::exchange(pause, {})();
+    return real.expand(records);
+  };
+  TestGroup group(std::make_shared<MeddledModel>(lanes_model(long_lanes()), expand), config);
+  begin_with(group, 4);
+  group.run_to_level(20);
+  pause = [&] { group.now_us += short_absence_us(config.tuning); };
+  group.run_until([&] { return !group.leader().status().slow.empty(); });
+  EXPECT_TRUE(group.leader().outcome());
+}
+
+TEST(Losses, AProofGetsOnThoughTheyComeMoreOftenThanCheckpoints) {
+  for (const bool hits_the_dealer : {false, true}) {
+    MemberConfig config = proof_config();
+    config.tuning.most_lost_us = 3'000'000;  // A checkpoint is due every 200 ms.
+    TestGroup group(lanes_model(long_lanes()), config);
+    std::vector<MemberId>& members = group.assignment.members;
+    begin_with(group, 3);
+    group.assignment.losses_per_worker_s = 1;
+    for (int loss = 0; loss < 60 && group.run_for(180'000) && !group.leader().outcome(); ++loss) {
+      const MemberId leader = group.assignment.leader;
+      const MemberId victim = hits_the_dealer ? leader : members[members[0] == leader ? 1 : 0];
+      members.push_back(group.start(group.kill(victim)));
+      group.assign();
+    }
+    ASSERT_TRUE(group.leader().outcome()) << "it is at " << group.leader().status().level;
+    expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+  }
 }
 
 TEST_F(Faults, ACrawlingOwnerIsLeftOut) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kMostFailedChecks = 3;
 constexpr uint64_t kReportsPerStretchTime = 4'000;  // The most that idle members send, all together.
+constexpr uint64_t kCalmBeats = 11;  // It sits out 12 s, which may begin a beat after the last report.
 
 }  // namespace
 
@@ -24,8 +25,7 @@ Dealer::Dealer(const search::MemberSetup& setup)
     : setup_(setup),
       tuning_(setup.config.tuning),
       portions_(setup.config, setup.model->state_words()),
-      watched_us_(setup.now_us()),
-      patience_us_(tuning_.suspect_after_us) {}
+      watched_us_(setup.now_us()) {}
 
 void Dealer::assign(const Assignment& assignment) {
   Hands before = std::exchange(hands_, {});
@@ -48,6 +48,7 @@ void Dealer::assign(const Assignment& assignment) {
     deal_again("a member was lost");
   }
   suspends_ = assignment.suspend;
+  is_fleet_calm_ = assignment.losses_per_worker_s == 0;
   history_.most_members = std::max<uint32_t>(history_.most_members, assignment.members.size());
   has_news_ = true;
 }
@@ -68,7 +69,8 @@ void Dealer::begin() {
   }
   const MemberId holder = best_holder(hands_);
   sweep_ = holder == 0 ? Sweep() : Sweep(hands_.at(holder).standing.checkpoint, holder);
-  safekeeping_ = std::make_unique<Safekeeping>(tuning_, setup_.now_us());
+  safekeeping_ =
+      std::make_unique<Safekeeping>(tuning_, setup_.now_us(), !is_fleet_calm_ || history_.recoveries > 0);
   milestone_.reset();
   standstill_us_ = 0;
   has_news_ = true;
@@ -154,18 +156,21 @@ void Dealer::watch(uint64_t now_us) {
                         lately_us;
   elapsed_us_ += passed_us;
   standstill_us_ += passed_us;
+  const uint64_t beat_us = tuning_.suspect_after_us / kBeatsPerSuspicion;
+  const uint64_t patience_us = (is_fleet_calm_ ? kCalmBeats : kBeatsPerSuspicion) * beat_us << stalls_;
   bool is_stalled = false;
   for (auto& [member, hand] : hands_) {
     hand.silent_us += passed_us;
-    hand.is_silent = hand.silent_us > 2 * tuning_.suspect_after_us / kBeatsPerSuspicion;
-    is_stalled = is_stalled || (hand.silent_us >= patience_us_ && sweep_.needs(member));
+    hand.is_silent = hand.silent_us > 2 * beat_us;
+    is_stalled = is_stalled || (hand.silent_us >= patience_us && sweep_.needs(member));
   }
-  if (standstill_us_ >= patience_us_ && are_most_idle() && !sweep_.stretches().empty()) {
+  if (standstill_us_ >= tuning_.suspect_after_us << stalls_ && are_most_idle() &&
+      !sweep_.stretches().empty()) {
     Hand& first = hands_.at(sweep_.stretches().front().owner);
     if (is_slow(first) && !first.is_benched) is_stalled = first.is_benched = true;
   }
   if (!is_stalled) return;
-  patience_us_ *= 2;
+  ++stalls_;
   ++history_.recoveries;
   deal_again("a member has stalled");
 }
@@ -184,7 +189,7 @@ void Dealer::advance(uint64_t now_us) {
       hands_.at(last->owner).orders.emplace_back(Save{sweep_.totals()});
     standstill_us_ = 0;
   }
-  if (sweep_.totals().line > furthest_line_) patience_us_ = tuning_.suspect_after_us;
+  if (sweep_.totals().line > furthest_line_) stalls_ = 0;
   furthest_line_ = std::max(furthest_line_, sweep_.totals().line);
   // Every state that was found is one of the proof's, so the limit would be passed in any order.
   if (sweep_.found() > setup_.config.limits.max_states)

@@ -62,6 +62,7 @@ class Dealer {
   Hands hands_;
   std::set<MemberId> departed_;  // In this epoch.
   bool suspends_ = false;
+  bool is_fleet_calm_ = true;  // It has lately lost no worker for good.
   bool has_news_ = false;
   Portions portions_;
   Sweep sweep_;
@@ -72,8 +73,8 @@ class Dealer {
   uint64_t watched_us_;
   uint64_t elapsed_us_ = 0;
   uint64_t standstill_us_ = 0;  // Since a stretch last became final.
-  uint64_t patience_us_;
-  uint64_t expanded_ = 0;  // Since `watched_us_`.
+  uint32_t stalls_ = 0;         // Since the furthest line was reached.
+  uint64_t expanded_ = 0;       // Since `watched_us_`.
   double states_per_second_ = 0;
   uint64_t furthest_line_ = 0;
   search::History history_;

@@ -68,12 +68,13 @@ void Dealer::describe(MemberStatus& status) const {
   status.failed_checks = history_.failed_checks;
   status.large = status.large || is_large();
   forecast(status);
+  // An absence may have begun only when the next report was due.
+  const uint64_t suspicion_us = tuning_.suspect_after_us + tuning_.suspect_after_us / kBeatsPerSuspicion;
   uint32_t busy = 0;
   for (const auto& [member, hand] : hands_) {
     status.group_memory_bytes += hand.memory_bytes;
     busy += hand.stays && hand.grants > 0 && !hand.is_idle ? 1 : 0;
-    if (hand.silent_us >= tuning_.suspect_after_us && member != setup_.config.self)
-      status.suspects.push_back(member);
+    if (hand.silent_us >= suspicion_us && member != setup_.config.self) status.suspects.push_back(member);
     if (hand.stays && is_slow(hand)) status.slow.push_back(member);
     if (hand.stays) continue;
     if (course_ == Course::kEnded ||

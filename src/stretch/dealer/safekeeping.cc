@@ -30,7 +30,9 @@ bool Safekeeping::is_at_rest(uint64_t now_us) const {
 }
 
 bool Safekeeping::chooses(uint64_t line, bool is_last, uint64_t now_us) {
-  if (!is_last && now_us - chosen_us_ < (is_at_rest(now_us) ? 1 : kMostGapsOnItsWay) * gap_us()) return false;
+  const uint64_t usual_us = expects_loss_ ? std::min(gap_us(), chosen_us_ - begun_us_) : gap_us();
+  const uint64_t wait_us = is_at_rest(now_us) ? usual_us : kMostGapsOnItsWay * gap_us();
+  if (!is_last && now_us - chosen_us_ < wait_us) return false;
   chosen_.insert(line);
   chosen_line_ = line;
   chosen_us_ = now_us;

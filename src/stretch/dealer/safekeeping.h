@@ -16,7 +16,10 @@ MemberId best_holder(const Hands& hands);
 
 class Safekeeping {
  public:
-  Safekeeping(const SearchTuning& tuning, uint64_t now_us) : tuning_(tuning), chosen_us_(now_us) {}
+  // If it `expects_loss`, the gaps begin at nothing and double, so that even a short epoch leaves a
+  // checkpoint.
+  Safekeeping(const SearchTuning& tuning, uint64_t now_us, bool expects_loss)
+      : tuning_(tuning), expects_loss_(expects_loss), begun_us_(now_us), chosen_us_(now_us) {}
 
   // Whether the exits at `line` are to be saved. They are if `is_last` before a suspension.
   bool chooses(uint64_t line, bool is_last, uint64_t now_us);
@@ -36,6 +39,8 @@ class Safekeeping {
   void pick_keepers(const Hands& hands);
 
   const SearchTuning& tuning_;
+  const bool expects_loss_;
+  const uint64_t begun_us_;
   std::set<uint64_t> chosen_;
   uint64_t chosen_line_ = 0;
   uint64_t chosen_us_;

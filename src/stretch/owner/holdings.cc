@@ -69,6 +69,7 @@ void Holdings::obey(const Close& close) {
   if (!close.keeps_exits) open.outlet.release();
   closed_below_ = open.stretch.values.high;
   open_.erase(found);
+  was_paused_ = false;
 }
 
 void Holdings::obey(const Save& save) { courier_.save(save.totals, outlet_at(save.totals.line)); }
@@ -136,7 +137,9 @@ bool Holdings::search() {
            steps_.work < last_work);
   const uint64_t took_us = setup_.now_us() - begun_us;
   (scouts ? effort_.scouting_us : effort_.searching_us) += took_us;
-  busy_us_ += took_us;
+  // One pause says nothing of a member's speed.
+  const bool is_pause = took_us >= setup_.config.tuning.suspect_after_us / kBeatsPerSuspicion;
+  if (!is_pause || std::exchange(was_paused_, true)) busy_us_ += took_us;
   return true;
 }
 

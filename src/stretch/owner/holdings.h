@@ -91,6 +91,7 @@ class Holdings {
   uint64_t grants_ = 0;
   uint64_t report_gap_us_ = 0;
   uint64_t busy_us_ = 0;
+  bool was_paused_ = false;  // Since it last closed a stretch.
   std::vector<Account> audits_;
   std::vector<uint8_t> reported_coverage_;
 };
