@@ -27,7 +27,8 @@ BREACHES_SHOWN = 10
 def answers(options):
     found = find_answers(variants_to_answer(options), options.answers, options.threads)
     for variant, answer in found.items():
-        print(f"{answer['states']:>16,} states  depth {answer['depth']:<5} {answer['verdict']:<11}{variant}")
+        depth = answer["depth"] or "none"
+        print(f"{answer['states']:>16,} states  depth {depth:<5} {answer['verdict']:<11}{variant}")
     return 0
 
 
@@ -109,6 +110,7 @@ def add_faults(parser):
 def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
     parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
+    parser.add_argument("--long-users", type=int, default=1, help="each has one proof by stretches at a time")
 
 
 def add_answers(parser, required=False):

@@ -97,7 +97,7 @@ class Evidence:
             for job_id, progress in view["progress"].items():
                 place = searches[job_id].setdefault(progress["search"], len(searches[job_id]))
                 before = last.get(job_id, {"reach": (0, 0), "recoveries": 0})
-                last[job_id] = {**progress, "reach": (place, progress["depth"])}
+                last[job_id] = {**progress, "reach": (place, progress["depth"] or 0)}
                 fell = last[job_id]["reach"] < before["reach"]
                 if view["time"] > since and (fell or progress["recoveries"] > before["recoveries"]
                                              or "searched again" in (progress["waiting"] or "")):

@@ -77,6 +77,9 @@ def summary(evidence):
     yield tally("Submissions", (call["outcome"] for call in evidence.submits))
     yield tally("Results", ("cancel" if evidence.was_cancelled(job) else job["verdict"] for job in results))
     yield tally("Methods", (job["method"] for job, _ in evidence.searched()))
+    proofs = [job for job, _ in evidence.searched() if job["depth"] is None]
+    recovered = sum(job["recoveries"] > 0 for job in proofs)
+    yield f"Proofs by stretches: {len(proofs):,}, of which {recovered:,} recovered."
     early = {job["job"] for _, job in evidence.early_sightings()}
     cancelled = [job for job in results if job["job"] in early and evidence.was_cancelled(job)]
     yield f"Jobs that showed an early trace: {len(early):,}, of which {len(cancelled):,} were then cancelled."

@@ -13,7 +13,7 @@ from . import COORDINATORS
 from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
 from .roles import Hog, NightlyUsers, Operator, TokenHolder
-from .variants import COMMENTED, SMALL, WIDE, build_version, large_variants
+from .variants import COMMENTED, SMALL, WIDE, build_version, large_variants, long_variants
 
 WATCH_PERIOD_S = 0.1
 WATCHED = ("states", "depth", "recoveries", "waiting", "search")
@@ -106,6 +106,8 @@ class Load:
         users = [User(self, f"large-{n}", large, True) for n in range(options.large_users)]
         users += [User(self, f"small-{n}", SMALL, False) for n in range(options.small_users)]
         users += [User(self, f"wide-{n}", WIDE, True) for n in range(options.wide_users)]
+        long = long_variants(options.scale)
+        users += [User(self, f"long-{n}", long, True) for n in range(options.long_users)]
         users += [Hog(self, f"hog-{n}") for n in range(options.hogs)]
         users += [Operator(self, "operator"), TokenHolder(self, "tokens"), NightlyUsers(self, "nightly")]
         self.users = [self.spawn(user.run) for user in users]

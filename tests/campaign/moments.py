@@ -78,6 +78,8 @@ class Moments:
             share = progress["states"] / answer["states"]
             if answer["verdict"] != "violation":
                 yield from [Aim("last levels", job)] if share > 0.9 else []
+            elif progress["depth"] is None:  # A proof by stretches, which will meet an alarm.
+                yield Aim("before a violation", job)
             elif progress["depth"] >= answer["depth"]:
                 yield Aim("trace walk", job)
             elif share > 0.85 or progress["depth"] >= answer["depth"] - 2:

@@ -167,7 +167,7 @@ def violations_are_reported(evidence, answers):
         if not right or job["verdict"] == "violation":
             continue
         met = right["kind"] in (job["reason"] or "") or (
-            job["depth"] > right["depth"] and "=any" not in variant and "with" not in right)
+            (job["depth"] or 0) > right["depth"] and "=any" not in variant and "with" not in right)
         if met or not evidence.was_cancelled(job):
             yield f"job {job['job']} ({variant}) hides its violation: {job['reason']}"
 
@@ -283,15 +283,18 @@ def short_absences_cost_no_search(evidence, answers):
 
 
 def jobs_get_on_under_faults(evidence, answers):
-    """A trace's walk goes no deeper, so it is left to every_job_ends."""
+    """A trace's walk goes no deeper, so it is left to every_job_ends. By stretches, states stand for depth."""
     best = {}  # By job and search: its greatest depth, and the job's recoveries when it got there.
     for view in evidence.records["view"]:
         for job_id, progress in view["progress"].items():
             answer = answers.get(evidence.variant(evidence.jobs[job_id])) if job_id in evidence.jobs else None
-            depth, recoveries = best.get((job_id, progress["search"]), (-1, 0))
-            if progress["depth"] > depth:
-                best[job_id, progress["search"]] = progress["depth"], progress["recoveries"]
-            elif answer and depth < answer["depth"] - 1:
+            by_stretches = progress["depth"] is None
+            search = job_id, progress["search"], by_stretches
+            reach = progress["states" if by_stretches else "depth"]
+            depth, recoveries = best.get(search, (-1, 0))
+            if reach > depth:
+                best[search] = reach, progress["recoveries"]
+            elif answer and (by_stretches or depth < (answer["depth"] or math.inf) - 1):
                 if progress["recoveries"] >= recoveries + FRUITLESS_RECOVERIES:
                     yield f"job {job_id} recovered {FRUITLESS_RECOVERIES} times without passing depth {depth}"
 

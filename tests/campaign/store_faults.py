@@ -14,10 +14,10 @@ from concurrent.futures import ThreadPoolExecutor
 from . import RINGCHECK, damage
 from .faults import Kind, a_coordinator, all_coordinators, pids_of, start, stopped, two_coordinators
 from .history import now
+from .promises import RECOVERY_S
 from .testbed import kill, send, wait_until
 
 ADVICE_S = 3
-VOUCHING_S = 60  # Beside other tests. The history has the time that it took.
 # etcd takes a snapshot every 10,000 entries and keeps 5,000 more. A member further behind gets a copy.
 ENTRIES_FOR_A_SNAPSHOT = 15_100
 
@@ -195,7 +195,7 @@ def restart_with_no_operator(end, strike):
         for node in victims:
             node.start()
         since = now()
-        if not wait_until(they_serve, VOUCHING_S):
+        if not wait_until(they_serve, RECOVERY_S):
             strike.history.add("trouble", node="coordinators", message="two that run did not serve")
         strike.note(pair[0], f"{len(victims)} restarted, and the wait took {now() - since:.1f} s")
     away.start()

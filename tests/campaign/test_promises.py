@@ -288,6 +288,17 @@ def test_a_restore_ends_the_reuse_of_earlier_safes_only(variant, restored_at, re
     assert ("reuse_is_as_asked" not in broken(history.values())) == is_right
 
 
+@pytest.mark.parametrize("gain", [0, 1])
+def test_a_proof_by_stretches_gets_on_by_its_states(gain):
+    history = sound_history()
+    for count in range(20):
+        progress = at("2", None, count)
+        progress["2"]["states"] = 100 + gain * count
+        history[f"proof {count}"] = {"type": "view", "time": 500 + count, "sent": 500 + count,
+                                     "progress": progress, "busy": {}, "losses": []}
+    assert broken(history.values()) == (set() if gain else {"jobs_get_on_under_faults"})
+
+
 def test_a_cancel_may_wait_for_the_coordinators():
     history = sound_history()
     both(change_result("3", finished_at=98), change("read 1", outcome="refused", time=80, sent=79))(history)

@@ -17,7 +17,9 @@ from .variants import build_version
 # The search's own checks, which no fault may fail, and the coordinators' own errors.
 ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledger|differ from the ledger|"
                     "not expanded in full|was not planned|does not hold states|not what its manifest lists|"
-                    "has no predecessor|has no step to the trace|a request failed")
+                    "has no predecessor|has no step to the trace|a request failed|"
+                    "a stretch's|a stretch (has not|was closed|changed|that)|has less progress|"
+                    "do not add up|successor changed|an owner is malformed")
 RACKS = 3
 
 

@@ -91,8 +91,21 @@ def large_variants(scale):
     )
 
 
+def long_variants(scale):
+    """Their proofs go by stretches. At scale 1 they have up to six million states."""
+    def messages(at_scale_one):
+        return max(64, round(at_scale_one * scale))
+
+    return (
+        f"cursor-rewind SLOTS=6 WINDOW=3 MESSAGES={messages(300)}",
+        f"faa-revoke SLOTS=4 WINDOW=1 MESSAGES={messages(200)}",
+        f"credit-ring SLOTS=16 WINDOW=8 MESSAGES={messages(4000)}",
+    )
+
+
 def variants_to_answer(options):
-    return SMALL + large_variants(options.scale) + (WIDE if options.wide_users else ())
+    return (SMALL + large_variants(options.scale) + (WIDE if options.wide_users else ())
+            + (long_variants(options.scale) if options.long_users else ()))
 
 
 def parse(variant):

@@ -584,6 +584,21 @@ TEST_F(Store, ABarListBringsBackAnyNumberOfRevocationsAndUndoesNoUndo) {
   EXPECT_EQ(barred(), 2999);
 }
 
+TEST_F(Store, ABarListCarriesEveryIdOfANameThatHasHadMany) {
+  submit("first");
+  WorkerRevocation order{.name = "w7:7420"};
+  for (int i = 0; i < 300; ++i) order.ids.push_back(content_hash(std::to_string(i)));
+  store(0).revoke(std::vector{order});
+  JobLog& log = replicas_[0]->log;
+  const std::vector<WorkerRevocation> bars = log.read([](const JobIndex& index) { return index.bars(); });
+  std::vector<std::string> carried;
+  for (const WorkerRevocation& bar : bars) carried.insert(carried.end(), bar.ids.begin(), bar.ids.end());
+  EXPECT_TRUE(std::ranges::is_permutation(carried, order.ids));
+  BarLists lists("key", log);
+  EXPECT_TRUE(lists.show(lists.list_of(bars), "ada"));
+  EXPECT_EQ(lists.present(), lists.list_of(bars));
+}
+
 TEST_F(Store, ACoordinatorThatMerelyLagsRaisesNoAlarmOverABookmark) {
   submit("first");
   const std::string bookmark = Bookmarks("key", replicas_[0]->log, {}).exchange("", "ada");
