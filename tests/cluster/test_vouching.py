@@ -124,6 +124,36 @@ def test_an_image_that_only_the_worker_can_expose_stays_out(cluster, tmp_path):
     assert_everyone_has(cluster, job)
 
 
+def test_a_disk_stays_out_once_an_older_image_has_served_in_its_place(cluster, tmp_path):
+    """Coordinator 0 sleeps through the image's time."""
+    data = folder(cluster, 1) / "etcd"
+
+    def put_back(name):
+        shutil.rmtree(data / "tally")
+        (data / "tether").unlink()
+        shutil.copytree(tmp_path / name, data, dirs_exist_ok=True)
+
+    save_job(cluster, *COORDINATORS)
+    time.sleep(1)  # The worker dials each coordinator twice a second.
+    stop_at_once(cluster, 1)
+    for name, lacks in ("disk", ()), ("image", ("tether",)):
+        shutil.copytree(data, tmp_path / name, ignore=shutil.ignore_patterns("*.tmp", "tally", *lacks))
+    job = go_on_with(cluster, 0, 2)
+    time.sleep(3)  # The write by which 2 catches up with 0 may have gone to a dead leader.
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    put_back("image")
+    start(cluster, 1)
+    job = assert_they_serve(cluster, job, 1, 2)
+    time.sleep(1.5)  # The worker hears from each coordinator once a second.
+    cluster.kill(1, 2)
+    put_back("disk")
+    start(cluster, 1)
+    cluster.signal("coordinator-0", signal.SIGCONT)
+    assert_stays_out(cluster, 1)
+    start(cluster, 2)
+    assert_everyone_has(cluster, job)
+
+
 def test_a_copy_stays_out(cluster, tmp_path):
     cluster.kill(0)
     go_on_with(cluster, 1, 2)

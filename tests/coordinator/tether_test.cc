@@ -84,6 +84,11 @@ class TetherWorld {
 
   void crash(int member) { members_.at(member) = {members_.at(member).disk}; }
 
+  void swap_disks() {
+    crash(0);
+    std::swap(members_[0].disk, image_);
+  }
+
   void stop(int member) {
     Tether& tether = members_.at(member).disk.notes.tether;
     if (members_.at(member).running && tether.number == 0)
@@ -238,6 +243,21 @@ TEST(Tethers, LoseNothingToAnOldImage) { EXPECT_EQ(seed_that_loses(TetherFlaw::k
 TEST(Tethers, NeedEachOfTheirRules) {
   for (int flaw = 1; flaw <= static_cast<int>(TetherFlaw::kIgnoresRounds); ++flaw)
     EXPECT_NE(seed_that_loses(static_cast<TetherFlaw>(flaw)), std::nullopt) << flaw;
+}
+
+TEST(Tethers, EndWhenAnotherDiskStartsInTheirPlace) {
+  TetherWorld world(2, TetherFlaw::kNone);
+  ASSERT_TRUE(world.serves());
+  world.stop(0);
+  world.isolate(0);
+  ASSERT_TRUE(world.serves());
+  world.swap_disks();
+  world.isolate(2);
+  ASSERT_TRUE(world.serves());
+  world.swap_disks();
+  world.isolate(1);
+  world.pass_time(20, 100);
+  EXPECT_FALSE(world.has_lost());
 }
 
 TEST(Tethers, OutlastTheirWholePanelIfItGoesOneByOne) {

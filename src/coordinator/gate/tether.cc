@@ -70,6 +70,8 @@ TetherNotes next_notes(const TetherScene& scene) {
   for (const TetherView& member : scene.members) fleet::learn(notes.ended, member.notes.ended);
   Tether& tether = notes.tether;
   int64_t& ended = notes.ended.at(scene.self);
+  // This may be an old image, and the disk that it replaced must not start on a tether of its own.
+  ended = std::max(ended, tether.number - 1);
   if (!scene.members.at(scene.self).running || tether.unproven) return notes;
 
   if (tether.number == 0) {
