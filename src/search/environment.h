@@ -37,7 +37,8 @@ class MemberNetwork {
 
 // One job's folder on one worker. It should outlive the process, and is deleted by its owner once the job's
 // result is saved. Nothing read from it is believed until checked, so any call may fail, and after a restart
-// any file may be missing, short, old or damaged. Names match [a-z0-9-]+.
+// any file may be missing, short, old or damaged. A real one lists only the names that
+// worker/log_folder.cc knows.
 class MemberDisk {
  public:
   virtual ~MemberDisk() = default;

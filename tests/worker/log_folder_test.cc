@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "net/secrets.h"
+#include "stretch/owner/vault.h"
 
 #include "worker/own_secret.h"
 
@@ -42,6 +43,26 @@ TEST_F(RealFolder, KeepsFilesAcrossARestart) {
   disk->remove(run(0));
   EXPECT_FALSE(disk->read(run(0), 0, 0));
   EXPECT_EQ(disk->size_bytes(run(0)), 0);
+}
+
+TEST_F(RealFolder, FindsAProofsCheckpointAgainAndDeletesItWithItsJob) {
+  const auto with_vault = [&](const auto& use) {
+    LogFolder folder(dir);
+    const auto disk = folder.open(7);
+    search::MemberSetup setup{};
+    setup.environment.disk = disk.get();
+    stretch::Vault vault(setup);
+    use(vault);
+  };
+  with_vault([](stretch::Vault& vault) {
+    stretch::Totals totals;
+    totals.line = 30;
+    vault.write(1, {totals.line}, stretch::Vault::head_for(totals, 0));
+    while (!vault.settle()) std::this_thread::yield();
+  });
+  with_vault([](const stretch::Vault& vault) { EXPECT_EQ(vault.held().line, 30); });
+  LogFolder(dir).remove(7);
+  EXPECT_FALSE(std::filesystem::exists(dir / "logs" / "7"));
 }
 
 TEST_F(RealFolder, ListsAJobThatHasWrittenNothingUntilItIsRemoved) {

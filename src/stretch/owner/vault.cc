@@ -19,7 +19,8 @@ struct RecordFrame {
 };
 using FrameBytes = std::array<char, sizeof(RecordFrame)>;
 
-std::string file_at(uint64_t line) { return fmt::format("{}{}", kFilePrefix, line); }
+// A worker knows its own files by their long numbers.
+std::string file_at(uint64_t line) { return fmt::format("{}{:012}", kFilePrefix, line); }
 
 }  // namespace
 
