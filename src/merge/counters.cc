@@ -55,12 +55,16 @@ bool adds_to(const Program& program, ExprId id, uint32_t variable) {
          program.exprs[expr.b].range.low >= 0 && expr.range.low >= INT32_MIN;
 }
 
+bool sets(const Instruction& at, uint32_t variable) {
+  return at.variable == variable || at.id_variable == variable || at.which_variable == variable;
+}
+
 // How the variable moves once the thread has been at `start`.
 Trend trend_after(const Program& program, const Thread& thread, Pc start, uint32_t variable) {
   Trend trend = 0;
   walk(thread, start, [&](Pc pc) {
     const Instruction& at = thread.code[pc];
-    if (at.variable == variable || at.id_variable == variable || at.which_variable == variable) {
+    if (sets(at, variable)) {
       trend |= at.code == Code::kAssign && adds_to(program, at.value, variable) ? kRises : kEither;
     }
     return true;
@@ -132,10 +136,6 @@ bool bounds(const Program& program, ExprId test, bool holds, ExprId value, uint3
   const bool is_less = expr.op == Op::kLt || expr.op == Op::kLe;
   return ((is_equal || (holds ? is_greater : is_less)) && compares(expr.a, expr.b)) ||
          ((is_equal || (holds ? is_less : is_greater)) && compares(expr.b, expr.a));
-}
-
-bool sets(const Instruction& at, uint32_t variable) {
-  return at.variable == variable || at.id_variable == variable || at.which_variable == variable;
 }
 
 // Whether the instruction may lie between a test and the assignment of that value to the variable. That must

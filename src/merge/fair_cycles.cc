@@ -5,8 +5,7 @@
 // - A queue of the fabric that keeps getting work sooner is bounded and never reset, so it keeps moving too.
 // - A thread that keeps passing guards does all its duties by that, and its failed tries can be left out.
 // - Any other thread at last stops posting and receiving. If nobody else uses its queues, they come to rest,
-// so
-//   from then on no step that it could wait for or test has been moved.
+//   so from then on no step that it could wait for or test has been moved.
 //
 // Where another thread keeps such a queue busy, eager steps can keep it from ever being empty, and hide that
 // a thread always comes at the wrong moment. Pulled steps do the same to words, so they never apply.

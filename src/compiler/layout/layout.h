@@ -71,7 +71,7 @@ enum class Due : uint8_t {
   kNothing,
   kReply,    // Nothing, but a fence may be waiting for its acknowledgement.
   kFlush,    // To be sampled. It has kAhead and kPersists, and covers kPlaces words from address kExpected.
-  kSample,   // Likewise: kAddress, for kLocal.
+  kSample,   // To be sampled, once kAhead is 0: kAddress, for kLocal.
   kResult,   // kValue, once accepted, to be returned to kLocal.
   kExecute,  // To run, and then it is a kResult for kLocal.
   kExecuteOnly,  // To run; its result is dead.

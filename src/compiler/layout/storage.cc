@@ -151,7 +151,7 @@ Value Column::passing(Value elements, BitField field, const RangeTest& test) con
   const Value inside =
       is_one_value ? ~((((fields ^ low) & rest) + rest) | (fields ^ low))
                    : at_least(fields, low) & at_least(test.high * static_cast<int64_t>(lowest), fields);
-  return ((test.outside ? ~inside : inside) & top) >> (field.bits - 1);
+  return (inside & top) >> (field.bits - 1);
 }
 
 void Column::for_each_passing(Emitter& code, Value size, const Tests& tests,
@@ -173,16 +173,6 @@ void Column::for_each_passing(Emitter& code, Value size, const Tests& tests,
                         left.set(left.get() & (left.get() - 1));
                       });
   });
-}
-
-void Column::for_each_unlike(Emitter& code, const std::vector<Value>& values,
-                             const std::function<void(Value)>& body) const {
-  Tests tests;
-  for (const Value value : values) {
-    const Value stored = value - low_;
-    tests.push_back({{.bits = bits_}, {stored, stored, true}});
-  }
-  for_each_passing(code, size_, tests, body);
 }
 
 void Column::initialise(std::vector<uint64_t>& state, int64_t value) const {
@@ -345,8 +335,8 @@ void Queue::for_each_passing(Emitter& code, const std::vector<std::pair<Part, Ra
   Column::Tests of_lane;
   for (const auto& [part, test] : tests) {
     if (const auto [lane, shift] = places_[static_cast<size_t>(part)]; lane == 0 && range(part).bits() != 0) {
-      of_lane.push_back({{.shift = shift, .bits = range(part).bits()},
-                         {test.low - low(part), test.high - low(part), test.outside}});
+      of_lane.push_back(
+          {{.shift = shift, .bits = range(part).bits()}, {test.low - low(part), test.high - low(part)}});
     }
   }
   lanes_[0].for_each_passing(code, size(code), of_lane, body);

@@ -47,11 +47,10 @@ struct Place {
   int64_t low = 0;
 };
 
-// What an element's bits, or some of them, are tested for: to lie in a range, or outside it.
+// What an element's bits, or some of them, are tested for: to lie in a range.
 struct RangeTest {
   Value low;
   Value high;
-  bool outside = false;
 };
 
 // `size` values of one range. Those that do not fit in one word go on from bit 0 of the next ones.
@@ -80,9 +79,6 @@ class Column {
   using Tests = std::vector<std::pair<BitField, RangeTest>>;
   void for_each_passing(Emitter& code, Value size, const Tests& tests,
                         const std::function<void(Value)>& body) const;
-  // Likewise for each element that holds none of these values, which must be in range.
-  void for_each_unlike(Emitter& code, const std::vector<Value>& values,
-                       const std::function<void(Value)>& body) const;
 
   // These work on a state itself, and write no code.
   int64_t read(const uint64_t* state) const {

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "compiler/marks/marker.h"
+#include "compiler/profile/fullness.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -56,12 +57,6 @@ class Scout {
     return work_ + marker.stepper().work() < kScoutingWork * std::clamp<uint64_t>(length_ / 1024, 1, 8);
   }
 
-  bool spends_fault(const uint64_t* state, const uint64_t* next) const {
-    return std::ranges::any_of(model_.fault_fields(), [&](BitField field) {
-      return (state[field.word] ^ next[field.word]) >> field.shift << (64 - field.bits) != 0;
-    });
-  }
-
   void find_successors(const std::vector<uint64_t>& state) {
     const std::span<const uint64_t> at_once = marker.take_at_once();
     successors_.assign(at_once.begin(), at_once.end());
@@ -90,7 +85,7 @@ class Scout {
         return &successors_[random() % (successors_.size() / state.size()) * state.size()];
       };
       const uint64_t* next = pick();
-      for (int tries = 0; tries < kTries && step < calm && spends_fault(state.data(), next); ++tries)
+      for (int tries = 0; tries < kTries && step < calm && spends_fault(model_, state.data(), next); ++tries)
         next = pick();
       marks = marker.marks_after(next);
       std::copy_n(next, state.size(), state.begin());

@@ -35,10 +35,9 @@ uint32_t most_writes_to_a_word(const compiler::NativeModel& model, EndId end, co
 }  // namespace
 
 bool spends_fault(const Model& model, const uint64_t* before, const uint64_t* after) {
-  const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(model).layout;
-  return std::ranges::any_of(
-      std::array{&layout.loss, &layout.link_failures, &layout.nic_failures, &layout.crashes},
-      [&](const compiler::Column* budget) { return budget->read(before) != budget->read(after); });
+  return std::ranges::any_of(model.fault_fields(), [&](BitField field) {
+    return (before[field.word] ^ after[field.word]) >> field.shift << (64 - field.bits) != 0;
+  });
 }
 
 Fullness stores_in(const Model& model, const uint64_t* state) {

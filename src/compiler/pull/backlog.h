@@ -19,8 +19,8 @@ enum Trait : uint8_t {
   kUnordered = 4,  // Some event on that word does not follow the one before it.
   kReadByAdapter = 8,
   kOnDevice = 16,
-  kUnheeded =
-      32,  // While races may be left, one of these two comes with kUnordered, if only threads read the word.
+  // While races may be left, one of these two comes with kUnordered, if only threads read the word.
+  kUnheeded = 32,
   kHeeded = 64,
 };
 

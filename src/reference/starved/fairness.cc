@@ -51,7 +51,7 @@ bool can_run_atomic(const State& state, Step step) {
   if (step.kind != StepKind::kAccept && step.kind != StepKind::kAcceptStale)
     return step.kind == StepKind::kExecute;
   const EndState& end = state.ends[step.actor];
-  return is_atomic((step.kind == StepKind::kAccept ? end.in_flight : end.stale).front().verb);
+  return is_atomic((step.kind == StepKind::kAccept ? end.in_flight.front() : end.stale[step.which]).verb);
 }
 
 }  // namespace

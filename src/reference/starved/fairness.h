@@ -17,14 +17,8 @@
 namespace ringcheck {
 
 struct Duty {
-  enum Kind : uint8_t {
-    kThread,
-    kQueue,
-    kOldValue,
-    kLateLoad,
-    kUsedNumbers,
-    kAtomic
-  };  // The last four are debts.
+  // The last four are debts.
+  enum Kind : uint8_t { kThread, kQueue, kOldValue, kLateLoad, kUsedNumbers, kAtomic };
   Kind kind = kThread;
   uint32_t actor = 0;  // A Step::actor, an address or a queue pair.
   uint32_t which = 0;  // An arm, or the StepKind that names a queue.
@@ -61,7 +55,7 @@ class Fairness {
   // `due` is the duties() of the state before.
   Conduct conduct(const Taken& taken, Duties due) const;
 
-  // As a clause: "worker[1] never takes a step that it could take".
+  // As a clause: "worker[1] has a step or an arm that it never tries".
   std::string complaint(Duty duty) const;
 
  private:

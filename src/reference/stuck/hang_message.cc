@@ -126,8 +126,7 @@ std::string HangMessage::how_to_give_up(const State& rest) const {
         continue;
       return fmt::format(
           ". While {} has other work, it can put off the `abort` at {}, and any request whose success does "
-          "not "
-          "surely lead to the missing progress. If that `abort` gives up a dead lane, write "
+          "not surely lead to the missing progress. If that `abort` gives up a dead lane, write "
           "`abort for NAME;` there, and `progress(NAME);` for that lane alone",
           program.threads[thread].name, file_and_line(program.variant, at.where));
     }
