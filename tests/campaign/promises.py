@@ -283,7 +283,7 @@ def short_absences_cost_no_search(evidence, answers):
 
 
 def jobs_get_on_under_faults(evidence, answers):
-    """A trace's walk goes no deeper, so it is left to every_job_ends. By stretches, states stand for depth."""
+    """A trace's walk goes no deeper, so it is left to every_job_ends. Stretches count states for depth."""
     best = {}  # By job and search: its greatest depth, and the job's recoveries when it got there.
     for view in evidence.records["view"]:
         for job_id, progress in view["progress"].items():
