@@ -10,6 +10,7 @@ from harness.local import Json
 from harness.plan import Job
 
 MOST_STATES_COUNTED_AGAIN = 20_000_000
+WHOLE_METHODS = "breadth-first", "proof"
 
 
 @dataclass
@@ -45,7 +46,7 @@ def faults_of(done: Finished) -> Iterator[str]:
     job, result = done.job, done.result
     if result["verdict"] != job.verdict:
         yield f"is {result['verdict']} ({result['reason'] or result['violation']}), not {job.verdict}"
-    elif job.exact and result["method"] == "breadth-first" and not count_is_right(job, result["states"]):
+    elif job.exact and result["method"] in WHOLE_METHODS and not count_is_right(job, result["states"]):
         yield f"has {result['states']} states, not {job.states}"
     elif job.max_states and result["states"] < job.max_states:
         yield f"stopped short of its limit: {result['reason']}"

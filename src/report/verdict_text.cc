@@ -64,9 +64,13 @@ std::string cost_sentence(const json& job) {
   if (engine == "reference-literal") text += " with literal steps";
   if (const uint64_t n = number_at(job, "parts"); n > 1) text += fmt::format(", as {} independent parts", n);
   if (plain(field(job, "method")).ends_with("forms")) text += ", by forms";
+  const bool is_proof = field(job, "method") == "proof";
+  if (is_proof && job.at("verdict") == "safe") text += ", by a proof";
   if (const uint64_t n = number_at(job, "recoveries"))
     text += fmt::format(", with {} {}", n, n == 1 ? "recovery" : "recoveries");
   text += '.';
+  if (is_proof && job.at("coverage").is_null())
+    text += " It ended during a proof, so that depth is what earlier searches covered.";
   const double chance = job.value("collision_probability", 0.0);
   text += fmt::format(" Chance of a fingerprint collision: {}.",
                       chance > 0 ? fmt::format("{:.0e}", chance) : "0");
@@ -140,6 +144,7 @@ const char* why_not_minimal(const json& job) {
   if (job.at("state") != "finished") return "it comes from a random run, and the search goes on";
   if (StoredResult(job).cause == Cause::kMissed) return "the search did not find it";
   if (!field(job, "reason").is_null()) return "it comes from a random run, and the search was cut short";
+  if (doubt == "not_searched_for") return "no search has ruled out a shorter one";
   return "an earlier state may or may not be stuck";
 }
 

@@ -6,7 +6,7 @@ from worker_support import workers
 PORT = 27400
 RING = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DSLOTS=3"]
 STATES = 4_000_000  # Enough that a fast machine is still searching when the fault comes.
-ANSWER = "verdict", "states", "digest", "depth", "levels", "coverage"
+ANSWER = "verdict", "states", "digest", "depth", "levels", "coverage", "method"
 
 
 @pytest.fixture(scope="module")
@@ -18,7 +18,7 @@ def proof(three_workers):
 @pytest.fixture(scope="module")
 def checked(three_workers, proof):
     [result] = three_workers.jobs("check", *proof)
-    assert (result["verdict"], result["depth"], result["levels"]) == ("safe", None, [])
+    assert [result[key] for key in ("verdict", "method", "depth", "levels")] == ["safe", "proof", None, []]
     return [result[key] for key in ANSWER]
 
 

@@ -102,13 +102,22 @@ TEST(Result, APathThatDoesNotReplayIsIncompleteAndKept) {
   }
 }
 
+TEST(Result, DoesNotClaimItsDepthForTheProofThatWasStopped) {
+  const json result = result_json({.program = std::make_shared<const Program>(program_of(kDeliversTwice)),
+                                   .is_tallied = false,
+                                   .reductions = for_proof({})},
+                                  0);
+  EXPECT_EQ(result.at("method"), "proof");
+  EXPECT_THAT(verdict_text(result, {}), HasSubstr("It ended during a proof"));
+}
+
 TEST(Result, SaysWhenAViolationMayNotBeTheShortest) {
   const Program program = program_of(kDeliversTwice);
   SearchOutcome outcome = outcome_of_only_run(program);
   outcome.violation->minimal = false;
   json result = json::parse(result_after(program, outcome).json);
   EXPECT_EQ(result.at("verdict"), "violation");
-  EXPECT_THAT(verdict_text(result, {}), HasSubstr("may not be the shortest"));
+  EXPECT_THAT(verdict_text(result, {}), HasSubstr("may not be the shortest violation: no search has"));
   result.at("violation").erase("minimal");  // As 0.1.0 wrote it.
   EXPECT_THAT(verdict_text(result, {}), testing::Not(HasSubstr("shortest")));
 }

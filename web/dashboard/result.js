@@ -64,8 +64,9 @@ export function whyNotShortest({ violation, state, reason }) {
     return "Random runs met this violation. The search goes on, and will replace it with a shortest one, " +
       "which may be of another kind.";
   }
-  return sentence("this may not be the shortest violation: " +
-    (reason ?? "an earlier state may or may not be stuck"));
+  const why = violation.doubt === "not_searched_for" ? "no search has ruled out a shorter one"
+    : "an earlier state may or may not be stuck";
+  return sentence(`this may not be the shortest violation: ${reason ?? why}`);
 }
 
 function violationFindings(job) {
@@ -129,6 +130,8 @@ export function findings(job, weakened) {
 export function methodText({ method, parts, verdict, states }) {
   if (!method || (verdict === "incomplete" && states === 0)) return null;
   const how = method.endsWith("forms") ? "by forms, each of which stands for states of many lengths"
+    : method === "proof" ? "by a proof, which leaves out the states that only a shortest trace needs"
+    : method === "parts" ? "alone"
     : "breadth-first, through every pulled step";
   return parts > 1 ? `As ${parts} independent parts, each searched ${how}.` : `Searched ${how}.`;
 }

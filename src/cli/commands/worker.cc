@@ -102,7 +102,7 @@ Action define_worker(CLI::App& app) {
       ->type_name("SIZE");
   // Gains checkpoints before the first loss, so that it does not send a short job back to its start. Off,
   // since a calm night then pays for them. Turn it on for machines that can be taken away.
-  // journal/checkpoints-by- risk.md has the times.
+  // journal/checkpoints-by-risk.md has the times.
   app.add_option("--lifetime", options.lifetime_s, "Take checkpoints as if workers last at most this long")
       ->type_name("SECONDS")
       ->check(CLI::Range(1, 100'000'000));
