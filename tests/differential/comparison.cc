@@ -285,6 +285,11 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
   const NativeSearch proof(*proving, proving->expander(), true);
   expect(proof.is_undecided || proof.kind.has_value() == !merged.traces.empty(),
          "a hopeful proof gives another verdict");
+  if (merged.traces.empty() || !Plan(program, for_proof(kHopeful)).reductions.applies(Reduction::kMarks))
+    return;
+  const std::shared_ptr<const Model> marking = compile(program, {for_proof(kHopeful)});
+  const NativeSearch bold(*marking, marking->expander(), true);
+  expect(bold.is_undecided || bold.kind, "a hopeful proof with marks misses a violation");
 }
 
 // Sure steps leave out only rests, so a bound that held up the way to one is all that they may fail to name.
