@@ -10,3 +10,4 @@ So a proof that was set aside, or whose workers all restarted, began again. One 
 The name is now known. Its number is padded, since a user may well have a file `exits-3`.
 
 **Tests.** `RealFolder.FindsAProofsCheckpointAgainAndDeletesItWithItsJob`, and every campaign.
+With the fix, the same campaign (`--kinds '^fleet:' --faults 18`) kept every promise, over 231 jobs. Eight went by stretches, and four of those recovered from a fault.
