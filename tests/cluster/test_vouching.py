@@ -131,11 +131,14 @@ def test_a_disk_stays_out_once_an_older_image_has_served_in_its_place(cluster, t
     def put_back(name):
         shutil.rmtree(data / "tally")
         (data / "tether").unlink()
+        (data / "high-water").unlink()
+        (data / "high-water").hardlink_to(tmp_path / "mark")  # A start makes it anew, which shows a copy.
         shutil.copytree(tmp_path / name, data, dirs_exist_ok=True)
 
     save_job(cluster, *COORDINATORS)
     time.sleep(1)  # The worker dials each coordinator twice a second.
     stop_at_once(cluster, 1)
+    (tmp_path / "mark").hardlink_to(data / "high-water")
     for name, lacks in ("disk", ()), ("image", ("tether",)):
         shutil.copytree(data, tmp_path / name, ignore=shutil.ignore_patterns("*.tmp", "tally", *lacks))
     job = go_on_with(cluster, 0, 2)
