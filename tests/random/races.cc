@@ -94,8 +94,10 @@ struct Rivals {
   std::string reader;
   std::string other;
   std::string last_word;  // It is loaded once all is written, which tells in which order that was.
-  std::string cpu;        // These two are drawn if they are empty.
+  std::string cpu;        // These three are drawn if they are empty.
   std::string faults;
+  std::string settings;  // Of `p`.
+  bool has_two_readers = false;
   bool is_watched = false;
   bool delivers_last = false;
 };
@@ -215,12 +217,119 @@ Rivals rivals_for_an_order(Dice& dice, int& covers) {
   }
 }
 
+// Something rules out a mark, an early write or the end of either.
+Rivals rivals_at_a_limit(Dice& dice, int& covers) {
+  const std::string waiter = "await (flag != 0); write(c, a.head, 1);";
+  const std::string write = "write(p, b.flag, 1, signaled = true); if (poll(p) != OK) { return; } k = head;";
+  const auto load = [&](const char* word) { return noted_load(word, covers); };
+  switch (dice.between(0, 11)) {
+    case 0:
+      return {"write(p, b.m[0], {1, 1}, signaled = true); poll(p); k = head; flush(p); write(r, b.flag, 1);",
+              "await (m[1] != 0); write(c, a.head, 1);",
+              fill("await (flag != 0); await (m[0] != 0); $1", {load("m[1]")})};
+    case 1:
+      return {.writer =
+                  "flush(p, signaled = true); write(p, b.flag, 1); send(p, 0); await (head == 2);"
+                  "if (poll(p) == OK) { send(r, 0); }",
+              .reader = "await (flag != 0);",
+              .other = fill("recv(p); write(r, a.head, 2); recv(r); $1", {load("flag")}),
+              .faults = "loss = 1;",
+              .settings = "notice = early;"};
+    case 2:
+      return {fill("$1 close(p); if (!drained(p)) { cover(\"unplaced\"); }", {write}), waiter};
+    case 3:
+      return {fill("$1 send(r, 0); recv(r); write(r, b.flag, 2);", {write}), waiter,
+              "recv(r); send(r, 0); settle(p);", "flag"};
+    case 4:
+      return {.writer = fill("$1 write(r, b.m[0], 1);", {write}),
+              .reader = waiter,
+              .other = fill("await (m[0] != 0); $1", {load("flag")}),
+              .has_two_readers = true};
+    case 5:
+      return {"await (head != 0); write(r, b.m[0], 1);", fill("$1 write(c, a.head, 1);", {load("m[0]")}),
+              "k = any(0, 3); await (m[0] != 3); write(c, a.head, 2);"};
+    case 6:
+      return {"", fill("head = 1; mfence; $1 m[1] = 1; mfence;", {load("flag")}),
+              "await (head != 0); flag = 1;"};
+    case 7:
+      return {"copy = 1;", load("m[0]"),
+              dice.one_of(
+                  {"read(r, a.copy, m[0]);", "fetch_add(r, a.copy, 1, m[0]);", "cpu_fetch_add(m[0], 1);"})};
+    case 8:
+      return {.writer = "write(p, b.m[0], 1, signaled = true);",
+              .reader = load("m[0]"),
+              .settings = "transport = srd;"};
+    case 9:
+      return {.writer = "k = head; reset(p); settle(p); if (head == 0) { write(r, b.m[0], 1); }",
+              .reader = fill("$1 write(p, a.head, 1);", {load("m[0]")}),
+              .settings = "reuse = fresh; reliable = true;"};
+    case 10:
+      return {
+          .writer = "send(q, 0, signaled = true); poll(q);",
+          .reader =
+              "await (has_notice(q)); head = 1; mfence; m[2] = 1; recv(q); k = flag; mfence; m[0] = k + 1;",
+          .other = fill(
+              "await (head != 0); flag = 1; mfence; if (has_notice(q)) { await (m[0] != 0); $1 k = m[2]; }",
+              {load("m[0]")}),
+          .cpu = "tso"};
+    default:
+      return {.writer =
+                  "write(p, b.flag, 1, signaled = true); if (poll(p) != OK) { abort; }"
+                  "send(r, 0); if (recv(r) != 0) { abort; }",
+              .reader = waiter,
+              .other = "recv(r); k = failed(p); send(r, k);",
+              .faults = "nic_failures = 1; dead_adapter = flushes;",
+              .delivers_last = true};
+  }
+}
+
+// After a message, each thread takes a few steps that may or may not order it with the others.
+Rivals unplanned_rivals(Dice& dice, int& covers) {
+  const auto some = [&](int most, std::initializer_list<const char*> steps) {
+    std::string text;
+    for (int left = dice.between(1, most); left > 0; --left) {
+      const std::string word = some_word(dice);
+      text += fill(dice.one_of(steps), {word});
+    }
+    return text;
+  };
+  Rivals rivals;
+  rivals.writer =
+      dice.one_of({"write(p, b.m[0], {1, 1}, signaled = true); poll(p); k = head;",
+                   "write(p, b.m[0], 1); write(p, b.m[1], 1, signaled = true); poll(p); k = head;",
+                   "write(p, b.m[0], {1, 1}, imm = 0, signaled = true); poll(p); k = head;",
+                   "send(p, 0); write(p, b.m[1], 1); k = head;"});
+  rivals.writer +=
+      some(4, {"flush(p);", "flush(p, signaled = true); poll(p);", "send(p, 0);", "send(r, 0);",
+               "write(p, b.$1, 2);", "write(r, b.$1, 2);", "write(p, b.over, true);", "settle(c);",
+               "read(p, b.head, copy); write(p, b.$1, 3, fence = true);", "await (head != 0);",
+               "fetch_add(p, b.head, 0, old);", "k = has_notice(c);", "close(p);"});
+  rivals.writer += "send(r, 0);";
+  const auto outputs = [&] {
+    return some(
+        2, {"", "write(c, a.head, 1);", "write(q, a.head, 1);", "write(q, a.source[0], 1);", "send(c, 0);",
+            "head = 1;", "over = false; mfence;", "load_fence;", "write_from(c, a.head, head);"});
+  };
+  rivals.reader =
+      fill("await (m[1] != 0); $1 $2 $3", {outputs(), noted_load(some_word(dice), covers), outputs()});
+  rivals.other = "recv(r);";
+  rivals.other += some(2, {"", "recv(p);", "await (has_notice(p));", "await ($1 != 0);", "await (head != 0);",
+                           "settle(p);", "load_fence;", "$1 = 3;", "close(p);"});
+  rivals.other += noted_load(some_word(dice), covers);
+  rivals.other += noted_load(some_word(dice), covers);
+  rivals.settings = dice.one_of({"", "", "notice = early;", "notices = 1;", "unplaced = 1;"});
+  rivals.has_two_readers = dice.chance(30);
+  return rivals;
+}
+
 }  // namespace
 
 Variant random_races(uint64_t seed) {
   Dice dice(seed);
   int covers = 0;
-  Rivals rivals = dice.one_of({any_rivals, rivals_for_a_value, rivals_for_an_order})(dice, covers);
+  Rivals rivals = dice.one_of({any_rivals, rivals_for_a_value, rivals_for_an_order, rivals_at_a_limit,
+                               unplanned_rivals})(dice, covers);
+  if (rivals.has_two_readers) rivals.other.insert(0, "deliver(t, 1);");
   if (!rivals.last_word.empty()) {
     rivals.writer += "flush(r, signaled = true); poll(r); write(r, b.over, true);";
     rivals.reader += fill("await (over); settle(p); $1", {noted_load(rivals.last_word, covers)});
@@ -240,11 +349,14 @@ Variant random_races(uint64_t seed) {
            ? rivals.faults
            : dice.one_of({"", "", "", "loss = 1;", "link_failures = 1;", "nic_failures = 1;"}),
        dice.maybe(60, "atomics = ordered; arrival = ordered; landing = ordered;"),
-       dice.one_of({"", "", "", "placement = word;", "placement = any;"}), rivals.writer,
+       !rivals.settings.empty() ? rivals.settings
+                                : dice.one_of({"", "", "", "placement = word;", "placement = any;"}),
+       rivals.writer,
        fill(rivals.delivers_last ? "$1 await (k != 2); deliver(s, 1);" : "deliver(s, 1); $1",
             {rivals.reader}),
        rivals.other.empty() ? ""
-                            : fill("service other on b { var k: 0..3; var was: 0..3; $1 }\n", {rivals.other}),
+                            : fill("$2service other on b { var k: 0..3; var was: 0..3; $1 }\n",
+                                   {rivals.other, rivals.has_two_readers ? "stream t: 1;\n" : ""}),
        rivals.is_watched ? "invariant b.flag != 0 || b.m[0] != 2;\n" : "",
        rivals.delivers_last ? "process" : "service"});
   return {{{"random.ring", text}}, {}};
