@@ -149,7 +149,7 @@ Rivals rivals_for_a_value(Dice& dice, int& covers) {
           fill("$1(q); settle(q); if (head == 0) { $2 }", {dice.one_of({"close", "close", "reset"}), write}),
           fill("$1 write(q, a.head, 1);", {load})};
     case 2:
-      return {fill("$1 send(q, 0);", {dice.maybe(50, "k = head;")}),
+      return {fill("$1 send(q, 0); write(r, b.m[0], 0);", {dice.maybe(50, "k = head;")}),
               fill("choose { when (k == 0) { } when (has_notice(q)) { k = 3; } } $1", {reader})};
     case 3:
       return {fill("await (head != 0); $1 write(r, b.flag, 1);", {write}),
