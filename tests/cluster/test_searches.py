@@ -1,6 +1,7 @@
 """Verdicts on a cluster, which must not depend on the size of a job's group."""
 import json
 import math
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.examples import expectations
@@ -30,13 +31,17 @@ def check_expected_results(cluster, files):
         assert lines, file
         for line in lines:
             cases.setdefault(describe(line.defines), []).append((file, line.verdict, line.kinds))
-    for defines, expected in cases.items():
+
+    def check(defines, expected):
         jobs = cluster.jobs("submit", *[case[0] for case in expected], *define_flags(defines), "--wait")
         results = {job["file"].split("/")[-1]: job for job in jobs}
         for file, verdict, kinds in expected:
             result = results[file.name]
             assert result["verdict"] == verdict, (file, defines, result["reason"])
             assert not kinds or result["violation"]["kind"] in kinds, (file, defines)
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(check, cases, cases.values()))
 
 
 def test_every_litmus_and_field_bug_file_gives_its_expected_result(cluster):
