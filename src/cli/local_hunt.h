@@ -24,8 +24,8 @@ class LocalHunt final : MemberClock {
   ~LocalHunt() override { stop_replay(); }
 
   // Without this, the calls below do nothing.
-  void begin(std::shared_ptr<const Model> model, const SearchLimits& limits) {
-    hunt_.emplace(std::move(model), limits, static_cast<MemberClock&>(*this));
+  void begin(const std::shared_ptr<const Model>& model, const SearchLimits& limits) {
+    hunt_.emplace(model, limits, static_cast<MemberClock&>(*this));
   }
   // As Hunt::work(). It also prints and saves what has been found and replayed.
   void work(uint64_t searched_states);

@@ -141,9 +141,10 @@ TEST(Chain, PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce) {
 TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {
   const auto program = two_counters(9000, 5000, "");
   const JobPlan plan(program, {});
-  const auto ending = std::get<NextSearch>(
-      plan.next({.cause = Cause::kStateLimit, .reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7},
-                Errands()));
+  const auto ending = std::get<NextSearch>(plan.next(
+      SearchOutcome{
+          .cause = Cause::kStateLimit, .reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7},
+      Errands()));
   const nlohmann::json stopped =
       result_json(plan.after(ending).cut_short({.reason = "interrupted", .states = 9, .depth = 8}), 0);
   EXPECT_EQ(stopped.at("depth"), 7);
