@@ -96,6 +96,9 @@ SchedulerStore::Done Saver::track(Record record) {
       state_.saved_drain_changes = drain_changes;
     } else if (record.kind == Record::kResult) {
       retire(record.job);
+    } else if (record.kind == Record::kEarlyTrace) {
+      // The saved note may still say that this trace is to be made, and a cancel would wait for that.
+      due_ms_ = 0;
     } else if (JobEntry* job = state_.find(record.job);
                record.kind == Record::kNote && job != nullptr && job->note.attempt == attempt) {
       job->saved_names = names;

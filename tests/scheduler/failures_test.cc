@@ -292,6 +292,20 @@ TEST_F(Chains, TheNextSearchKeepsOffAMachineThatFailedTheLast) {
   EXPECT_EQ(placed.back().worker, 2);
 }
 
+TEST_F(Chains, ACancelUnderANewSchedulerNeedsNoWorkerForATraceThatIsSaved) {
+  add_workers({4});
+  submit();
+  find_violation();
+  go_on({"{}", "a trace"});
+  ASSERT_EQ(early_trace, "a trace");
+  reports.clear();
+  sizes.clear();
+  change_scheduler();
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(5000);
+  EXPECT_TRUE(saved.contains(job));
+}
+
 TEST_F(Chains, AnEarlyTraceIsSavedThoughItsSearchEndsAndTheJobIsCancelledAtOnce) {
   add_workers({4});
   for (const bool with_the_end : {false, true}) {
