@@ -19,8 +19,9 @@ class AnswerCache {
   };
 
   // It takes no memory before its first answer.
-  AnswerCache(size_t state_words, size_t bytes)
-      : entry_words_(1 + state_words), entries_(std::max<size_t>(1, bytes / (8 * entry_words_))) {}
+  AnswerCache(size_t state_words, size_t bytes, size_t extra_words = 0)
+      : entry_words_(1 + state_words + extra_words),
+        entries_(std::max<size_t>(1, bytes / (8 * entry_words_))) {}
 
   std::optional<uint16_t> find(const Question& question) const {
     if (words_.empty()) {
@@ -40,6 +41,11 @@ class AnswerCache {
     std::ranges::copy(question.state, entry + 1);
   }
 
+  // The extra words of an answer that has just been found or kept. Who keeps one must fill them.
+  std::span<uint64_t> extra_of(const Question& question) {
+    return std::span(words_).subspan(place_of(question), entry_words_).subspan(1 + question.state.size());
+  }
+
   void clear() { words_.clear(); }
 
  private:
@@ -49,7 +55,7 @@ class AnswerCache {
 
   size_t entry_words_;
   size_t entries_;
-  std::vector<uint64_t> words_;  // For each entry, its head with the answer, and then its state.
+  std::vector<uint64_t> words_;  // For each entry, its head with the answer, its state and its extra words.
 };
 
 }  // namespace ringcheck::compiler

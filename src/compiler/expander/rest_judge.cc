@@ -53,6 +53,8 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
           std::clamp(kLongWalkBytes / static_cast<int>(layout.words * sizeof(uint64_t) + sizeof(Waymark)),
                      kWalkSteps, kLongWalkSteps)),
       steps_left_(layout.words, kWaymarkBytes),
+      named_bits_((plan.program.words + 63) / 64),
+      scouted_(layout.words, kWaymarkBytes, named_bits_.size()),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
@@ -122,7 +124,8 @@ bool RestJudge::must_be_cut() {
 int64_t RestJudge::take_first_choice(uint32_t action) {
   const uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
   const int64_t status = stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
-  if (named_words_ != nullptr && is_enabled(status) && word != kNone) named_words_->push_back(word);
+  if (named_words_ != nullptr && is_enabled(status) && word < plan_.program.words)
+    named_words_->push_back(word);
   return status;
 }
 
@@ -165,14 +168,18 @@ uint32_t RestJudge::for_goal(uint32_t thread_or_team) const {
   return (goal_ == kAnyGoal ? 0 : goal_ + 1) * (plan_.program.threads.size() + 1) + thread_or_team;
 }
 
-// From `here_`, if that is known. Most walks are too short to be worth a look.
+// From `here_`, if that is known. Most walks are too short to be worth a look, but a scout sets out from the
+// same rests again and again.
 std::optional<int> RestJudge::steps_to_progress() {
-  if (steps_walked_ < kShortWalkSteps || named_words_ != nullptr) {
+  const bool scouts = named_words_ != nullptr;
+  if (steps_walked_ < kShortWalkSteps && !scouts) {
     return std::nullopt;
   }
   const uint32_t turn = for_goal(next_thread_);
-  const Waymark here{StateHash(here_).rank + turn, turn, steps_walked_};
-  if (const std::optional<uint16_t> known = steps_left_.find({here_, turn, here.hash})) {
+  const Waymark here{StateHash(here_).rank + turn, turn, steps_walked_, scouts ? named_words_->size() : 0};
+  const AnswerCache::Question question{here_, turn, here.hash};
+  if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(question)) {
+    if (scouts) add_named_words(scouted_.extra_of(question));
     return *known;
   }
   // A walk that comes back to a point goes round for ever (Brent).
@@ -191,9 +198,33 @@ std::span<const uint64_t> RestJudge::passed_state(size_t index) const {
   return std::span(passed_states_).subspan(index * here_.size(), here_.size());
 }
 
+void RestJudge::add_named_words(std::span<const uint64_t> bits) {
+  for (size_t index = 0; index < bits.size(); ++index) {
+    for (uint64_t left = bits[index]; left != 0; left &= left - 1) {
+      named_words_->push_back(static_cast<uint32_t>(index * 64 + std::countr_zero(left)));
+    }
+  }
+}
+
+// Each point is kept with the words that were named from there on.
+void RestJudge::remember_scouted_walk(int steps) {
+  std::ranges::fill(named_bits_, 0);
+  for (size_t index = passed_.size(), named = named_words_->size(); index-- > 0;) {
+    const Waymark& mark = passed_[index];
+    for (; named > mark.named; --named) {
+      const uint32_t word = (*named_words_)[named - 1];
+      named_bits_[word / 64] |= uint64_t{1} << word % 64;
+    }
+    const AnswerCache::Question question{passed_state(index), mark.turn, mark.hash};
+    scouted_.keep(question, static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
+    std::ranges::copy(named_bits_, scouted_.extra_of(question).begin());
+  }
+}
+
 // Gives what the walk would have given if it had taken all of its steps.
 Way RestJudge::remember_walk(int steps) {
-  for (size_t index = 0; index < passed_.size(); ++index) {
+  if (named_words_ != nullptr) remember_scouted_walk(steps);
+  for (size_t index = 0; named_words_ == nullptr && index < passed_.size(); ++index) {
     const Waymark& mark = passed_[index];
     steps_left_.keep({passed_state(index), mark.turn, mark.hash},
                      static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));

@@ -67,7 +67,8 @@ class RestJudge {
   struct Waymark {
     uint64_t hash = 0;
     uint32_t turn = 0;
-    int steps = 0;  // From the start of the walk.
+    int steps = 0;     // From the start of the walk.
+    size_t named = 0;  // The size of `named_words_` there.
   };
 
   template <typename Visit>
@@ -80,6 +81,8 @@ class RestJudge {
   Way walk(uint64_t stop_work);
   std::optional<int> steps_to_progress();
   std::span<const uint64_t> passed_state(size_t index) const;
+  void add_named_words(std::span<const uint64_t> bits);
+  void remember_scouted_walk(int steps);
   Way remember_walk(int steps);
   uint32_t for_goal(uint32_t thread_or_team) const;
   void begin_walk(uint32_t goal, Phase phase = Phase::kWalk);
@@ -113,7 +116,10 @@ class RestJudge {
   std::vector<Column> eager_deliveries_;
   WaySearch short_search_;
   int long_walk_steps_;
-  AnswerCache steps_left_;  // How many steps the walk from a point takes to progress.
+  AnswerCache steps_left_;            // How many steps the walk from a point takes to progress.
+  std::vector<uint64_t> named_bits_;  // One for each word of memory.
+  AnswerCache
+      scouted_;  // As `steps_left_`, for walks_out(), with the bits of the words that those steps name.
   uint64_t counted_work_ = 0;
 
   bool undecided_ = false;
@@ -133,7 +139,7 @@ class RestJudge {
   bool has_long_way_ = false;    // The walk met an earlier one, which shows that a long walk would succeed.
   bool has_second_try_ = false;  // Of the long walk and the chain.
   uint32_t next_thread_ = 0;
-  std::vector<uint32_t>* named_words_ = nullptr;  // During walks_out(), which can use no earlier walk.
+  std::vector<uint32_t>* named_words_ = nullptr;  // During walks_out().
   std::vector<Waymark> passed_;
   std::vector<uint64_t> passed_states_;
   std::vector<uint64_t> rest_;
