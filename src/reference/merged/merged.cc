@@ -124,7 +124,9 @@ class MergedSteps {
     offer(kind, actor, choice, start_, act);
   }
 
-  bool take_thread_step(StepBuilder& run, uint32_t thread, uint32_t choice) const {
+  enum class Tried : uint8_t { kStep, kNoStep, kNorAtGreaterAges };
+
+  Tried take_thread_step(StepBuilder& run, uint32_t thread, uint32_t choice) const {
     const uint32_t arm = arm_of(choice);
     const Pc origin = run.state.threads[thread].pc;
     const Thread& code = plan_.program.threads[thread];
@@ -134,20 +136,21 @@ class MergedSteps {
       const std::vector<Pc> in_guard = next_steps(code, code.code[origin].arms[arm], true);
       step_due = run.outcome.ok() && std::ranges::count(in_guard, run.state.threads[thread].pc) != 0;
     }
+    bool chooses = false;
     if (step_due) {
       const Pc pc = run.state.threads[thread].pc;
-      const bool chooses =
-          plan_.stale.can_be_stale(thread, code.code[pc]) || polls_shared_queue(code.code[pc]);
+      chooses = plan_.stale.can_be_stale(thread, code.code[pc]) || polls_shared_queue(code.code[pc]);
       if (!run.take({StepKind::kThread, thread, chooses ? choice / kPerAge : 0})) {
-        return false;
+        // Only the choices of a poll have gaps.
+        return polls_shared_queue(code.code[pc]) ? Tried::kNoStep : Tried::kNorAtGreaterAges;
       }
     }
     const ThreadState& self = run.state.threads[thread];
     if (run.outcome.retried && self.pc == origin && self.old_values == state_.threads[thread].old_values) {
-      return false;
+      return chooses ? Tried::kNoStep : Tried::kNorAtGreaterAges;
     }
     run.finish_thread(thread);
-    return true;
+    return Tried::kStep;
   }
 
   void list_thread(uint32_t thread) const {
@@ -169,9 +172,13 @@ class MergedSteps {
     } else if (is_step(at.code)) {
       for (uint32_t arm = 0; arm < (at.code == Code::kChoose ? at.arms.size() : 1); ++arm) {
         const uint32_t ages = plan_.ages(thread, state_.threads[thread].pc, arm);
-        for (uint32_t aged = arm; aged < ages * kPerAge; aged += kPerAge) {
-          offer(ActionKind::kThread, thread, aged,
-                [&](StepBuilder& run) { return take_thread_step(run, thread, aged); });
+        Tried tried = Tried::kNoStep;
+        for (uint32_t aged = arm; aged < ages * kPerAge && tried != Tried::kNorAtGreaterAges;
+             aged += kPerAge) {
+          offer(ActionKind::kThread, thread, aged, [&](StepBuilder& run) {
+            tried = take_thread_step(run, thread, aged);
+            return tried == Tried::kStep;
+          });
         }
       }
     }
