@@ -39,7 +39,7 @@ Depths with pauses are greater than without. So an early trace of a hopeful sear
 
 Each order of racing writes on the way to a rest became a state. With unread races in one order, the middling job ends after 196,121 states and 8.4 s, much of which is compiling and replay. Without, it was stopped after 1,481,117 states and 16.5 s.
 
-A race counts as left only where two writes differ. So a replay of equal values needs no scout, whose walks use no memory of earlier ones.
+A race counts as left only where two writes differ. So a replay of equal values needs no scout. Its walks had no memory of earlier ones at first, which [was dear](three-slow-jobs.md).
 
 The first scout noted only the word of the step that a walk went on by. But a walk passes over a step that changes nothing, and such a step can still reach `progress`. A planted bug that survived led to this.
 The scout now notes the word of every step that it tries and finds enabled.
