@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 372 entries: 338 fixed, 23 partly fixed, 11 open.
+Of 382 entries: 348 fixed, 23 partly fixed, 11 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -428,3 +428,13 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-shared-queue-makes-a-probe-an-attempt.md) | A shared completion queue made an attempt of a probe | fixed |
 | [verdicts](verdicts-new-trace-names-another-datagram.md) | A trace names another datagram than the search did | fixed |
 | [verdicts](verdicts-stale-packets-in-any-order.md) | Stale packets came in orders that no RC responder takes | partly fixed |
+| [cancel](cancel-waits-for-a-saved-trace.md) | A cancel waited for a trace that was already saved | fixed |
+| [jobs](jobs-new-early-late-receives-lose-violation.md) | A job that skipped its first round lost a violation at its limit | fixed |
+| [jobs](jobs-new-pause-costs-a-proof-its-stretches.md) | A pause of 5 s cost a proof all its open stretches | fixed |
+| [jobs](jobs-new-pilot-depends-on-memory.md) | A result depended on whether the pilot fitted in memory | fixed |
+| [jobs](jobs-new-proof-never-saves-between-losses.md) | A proof by stretches never ended if it lost a worker every 2 s | fixed |
+| [jobs](jobs-new-real-workers-lose-a-proofs-checkpoints.md) | Real workers never found a proof's checkpoints again, and never deleted them | fixed |
+| [marks](marks-took-an-eager-flush-for-a-barrier.md) | Marks took an eager flush for a barrier | fixed |
+| [store](store-new-disk-returns-after-an-older-image.md) | Workers vouched for a disk after an older image had served in its place | fixed |
+| [verdicts](verdicts-unread-race-breaks-a-trace.md) | An unread race breaks a trace | fixed |
+| [verdicts](verdicts-waking-puts-off-a-failing-event.md) | A waking puts off a failing event | fixed |
