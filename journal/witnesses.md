@@ -73,7 +73,7 @@ So for each state of the cluster, either A and B wait for workers, or B and C wa
 4. B speaks only to C. It cannot win without C's vote, nor help A to win. C as a leader may remember a longer log of B's, but has stepped down by the end of B's 3 s, unless A follows it; B's etcd then panics, which loses nothing.
 5. Once a write has gone through B's etcd, B has every committed entry and the present term, and may end n.
 
-With A's tether in the place of B's, step 1 is that C has caught up since A cut the same link. With a tether to nobody, B has spoken to nobody since, so its disk is current.
+A's tether once served in the place of B's, which [lost jobs](bugs/store-new-disk-returns-after-an-older-image.md). With a tether to nobody, B has spoken to nobody since, so its disk is current.
 
 **Wrong guesses.** I began with a pact that both members sign, and a panel that is enrolled. One side can cut a link alone, and a panel needs to be told only of the end, so tying takes one write to one disk and no message.
 A member that could not end its tether also kept all three from a cold round, since it counted as running. It now stops its etcd after 5 s.

@@ -13,6 +13,7 @@ The gate can tell a copy of the files from their original, but not an image of t
 **What is left.** `rejoin` is still needed in these cases, and none loses anything:
 
 - Two crash before either has seen the other go, and only one returns. Seeing that takes some 50 ms after a kill, and 2 s after a power cut.
+- The one that crashed first returns after a second has gone, or one crashed while it replaced its panel, or stopped while tied to the absent peer. [An image could have served in its place](store-new-disk-returns-after-an-older-image.md).
 - No worker runs, or half of the panel has restarted or gone while the coordinator was down.
 - A coordinator crashed while tied to one peer, and only the other is there when it returns.
 - One returns as another goes, and most of the panel goes too.

@@ -34,3 +34,11 @@ Read by a further reader (a model), who changed neither the check nor the rule.
 - **The new check is as strict.** It still demands the reuse of every violation, and of every `safe` since the last restore. What it no longer demands, it forbids. No fault, limit, timing or seed changed.
 - **Times near a restore cannot make it flake.** `since` is taken while all three coordinators are dead, and they save nothing more until the restore is recorded. It is compared with their own stamps, so only a step of the wall clock could mislead it.
 - **Nor can other ends of reuse.** The campaign asks for a restore only with two disks emptied, so it is always needed. It founds only before its first job. A lost entry would fail this check, but no fault of the campaign may cause one.
+
+## A disk starts only on its own tether
+
+These changed with [that rule](../bugs/store-new-disk-returns-after-an-older-image.md), and still need a second reader.
+
+- The coordinator that crashed first must now stay out until `rejoin`. The promise is weaker by design.
+- In the two tests of a disk that returns after an image, `rejoin` starts the image, since workers no longer do. Their last checks are the same.
+- The flaw `kCoversWithoutCatchingUp` went with its rule. The 20,000 seeds no longer find `kPartnerForgetsEnds`, so a scripted history must lose a job with it, and none without.

@@ -71,12 +71,14 @@ def test_of_those_that_were_stopped_at_once_one_may_stay_away(cluster, stopped):
     assert_they_serve(cluster, job, 1, 2)
 
 
-def test_the_one_that_crashed_first_may_be_the_one_that_returns(cluster):
+def test_the_one_that_crashed_first_needs_the_operators_word(cluster):
+    """It looks like an image that stands in for a later disk."""
     cluster.kill(1)
     job = go_on_with(cluster, 0, 2)
-    time.sleep(3)  # The write by which 2 catches up with 0 may have gone to a dead leader.
     cluster.kill(0)
     start(cluster, 1)
+    assert_stays_out(cluster, 1)
+    obey(cluster, refusal(cluster, 1, "ringcheck rejoin"))
     assert_they_serve(cluster, job, 1, 2)
 
 
@@ -142,16 +144,31 @@ def test_a_disk_stays_out_once_an_older_image_has_served_in_its_place(cluster, t
     for name, lacks in ("disk", ()), ("image", ("tether",)):
         shutil.copytree(data, tmp_path / name, ignore=shutil.ignore_patterns("*.tmp", "tally", *lacks))
     job = go_on_with(cluster, 0, 2)
-    time.sleep(3)  # The write by which 2 catches up with 0 may have gone to a dead leader.
     cluster.signal("coordinator-0", signal.SIGSTOP)
     put_back("image")
     start(cluster, 1)
+    assert_stays_out(cluster, 1)
+    obey(cluster, refusal(cluster, 1, "ringcheck rejoin"))  # Wrongly, since it is a backup.
     job = assert_they_serve(cluster, job, 1, 2)
     time.sleep(1.5)  # The worker hears from each coordinator once a second.
     cluster.kill(1, 2)
     put_back("disk")
     start(cluster, 1)
     cluster.signal("coordinator-0", signal.SIGCONT)
+    assert_stays_out(cluster, 1)
+    start(cluster, 2)
+    assert_everyone_has(cluster, job)
+
+
+def test_one_that_is_tied_leaves_no_proof_with_the_third(cluster):
+    """An image of it could meanwhile have served with its partner."""
+    cluster.signal("coordinator-0", signal.SIGSTOP)
+    job = go_on_with(cluster, 1, 2)
+    cluster.kill(2, "worker-0")
+    cluster.signal("coordinator-0", signal.SIGCONT)
+    refusal(cluster, 1, "no worker is merely paused or cut off")
+    stop_at_once(cluster, 1)
+    start(cluster, 1)
     assert_stays_out(cluster, 1)
     start(cluster, 2)
     assert_everyone_has(cluster, job)

@@ -14,11 +14,10 @@ enum class TetherFlaw : uint8_t {
   kNone,
   kPipesStayOpen,
   kRestartedWorkerVouches,
-  kPartnerForgetsEnds,
   kWorkersForgetEnds,
   kUntiesBeforeCatchingUp,
-  kCoversWithoutCatchingUp,
   kIgnoresRounds,
+  kPartnerForgetsEnds,  // Too rare for the seeds, so it has a history of its own.
 };
 
 class TetherWorld {
@@ -37,8 +36,7 @@ class TetherWorld {
       case 1:
         return stop(member);
       case 2:
-        image_ = members_[0].disk;
-        return;
+        return take_image();
       case 3:
       case 4:
         crash(0);
@@ -54,8 +52,7 @@ class TetherWorld {
       case 8:
       case 9:
         isolate(member);
-        for (auto& links : cut_) std::fill(links.begin() + 3, links.end(), true);
-        return;
+        return hide_workers_from({0, 1, 2});
       default:
         return isolate(member, draw(2) == 0 ? 0 : draw(8));
     }
@@ -82,7 +79,17 @@ class TetherWorld {
     }
   }
 
+  void heal() { cut_ = {}; }
+
+  void hide_workers_from(std::initializer_list<int> members) {
+    for (const int member : members) std::fill(cut_.at(member).begin() + 3, cut_.at(member).end(), true);
+  }
+
   void crash(int member) { members_.at(member) = {members_.at(member).disk}; }
+
+  void rejoin(int member) { members_.at(member).running = true; }
+
+  void take_image() { image_ = members_[0].disk; }
 
   void swap_disks() {
     crash(0);
@@ -123,7 +130,6 @@ class TetherWorld {
     bool running = false;
     std::array<TetherView, 3> views{};
     std::array<int, 3> rounds{};
-    std::array<Tether, 3> covered{};
     std::map<int, fleet::Testimony> heard{};
   };
 
@@ -132,8 +138,7 @@ class TetherWorld {
     const bool is_cut = cut_.at(self).at(node);
     if (node < 3) {
       const Member& peer = members_.at(node);
-      own.views.at(node) =
-          is_cut ? TetherView() : TetherView{true, peer.running, true, peer.disk.notes, peer.covered};
+      own.views.at(node) = is_cut ? TetherView() : TetherView{true, peer.running, true, peer.disk.notes};
       own.rounds.at(node) = peer.disk.round;
     } else if (is_cut) {
       own.heard.erase(node);
@@ -153,14 +158,13 @@ class TetherWorld {
     if (flaw_ == TetherFlaw::kPartnerForgetsEnds && !own.running) {
       for (TetherView& view : scene.members) view.notes.ended = {};
     }
-    scene.members.at(self) = {true, own.running, true, own.disk.notes, own.covered};
+    scene.members.at(self) = {true, own.running, true, own.disk.notes};
     return scene;
   }
 
   void decide(int self) {
     Member& own = members_.at(self);
     own.disk.notes = next_notes(scene_of(self));
-    if (own.running && flaw_ == TetherFlaw::kCoversWithoutCatchingUp) cover(self);
     const TetherScene scene = scene_of(self);
     const std::optional<Tether> tether = own.running ? std::nullopt : vouched_tether(scene);
     if (!tether ||
@@ -169,14 +173,6 @@ class TetherWorld {
     own.disk.notes.tether = *tether;
     own.disk.notes.tether.unproven &= flaw_ != TetherFlaw::kUntiesBeforeCatchingUp;
     own.running = true;
-  }
-
-  void cover(int self) {
-    Member& own = members_.at(self);
-    for (int peer = 0; peer < 3; ++peer) {
-      const Tether& tether = own.views.at(peer).notes.tether;
-      if (tether.partner == self && own.rounds.at(peer) == own.disk.round) own.covered.at(peer) = tether;
-    }
   }
 
   bool speaks_to(int self, int peer) const {
@@ -193,7 +189,6 @@ class TetherWorld {
     has_lost_ |= std::max(own.jobs, other.jobs) < confirmed_;
     own.jobs = other.jobs = ++confirmed_;
     own.notes.tether.unproven = false;
-    cover(self);
   }
 
   void run_round() {
@@ -209,7 +204,6 @@ class TetherWorld {
       }
       member.disk.jobs = confirmed_;
       member.disk.round = static_cast<int>(serial_);
-      member.covered = {};
       member.running = true;
     }
   }
@@ -226,11 +220,12 @@ class TetherWorld {
   bool has_lost_ = false;
 };
 
-std::optional<uint32_t> seed_that_loses(TetherFlaw flaw) {
+std::optional<uint32_t> seed_that_loses(TetherFlaw flaw, bool disks_return = false) {
   for (uint32_t seed = 0; seed < 20000; ++seed) {
     TetherWorld world(seed, flaw);
     for (int fault = 0; fault < 60; ++fault) {
       world.pass_time(world.draw(6), 40 + 30 * world.draw(3));
+      if (disks_return && world.draw(3) == 0) world.swap_disks();
       world.harm();
     }
     if (world.has_lost()) return seed;
@@ -240,9 +235,65 @@ std::optional<uint32_t> seed_that_loses(TetherFlaw flaw) {
 
 TEST(Tethers, LoseNothingToAnOldImage) { EXPECT_EQ(seed_that_loses(TetherFlaw::kNone), std::nullopt); }
 
+TEST(Tethers, LoseNothingToADiskThatReturnsAfterAnImage) {
+  EXPECT_EQ(seed_that_loses(TetherFlaw::kNone, true), std::nullopt);
+}
+
+TEST(Tethers, LoseNothingToADiskWhosePanelNeverMetTheImage) {
+  TetherWorld world(2, TetherFlaw::kNone);
+  ASSERT_TRUE(world.serves());
+  world.isolate(0, 0b001);
+  ASSERT_TRUE(world.serves());
+  world.stop(0);
+  world.swap_disks();
+  world.isolate(2, 0b001);
+  world.pass_time(20, 100);
+  world.swap_disks();
+  world.isolate(1);
+  EXPECT_TRUE(world.serves());
+}
+
+TEST(Tethers, LoseNothingToADiskThatWasChangingItsPanel) {
+  TetherWorld world(2, TetherFlaw::kNone);
+  world.isolate(2, 0b110);
+  ASSERT_TRUE(world.serves());
+  world.take_image();
+  world.isolate(0, 0b111);
+  world.pass_time(1, 100);
+  world.swap_disks();
+  for (const int away : {2, 1}) {
+    world.isolate(away, 0b110);
+    ASSERT_TRUE(world.serves());
+  }
+  world.swap_disks();
+  world.isolate(2, 0b001);
+  world.pass_time(20, 100);
+  EXPECT_FALSE(world.has_lost());
+}
+
 TEST(Tethers, NeedEachOfTheirRules) {
   for (int flaw = 1; flaw <= static_cast<int>(TetherFlaw::kIgnoresRounds); ++flaw)
     EXPECT_NE(seed_that_loses(static_cast<TetherFlaw>(flaw)), std::nullopt) << flaw;
+}
+
+TEST(Tethers, NeedThePartnerToRememberAnEndThatNoWorkerHeard) {
+  for (const TetherFlaw flaw : {TetherFlaw::kNone, TetherFlaw::kPartnerForgetsEnds}) {
+    TetherWorld world(2, flaw);
+    world.isolate(2);
+    ASSERT_TRUE(world.serves());
+    world.take_image();
+    world.heal();
+    world.hide_workers_from({0, 1, 2});
+    ASSERT_TRUE(world.serves());
+    world.isolate(1);
+    world.hide_workers_from({0, 1, 2});
+    ASSERT_TRUE(world.serves());
+    world.swap_disks();
+    world.isolate(2);
+    world.hide_workers_from({1});
+    world.pass_time(20, 100);
+    EXPECT_EQ(world.has_lost(), flaw != TetherFlaw::kNone);
+  }
 }
 
 TEST(Tethers, EndWhenAnotherDiskStartsInTheirPlace) {
@@ -252,6 +303,7 @@ TEST(Tethers, EndWhenAnotherDiskStartsInTheirPlace) {
   world.isolate(0);
   ASSERT_TRUE(world.serves());
   world.swap_disks();
+  world.rejoin(0);
   world.isolate(2);
   ASSERT_TRUE(world.serves());
   world.swap_disks();

@@ -19,6 +19,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, lea
                                                 log_length, seen, end, saved, unsettled, lacked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tether, number, partner, panel, earlier, unproven)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherNotes, tether, ended)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherView, takes_part, notes, covered)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherView, takes_part, notes)
 
 }  // namespace ringcheck::coordinator

@@ -103,7 +103,7 @@ PeerStatus Gatekeeper::status() const {
   status.folder = folder_.path();
   status.sighting = witness_.own();
   status.seen = witness_.seen();
-  status.tethers = tethers_.view(status.standing.round_ms);
+  status.tethers = tethers_.view();
   return status;
 }
 
@@ -313,7 +313,8 @@ void Gatekeeper::leave_receipt() {
   proof_->crc ^= checksum_of(tethers_.on_disk());
   tethers_.tie_at_stop(keeper);
   proof_->crc ^= checksum_of(tethers_.on_disk());
-  if (keeper == kNoMember) return;
+  // Workers could start an image with the tether's partner, and another keeper would not hear of it.
+  if (keeper == kNoMember || tethers_.on_disk().cuts_off(keeper)) return;
   amend([&](Standing& standing) { standing.keeper = keeper; });
   peers_.swap_receipt(keeper, {tickets[0].second, *proof_});
 }

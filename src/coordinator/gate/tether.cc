@@ -6,18 +6,20 @@ namespace {
 constexpr size_t kPanelSeats = 5;
 
 // Those of the panel that have run ever since, and know of no end.
-size_t count_vouchers(const TetherScene& scene, int owner, const Tether& tether) {
+size_t count_vouchers(const TetherScene& scene, const Tether& tether) {
   return std::ranges::count_if(tether.panel, [&](const auto& seat) {
     return std::ranges::any_of(scene.workers, [&](const fleet::Testimony& worker) {
-      return std::pair(worker.folder, worker.process) == seat && worker.ended.at(owner) < tether.number;
+      return std::pair(worker.folder, worker.process) == seat && worker.ended.at(scene.self) < tether.number;
     });
   });
 }
 
-bool still_holds(const TetherScene& scene, int owner, const Tether& tether) {
-  const auto knows_end = [&](const TetherView& one) { return one.notes.ended.at(owner) >= tether.number; };
+bool still_holds(const TetherScene& scene, const Tether& tether) {
+  const auto knows_end = [&](const TetherView& one) {
+    return one.notes.ended.at(scene.self) >= tether.number;
+  };
   return std::ranges::none_of(scene.members, knows_end) &&
-         2 * count_vouchers(scene, owner, tether) > tether.panel.size();
+         2 * count_vouchers(scene, tether) > tether.panel.size();
 }
 
 // Whether no start can rest on that tether of this member's any more.
@@ -39,7 +41,7 @@ bool should_end(const TetherScene& scene, const Tether& tether) {
     if (peer != scene.self && scene.members.at(peer).reachable && tether.cuts_off(peer)) return true;
   }
   // Alone, it must get free while enough of the panel is left.
-  return count_vouchers(scene, scene.self, tether) < tether.panel.size() &&
+  return count_vouchers(scene, tether) < tether.panel.size() &&
          (scene.workers.empty() || scene.only_peer() == kNoMember);
 }
 
@@ -85,7 +87,7 @@ TetherNotes next_notes(const TetherScene& scene) {
   } else if (ended >= tether.number) {
     if (end_is_known(scene, tether.number, tether.partner, tether.panel)) tether = {};
   } else if (Tether fresh = new_tether(scene, tether.partner);
-             fresh.panel.size() > count_vouchers(scene, scene.self, tether) ||
+             fresh.panel.size() > count_vouchers(scene, tether) ||
              (!fresh.panel.empty() && fresh.panel.size() < tether.panel.size())) {
     fresh.earlier = tether.panel;
     tether = fresh;
@@ -98,12 +100,8 @@ std::optional<Tether> vouched_tether(const TetherScene& scene) {
   const int peer = scene.only_peer();
   if (peer == kNoMember || !scene.members.at(peer).takes_part) return std::nullopt;
   Tether tether = scene.members.at(scene.self).notes.tether;
-  if (tether.number == 0) {
-    const int absent = 0 + 1 + 2 - scene.self - peer;
-    if (still_holds(scene, absent, scene.members.at(peer).covered.at(absent)))
-      tether = new_tether(scene, peer);
-  }
-  if (!still_holds(scene, scene.self, tether) || (tether.partner != peer && tether.partner != kNoMember))
+  if (!tether.earlier.empty()) return std::nullopt;  // An image may have started on the earlier one.
+  if (!still_holds(scene, tether) || (tether.partner != peer && tether.partner != kNoMember))
     return std::nullopt;
   tether.unproven = tether.partner == peer;
   return tether;

@@ -9,8 +9,11 @@
 // holds it too. B starts, still tied, and stays so until it has caught up. So no vote of its can reach a
 // member that lacks anything, even if its disk is an old image that nobody could expose.
 //
-// A's tether to C does as well for B, once C has caught up with A since it was tied. A member that stops
-// cleanly with no partner in view ties itself to nobody.
+// A member that stops cleanly with no partner in view ties itself to nobody.
+//
+// B starts only on a tether of its own, and only if the one before is known to have ended. So all of B's
+// disks that workers would start have the same tether. A's tether to C must not serve for B: it would start
+// an image, unknown to the panel of a later disk, which could then return and vote without the image's jobs.
 //
 // A worker's word rests on its memory alone. One that has restarted vouches for nothing, and can only help to
 // end a tether. docs/design/coordinators.md has the limits, and journal/witnesses.md the other designs.
@@ -53,8 +56,6 @@ struct TetherView {
   bool running = false;
   bool takes_part = false;  // 0.4.0 does not.
   TetherNotes notes;
-  // By peer: a tether to this member, since the last round, after which this member has caught up.
-  std::array<Tether, kCoordinatorCount> covered{};
 };
 
 struct TetherScene {

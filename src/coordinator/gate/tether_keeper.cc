@@ -43,11 +43,9 @@ void TetherKeeper::hear(const fleet::Testimony& worker) {
   workers_[worker.folder] = {worker, Clock::now()};
 }
 
-TetherView TetherKeeper::view(int64_t round_ms) const {
+TetherView TetherKeeper::view() const {
   const std::lock_guard lock(mutex_);
-  TetherView view = view_;
-  if (round_ms != covered_round_ms_) view.covered = {};
-  return view;
+  return view_;
 }
 
 TetherScene TetherKeeper::scene() {
@@ -78,7 +76,7 @@ void TetherKeeper::save(const TetherNotes& notes) {
 
 // The others rely on the ends of their tethers that this member shows, so those must be on its disk first.
 void TetherKeeper::adopt(const TetherNotes& notes) {
-  const Tether before = view(0).notes.tether;
+  const Tether before = view().notes.tether;
   if (before.number == 0 && notes.tether.number != 0) {
     port_.confine_etcd(notes.tether.partner);
     spdlog::info("{} workers can vouch for this disk from now on", notes.tether.panel.size());
@@ -123,7 +121,7 @@ bool TetherKeeper::take_workers_word(const std::function<bool(int peer)>& disk_i
 }
 
 void TetherKeeper::untie() {
-  TetherNotes notes = view(0).notes;
+  TetherNotes notes = view().notes;
   saved_ = load();
   const int64_t number = std::max(std::exchange(notes.tether, {}).number, saved_.tether.number);
   if (number != 0) notes.ended.at(index_) = std::max({notes.ended.at(index_), number, unix_time_ms()});
@@ -133,17 +131,9 @@ void TetherKeeper::untie() {
 // A write that this member's etcd carries out shows that it holds all that was committed before.
 void TetherKeeper::catch_up() {
   const PeerStatus own = peers_.status(index_);
-  std::array<Tether, kCoordinatorCount> covered = own.tethers.covered;
-  for (int member = 0; member < kCoordinatorCount; ++member) {
-    const PeerStatus peer = peers_.status(member);
-    if (peer.tethers.notes.tether.partner == index_ && peer.standing.round_ms == own.standing.round_ms)
-      covered.at(member) = peer.tethers.notes.tether;
-  }
-  if (!own.running || (covered == own.tethers.covered && !own.tethers.notes.tether.unproven)) return;
+  if (!own.running || !own.tethers.notes.tether.unproven) return;
   etcd_.commit({}, 2s);
   const std::lock_guard lock(mutex_);
-  view_.covered = covered;
-  covered_round_ms_ = own.standing.round_ms;
   proven_ = own.tethers.notes.tether.number;
 }
 

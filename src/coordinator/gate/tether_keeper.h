@@ -21,8 +21,8 @@ class TetherKeeper {
   void start();
 
   void hear(const fleet::Testimony& worker);
-  TetherView view(int64_t round_ms) const;
-  fleet::TetherEnds ended() const { return view(0).notes.ended; }
+  TetherView view() const;
+  fleet::TetherEnds ended() const { return view().notes.ended; }
 
   // Call it often. What the disk refuses is tried again.
   void advance();
@@ -55,7 +55,6 @@ class TetherKeeper {
 
   mutable std::mutex mutex_;
   TetherView view_;
-  int64_t covered_round_ms_ = 0;
   int64_t proven_ = 0;  // The last tether under which this member has caught up.
   std::map<uint32_t, std::pair<fleet::Testimony, Clock::time_point>> workers_;  // By folder.
   std::jthread thread_;
