@@ -42,3 +42,7 @@ These changed with [that rule](../bugs/store-new-disk-returns-after-an-older-ima
 - The coordinator that crashed first must now stay out until `rejoin`. The promise is weaker by design.
 - In the two tests of a disk that returns after an image, `rejoin` starts the image, since workers no longer do. Their last checks are the same.
 - The flaw `kCoversWithoutCatchingUp` went with its rule. The 20,000 seeds no longer find `kPartnerForgetsEnds`, so a scripted history must lose a job with it, and none without.
+
+A second reader (a model) read these diffs and ran nothing: the old tests needed a start on a peer's tether, which lost jobs, so they had become wrong, and the new ones keep their last checks.
+Two things are weaker: the coordinator that crashed first now needs an operator, which `docs/known-issues.md` does not list, and one scripted history finds `kPartnerForgetsEnds` where the seeds did.
+Issue 39's row (one is away, then another crashes and restarts) is still tested with no operator by the unchanged `test_two_restart_in_every_way_while_the_third_is_away`, and its 20 s by the campaign's `restart_with_no_operator`; both let the pair settle before the crash.
