@@ -46,3 +46,5 @@ These changed with [that rule](../bugs/store-new-disk-returns-after-an-older-ima
 A second reader (a model) read these diffs and ran nothing: the old tests needed a start on a peer's tether, which lost jobs, so they had become wrong, and the new ones keep their last checks.
 Two things are weaker: the coordinator that crashed first now needs an operator, which `docs/known-issues.md` does not list, and one scripted history finds `kPartnerForgetsEnds` where the seeds did.
 Issue 39's row (one is away, then another crashes and restarts) is still tested with no operator by the unchanged `test_two_restart_in_every_way_while_the_third_is_away`, and its 20 s by the campaign's `restart_with_no_operator`; both let the pair settle before the crash.
+
+`seed_that_loses` drew twice in one call's arguments, so its histories depended on the compiler. Under g++ the sound rules lost nothing either, but 20,000 seeds missed two of the five flaws. The draws now have the order in which the test was written. So those two flaws are found only rarely, and want histories of their own.

@@ -224,7 +224,8 @@ std::optional<uint32_t> seed_that_loses(TetherFlaw flaw, bool disks_return = fal
   for (uint32_t seed = 0; seed < 20000; ++seed) {
     TetherWorld world(seed, flaw);
     for (int fault = 0; fault < 60; ++fault) {
-      world.pass_time(world.draw(6), 40 + 30 * world.draw(3));
+      const int turns = world.draw(6);  // Compilers evaluate arguments in different orders.
+      world.pass_time(turns, 40 + 30 * world.draw(3));
       if (disks_return && world.draw(3) == 0) world.swap_disks();
       world.harm();
     }
