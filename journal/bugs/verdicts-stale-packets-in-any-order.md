@@ -1,6 +1,6 @@
 # Stale packets came in orders that no RC responder takes
 
-State: partly fixed
+State: fixed
 
 Found by a reading of the rules beside Linux's rxe driver (a model). It gave false violations.
 
@@ -46,8 +46,11 @@ An exact rule was not built. Accepting a new packet would disable a stale one, s
 Of the 157 expectations in files that reset, one changed: `RESETS_BETWEEN=1` in `stale-packets-never-go-back` was itself a false violation of the first kind. It now sends another write first, which makes it real.
 Tidying a trace could also drop a packet that only used up a number, so such a trace now stays as it was found.
 
-**What is left.** Those variants are `incomplete` where `safe` is right, and a real violation beyond that search is not found. Traces under `arrival = any` are not judged, nor are the numbers of old acknowledgements or of an `imm` apart from its word.
+**What that left.** Those variants were `incomplete` where `safe` is right, and a real violation beyond that search was not found, though 0.4.0 had reported it.
+Traces under `arrival = any` were not judged, nor were the numbers of old acknowledgements or of an `imm` apart from its word. Each of the three gave a false violation.
+
+**Third fix.** [A search with sequence numbers](../searching-with-sequence-numbers.md) decides those jobs, by one rule for all steps.
 Copies, unlike stale packets, skip nothing after a mere reset, which assumes that the first number does not fall among them. `reuse = fresh` has none of this.
 
 **Tests.** The litmus tests `stale-packets-skip-no-number`, `stale-packets-never-go-back` and `copies-of-stale-packets-keep-their-order`, in which seven cases failed before.
-tests/cli/test_sequence_numbers.py has the second fix. Two tests in tests/known_issues are expected to fail: one lacks its `safe`, and one its violation.
+tests/cli/test_sequence_numbers.py has the other fixes, and tests/differential/numbers_test.cc holds them against a responder with real numbers.

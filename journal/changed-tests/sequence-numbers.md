@@ -10,3 +10,8 @@
 - The two tests of `stale` were not wrong: their packets can come in order, which is a real violation, and the old text of `RECONNECTS` is now `incomplete`. The new texts test the bound as strictly. The old one is kept as an expected failure in tests/known_issues.
 - The two litmus files were wrong. In each, the run took a packet whose number a later one had used. The added write frees that number, and the expectations are unchanged.
 - `test_expected_result` was weaker than it had to be. It now holds such a search against small steps with the same late receives.
+
+## When searches got them
+
+- Four cases of `test_sequence_numbers.py`, and its `replay --on`, now demand `safe` in place of `incomplete`. Two stay `incomplete`, now for a run that the fabric does not follow. All state `depth`, and demand that the real trace is `minimal`.
+- The two expected failures are ordinary tests in that file.

@@ -145,17 +145,18 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   }
   disk.explain(outcome);
   hunt.finish(outcome, cancel);
+  const bool may_search_on =
+      outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program);
   try {
-    const bool has_cycles_due = outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program);
     return plan.next(outcome,
-                     Errands(has_cycles_due ? ChildControl{alarm.token(), children.alone} : children));
+                     Errands(may_search_on ? ChildControl{alarm.token(), children.alone} : children));
   } catch (const ChildFailed& error) {
-    if (!outcome.violation) throw;
+    if (!outcome.violation || may_search_on) throw;
     return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
   }
 }
 
-ReferenceResult search_reference(const Semantics& semantics, const CheckOptions& options,
+ReferenceResult search_reference(const Semantics& semantics, bool numbered, const CheckOptions& options,
                                  SearchProgress& progress, const SearchAlarm& alarm) {
   Cause stopped_by = Cause::kNone;
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
@@ -168,8 +169,10 @@ ReferenceResult search_reference(const Semantics& semantics, const CheckOptions&
     return fmt::format("the search passed its limit of depth {}", options.max_depth);
   };
   const Refusable refusable;
-  ReferenceResult found = check_reference(
-      semantics, {.max_states = options.max_states, .all_kinds = options.all_kinds, .why_stop = why_stop});
+  ReferenceResult found = check_reference(semantics, {.max_states = options.max_states,
+                                                      .all_kinds = options.all_kinds,
+                                                      .why_stop = why_stop,
+                                                      .numbered = numbered});
   if (found.cause == Cause::kStopped)
     found.cause = stopped_by == Cause::kNone ? Cause::kDepthLimit : stopped_by;
   return found;
@@ -189,7 +192,7 @@ JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& option
   const auto semantics = plan.due().engine == Engine::kLiteral
                              ? literal_semantics(program, {.repaired_losses = options.retransmit})
                              : merged_semantics(program, plan.due().compile.reductions);
-  const ReferenceResult found = search_reference(*semantics, options, progress, alarm);
+  const ReferenceResult found = search_reference(*semantics, plan.due().numbered, options, progress, alarm);
   JobPlan::Step step = plan.next(found, Errands(ChildControl{alarm.token(), true}));
   if (std::holds_alternative<JobVerdict>(step)) traces = found.traces;
   return step;

@@ -5,6 +5,7 @@
 #include "base/wire.h"
 #include "job/filling_runs.h"
 #include "job/length/points.h"
+#include "job/numbered_search.h"
 #include "job/shared_reply.h"
 #include "job/threads.h"
 #include "language/frontend.h"
@@ -68,6 +69,11 @@ struct SearchRequest {
   SearchLimits limits;
 };
 
+struct NumberedRequest {
+  Recipe program;
+  SearchLimits limits;
+};
+
 struct ProfileRequest {
   Variant variant;
 };
@@ -80,7 +86,7 @@ struct PassRequest {
 };
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
-                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest>;
+                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -127,6 +133,10 @@ SmallOutcome reply_to(const SearchRequest& request) {
   } catch (const std::bad_alloc&) {
     return {};
   }
+}
+
+SearchOutcome reply_to(const NumberedRequest& request) {
+  return search_numbered(request.program.build(), request.program.reductions, request.limits);
 }
 
 ProfileReply reply_to(const ProfileRequest& request) {
@@ -209,6 +219,11 @@ std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t dep
 
 CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {
   return wire::decode<CyclesJudged>(ask("the search for fair cycles", bytes_of(request))).value();
+}
+
+SearchOutcome Errands::search_numbered(const Search& search) const {
+  const NumberedRequest request{recipe_of(search), search.limits};
+  return wire::decode<SearchOutcome>(ask("the search with sequence numbers", bytes_of(request))).value();
 }
 
 SmallOutcome Errands::search(const Search& search) const {

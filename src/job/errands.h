@@ -28,7 +28,10 @@ class Errands {
   bool is_endless(const Variant& written, const std::string& bound) const;
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
-  CyclesJudged judge_cycles(const CycleRequest& request) const;  // This one takes as long as a search.
+
+  // These two take as long as a search.
+  CyclesJudged judge_cycles(const CycleRequest& request) const;
+  SearchOutcome search_numbered(const Search& search) const;
 
   // No verdict rests on these two, so they give nothing if the variant passes a limit of the language, or if
   // the machine is too small for them even with no search beside them.

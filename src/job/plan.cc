@@ -12,6 +12,7 @@
 #include "job/final_progress.h"
 #include "job/larger_bounds.h"
 #include "job/length/length_round.h"
+#include "job/numbered_search.h"
 #include "job/second_search.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
@@ -69,19 +70,7 @@ std::vector<uint8_t> reached_by_all_mixes(const Program& written, const JobVerdi
 }
 
 JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& found) {
-  JobVerdict verdict =
-      verdict_of(search.program, {.verdict = found.verdict == ReferenceResult::kSafe ? Verdict::kSafe
-                                             : found.traces.empty()                  ? Verdict::kIncomplete
-                                                                                     : Verdict::kViolation,
-                                  .cause = found.cause,
-                                  .reason = found.reason,
-                                  .states = found.states,
-                                  .depth = static_cast<uint32_t>(found.depth),
-                                  .digest = found.digest,
-                                  .level_widths = found.levels,
-                                  .transitions = found.transitions,
-                                  .coverage = {found.coverage.begin(), found.coverage.end()},
-                                  .workers = 1});
+  JobVerdict verdict = verdict_of(search.program, outcome_of(found));
   verdict.engine = search.engine;
   for (const Trace& trace : found.traces) {
     const bool minimal = trace.depth() <= found.undecided_depth.value_or(UINT64_MAX);
@@ -106,6 +95,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   const Phase phase = progress_.phase;
   SearchLimits& limits = due_.limits;
   due_.name = with_values_of(due_.name, progress_.room.raised);
+  due_.numbered = progress_.numbered;
   if (may_prove()) progress_.proofs.shape(due_, options_.proofs);
   limits.stops_at_doubt = is_hopeful();
   limits.traces = due_.aim != Search::Aim::kProve;
@@ -150,6 +140,7 @@ std::shared_ptr<const Round> JobPlan::make_round() const {
                .limits = options_.limits};
   Reductions& reductions = whole.compile.reductions;
   if (progress_.states_for_hangs != 0) reductions = reductions.without(Reduction::kEagerSteps);
+  if (progress_.numbered) reductions = reductions.without(Reduction::kPulledSteps);
   if (!progress_.every_step && !reductions.is_off(Reduction::kEagerSteps))
     reductions.waived |= Preserved::kFairRuns;
   if (!progress_.pauses && progress_.phase != Phase::kChosen && may_hide_hangs(*job_, reductions))
@@ -197,8 +188,11 @@ std::string JobPlan::purpose() const {
     if (whys.empty() && due_.is_proof()) whys.emplace_back("to try a proof");
     if (progress_.proofs.due != Proofs::kBold) whys.emplace_back("since a quicker search gave no proof");
     if (!due_.raised.empty()) whys.emplace_back("since the defaults left out some runs");
-    if (progress_.every_step || progress_.pauses)
+    if (progress_.numbered) {
+      whys.emplace_back("since no sequence numbers allow the trace of a quicker search");
+    } else if (progress_.every_step || progress_.pauses) {
       whys.emplace_back("since a quicker search could not rule out a hang");
+    }
     if (whys.empty() && !progress_.round.empty()) whys.emplace_back("since its parts gave no proof");
   }
   std::string text = due_.name.empty() ? "the whole variant" : due_.name;
@@ -262,10 +256,12 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
 JobPlan::Step JobPlan::after_search(const ReferenceResult& found) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
   if (Progress next = progress_; next.room.follow_strays(due_, verdict)) return go_on(next);
-  bool may_be_false = std::ranges::any_of(found.traces, [&](const Trace& trace) {
-    return !needs_of_trace(*job_, *due_.program, trace).empty() ||
-           !why_misnumbered(*due_.program, trace).empty();
-  });
+  const auto is_real = [&](const Trace& trace) { return why_misnumbered(*due_.program, trace).empty(); };
+  if (Progress next = progress_;
+      !std::exchange(next.numbered, true) && !std::ranges::all_of(found.traces, is_real))
+    return go_on(next);
+  bool may_be_false = std::ranges::any_of(
+      found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
@@ -341,18 +337,18 @@ NextSearch JobPlan::after_lost_hope(Progress next) const {
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
                                        const Errands& errands) const {
   const FoundViolation& found = outcome.violation.value();
-  // Pauses make more steps of the same run.
-  if (next.kept && next.kept->pauses == next.pauses &&
+  // Pauses and numbers make more steps of the same run.
+  if (next.kept && next.kept->pauses == next.pauses && next.kept->numbered == next.numbered &&
       !is_shorter(found, next.kept->outcome.violation.value()))
     return with_kept(outcome, std::move(next), {}, errands);
   Replayed replayed = errands.replay(due_, found);
   if (replayed.violation) {
-    next.kept = {outcome, next.room.raised, next.every_step, next.pauses, next.states_for_hangs};
+    next.kept = {outcome,     next.room.raised, next.every_step,
+                 next.pauses, next.numbered,    next.states_for_hangs};
     next.kept->outcome.first_levels.clear();
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
-  if (replayed.cause == Cause::kLeftOutRuns)
-    return after_misnumbered(outcome, replayed.obstacle, std::move(next), errands);
+  if (replayed.cause == Cause::kLeftOutRuns) return after_misnumbered(std::move(next), errands);
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
@@ -374,18 +370,18 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   return undecided(cut_short(outcome), replayed.needs.waiting);
 }
 
-// No sequence numbers allow the violation that ended the search. Copies may still give a real one.
-JobPlan::Step JobPlan::after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle,
-                                         Progress next, const Errands& errands) const {
-  if (next.kept) {
-    JobVerdict kept = replay_kept(*next.kept, errands);
-    cast_doubt(kept, Violated::kNotSearchedFor);
-    return kept;
+// No sequence numbers allow the violation that ended the search. From now on the job takes the steps that the
+// reference checker has too, so that its outcome can stand for that of such a search.
+JobPlan::Step JobPlan::after_misnumbered(Progress next, const Errands& errands) const {
+  if (next.numbered) {
+    Search again = due_;
+    if (next.kept) again.limits.max_states = std::min(again.limits.max_states, kStatesOfShortNumberedSearch);
+    return after_search(errands.search_numbered(again), errands);
   }
-  JobVerdict verdict = without_trace(outcome, Cause::kLeftOutRuns, obstacle);
-  if (next.phase == Phase::kLastResort || !next.room.follow_strays(due_, verdict)) return verdict;
-  next.round.clear();
-  next.open = {};
+  next.take_numbers();
+  if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
+  if (next.kept) next.kept->outcome.violation.value().minimal = false;
+  next.proofs.due = Proofs::kLevels;
   return go_on(next);
 }
 
@@ -528,6 +524,16 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
   if (!outcome.violation) return cut_short(std::move(outcome));
   Replayed replayed = errands.replay(due_, *outcome.violation);
   if (replayed.violation) return violated(std::move(outcome), std::move(replayed));
+  if (Progress next = progress_; replayed.cause == Cause::kLeftOutRuns && !next.numbered) {
+    next.take_numbers();
+    JobPlan then(job_, options_, std::move(next));
+    then.due_.limits.max_states = kStatesOfShortNumberedSearch;
+    if (std::optional<FoundViolation> real = errands.search_numbered(then.due_).violation) {
+      real->minimal = false;
+      outcome.violation = std::move(real);
+      return then.only(std::move(outcome), errands);
+    }
+  }
   if (replayed.needs.empty()) return without_trace(std::move(outcome), replayed.cause, replayed.obstacle);
   return undecided(cut_short(std::move(outcome)), replayed.needs.waiting);
 }
@@ -588,6 +594,7 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
   then.room.raised = kept.raised;
   then.every_step = kept.every_step;
   then.pauses = kept.pauses;
+  then.numbered = kept.numbered;
   then.states_for_hangs = kept.states_for_hangs;
   then.kept = kept;
   const JobPlan plan(job_, options_, std::move(then));

@@ -90,6 +90,7 @@ class JobPlan {
     Bounds raised;
     bool every_step = false;
     bool pauses = false;
+    bool numbered = false;
     uint64_t states_for_hangs = 0;
   };
 
@@ -101,6 +102,7 @@ class JobPlan {
     uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot.
     bool pauses = false;       // A hopeful search has been undecided.
     bool every_step = false;   // A hasty search has been undecided.
+    bool numbered = false;     // A search has ended at a violation that no sequence numbers allow.
     std::string round;         // The round's note.
     Needs open;                // What the round's safe searches have left open.
     Bounds waiting;            // What the last round that was safe left open. It is empty if there was none.
@@ -111,6 +113,8 @@ class JobPlan {
     // If it is not 0, the search takes every step, to look for a hang that merged steps show late or leave
     // undecided. It may have so many states.
     uint64_t states_for_hangs = 0;
+
+    void take_numbers() { numbered = every_step = pauses = true; }  // The reference checker has no haste.
   };
 
   JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, Progress progress);
@@ -130,8 +134,7 @@ class JobPlan {
   void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;
   NextSearch after_lost_hope(Progress next) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
-  Step after_misnumbered(const SearchOutcome& outcome, const std::string& obstacle, Progress next,
-                         const Errands& errands) const;
+  Step after_misnumbered(Progress next, const Errands& errands) const;
   Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
                  const Errands& errands) const;
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;

@@ -12,7 +12,6 @@
 #include "job/loose_runs.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
-#include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/merged_closure.h"
@@ -254,19 +253,6 @@ Needs needs_of_hang(const Program& written, const Program& searched, const Trace
   return outlook() <= harmless ? Needs() : needs;
 }
 
-// A trace that no sequence numbers allow often has a real one beside it.
-std::optional<Trace> find_numbered_trace(const Semantics& semantics) {
-  constexpr uint64_t kStates = 200'000;
-  constexpr uint64_t kDepth = 1'000;  // A step takes time in proportion to its depth.
-  ReferenceOptions options;
-  options.max_states = kStates;
-  options.why_stop = [](const ReferenceResult& so_far) { return so_far.depth > kDepth ? "too deep" : ""; };
-  options.numbered = true;
-  ReferenceResult found = check_reference(semantics, options);
-  if (found.traces.empty()) return {};
-  return std::move(found.traces[0]);
-}
-
 }  // namespace
 
 Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
@@ -283,23 +269,18 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
     const auto semantics = merged_semantics(searched, reductions);
     TraceMaker maker(*semantics);
     spell_out(searched, reductions, found.path, found.kind, std::ref(maker));
-    Trace trace = maker.finish(found.kind);
+    const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
-    const std::string misnumbered = why_misnumbered(searched, trace);
-    if (!misnumbered.empty()) {
-      std::optional<Trace> real = find_numbered_trace(*semantics);
-      if (!real) return {.cause = Cause::kLeftOutRuns, .obstacle = misnumbered};
-      trace = *std::move(real);
-    }
+    if (std::string why = why_misnumbered(searched, trace); !why.empty())
+      return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
     if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
       return {.needs = std::move(needs)};
     std::string file = write_trace(trace);
     if (file.size() > kMaxTraceBytes)
       return {.cause = Cause::kNoTrace,
               .obstacle = fmt::format("its trace is larger than {} MiB", kMaxTraceBytes >> 20)};
-    const bool minimal = found.minimal && misnumbered.empty();
     Violated violation =
-        violated_in(searched, trace, minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
+        violated_in(searched, trace, found.minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
     return {std::move(violation), std::move(file)};
   } catch (const ReplayError& error) {
     return {.cause = Cause::kRejected,

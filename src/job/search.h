@@ -25,6 +25,9 @@ struct Search {
   CompileOptions compile;
   SearchLimits limits;
   Aim aim = Aim::kDecide;
+  // Only runs that sequence numbers allow count. If the fast engine ends at another, an errand searches
+  // again.
+  bool numbered = false;
   std::string name;  // As "MESSAGES=5 fabric.stores=8". It is empty for the variant as written.
 
   // Whether it needs no least depth, and so may take its states in any order.

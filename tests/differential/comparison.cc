@@ -17,6 +17,7 @@
 #include "differential/situations.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
+#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -459,6 +460,18 @@ bool lacks_copies(const Program& program, const ReferenceResult& found) {
   return false;
 }
 
+// Neither a merged step nor a key may lose a run that has sequence numbers for one that has none.
+void compare_numbered(const Program& program, bool is_safe, ReferenceOptions all_kinds) {
+  if (!has_sequence_numbers(program)) return;
+  all_kinds.numbered = true;
+  const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
+  if (!literal.reason.empty()) return;
+  expect(check_reference(*merged_semantics(program), {.numbered = true}).verdict == literal.verdict,
+         "with sequence numbers, merged steps give another verdict");
+  all_kinds.max_states = UINT64_MAX;
+  compare_situations(program, is_safe ? Reductions() : kAllKinds, all_kinds);
+}
+
 void compare_all(const Program& program, uint64_t max_states, bool optimise, Comparison& comparison) {
   const ReferenceOptions all_kinds{.max_states = max_states, .all_kinds = true};
   const ReferenceResult literal = check_reference(*literal_semantics(program), all_kinds);
@@ -476,6 +489,7 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
            kinds_of(literal));
     expect_same_points(program, literal.coverage, kept.coverage, "partly merged");
     compare_situations(program, comparison.safe ? Reductions() : kAllKinds, all_kinds);
+    compare_numbered(program, comparison.safe, all_kinds);
     if (comparison.safe) {
       expect_same_points(program, literal.coverage, merged.coverage, "merged");
       expect_bounds_named(program, merged.levels, merged.coverage, "merged");

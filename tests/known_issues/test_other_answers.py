@@ -66,26 +66,3 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
-
-
-@known_bug("verdicts-stale-packets-in-any-order")
-def test_stale_packets_that_can_come_in_order_are_a_violation_whichever_trace_is_first(tmp_path):
-    text = """fabric { cpu = sc; } host tx { } host rx { mem x[3]: bool; mem pad: bool; mem go: bool; }
-        qp q: tx <-> rx { unplaced = 1; depth = 1; } qp side: tx <-> rx;
-        service sender on tx {
-          for (n in 0..2) { write(q, rx.x[n], true); reset(q); }
-          write(side, rx.go, true); loop { write(q, rx.pad, true); reset(q); }
-        }
-        process receiver on rx {
-          await (go); settle(q);
-          if (forall (i in 0..2) !x[i]) { assert(exists (i in 0..2) !x[i]); }
-        }"""
-    expect(check(tmp_path, text)["verdict"], right="violation", known="incomplete")
-
-
-@known_bug("verdicts-stale-packets-in-any-order")
-def test_a_stale_packet_whose_number_was_used_is_a_duplicate(tmp_path):
-    text = """fabric { cpu = sc; } host tx { } host rx { mem x: 0..2; } qp q: tx <-> rx;
-        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
-        process receiver on rx { if (x == 2) { assert(x == 2); } }"""
-    expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")

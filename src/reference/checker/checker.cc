@@ -8,9 +8,9 @@
 
 #include "base/error.h"
 #include "base/memory_limit.h"
+#include "reference/checker/numbered_states.h"
 #include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"
-#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -21,16 +21,19 @@ constexpr uint64_t kShortSearchStates = 128;
 
 class BreadthFirstSearch {
  public:
-  BreadthFirstSearch(const Semantics& semantics, const ReferenceOptions& options)
+  BreadthFirstSearch(const Semantics& semantics, const ReferenceOptions& options,
+                     std::optional<int32_t> precision)
       : semantics_(semantics),
         fabric_(semantics.fabric()),
         options_(options),
         coverage_(fabric_.program()),
-        progress_(semantics) {}
+        progress_(semantics) {
+    if (precision) numbered_.emplace(fabric_, *precision);
+  }
 
   ReferenceResult run() {
     State initial;
-    if (options_.numbered) fabric_.start(initial);
+    if (numbered_) fabric_.start(initial);
     semantics_.start(&coverage_, [&](const Transition& start) { take(kNone, initial, start); });
     close_level();
     while (!frontier_.empty() && (options_.all_kinds || findings_.empty())) {
@@ -71,24 +74,15 @@ class BreadthFirstSearch {
     Origin origin;
   };
 
-  Numbering numbering_after(uint32_t parent, State state, const Transition& transition) const {
-    Numbering numbering =
-        parent == kNone ? Numbering(fabric_) : numberings_[parent - (result_.states - frontier_.size())];
-    for (const Step step : transition.steps) numbering.apply(state, step);
-    return numbering;
-  }
-
   void take(uint32_t parent, const State& from, const Transition& transition) {
-    std::optional<Numbering> numbering;
-    if (options_.numbered) numbering = numbering_after(parent, from, transition);
-    if (numbering && numbering->contradicted() != nullptr) return;
+    const auto numbering = numbered_ ? numbered_->after(parent, from, transition.steps) : std::nullopt;
+    if (numbered_ && !numbering) return;
     if (transition.outcome.kind == Outcome::kViolation) {
       note(transition.outcome.violation.kind, result_.levels.size(), {parent, transition.id});
     } else if (transition.outcome.ok()) {
       semantics_.key(transition.state, bytes_);
-      if (numbering) numbering->put_key(bytes_);
-      if (visited_.insert(bytes_).is_new) {
-        if (numbering) next_numberings_.push_back(*std::move(numbering));
+      const auto [key, is_new] = visited_.insert(bytes_);
+      if (numbered_ ? numbered_->add(key, numbering.value()) : is_new) {
         next_digest_ += StateSet::hash(bytes_);
         origins_.push_back({parent, transition.id});
         encode(transition.state, bytes_);
@@ -104,9 +98,18 @@ class BreadthFirstSearch {
     }
   }
 
+  void narrow_frontier() {
+    std::vector<std::pair<uint64_t, size_t>> ranks;
+    ranks.reserve(frontier_.size());
+    for (const std::string& bytes : frontier_) ranks.emplace_back(StateSet::hash(bytes), ranks.size());
+    std::ranges::sort(ranks);
+    for (size_t rank = options_.beam; rank < ranks.size(); ++rank) frontier_[ranks[rank].second].clear();
+  }
+
   void close_level() {
     frontier_ = std::exchange(next_, {});
-    numberings_ = std::exchange(next_numberings_, {});
+    if (frontier_.size() > options_.beam) narrow_frontier();
+    result_.coverage = coverage_.flags;
     result_.depth = result_.levels.size();
     result_.levels.push_back(frontier_.size());
     result_.states += frontier_.size();
@@ -146,6 +149,10 @@ class BreadthFirstSearch {
     };
     std::optional<InputError> limit;  // The rest of the level is still judged.
     for (const std::string& bytes : frontier_) {
+      if (bytes.empty()) {
+        ++index;
+        continue;
+      }
       decode(bytes, state);
       judge(state, origins_[index]);
       try {
@@ -200,6 +207,7 @@ class BreadthFirstSearch {
         path.push_back(origin.step);
       }
       std::ranges::reverse(path);
+      if (result_.traces.empty()) result_.path = path;
       result_.traces.push_back(make_trace(semantics_, path, kind));
     }
     if (result_.undecided_depth && !step_passed_limit_ && (ordered.empty() || options_.all_kinds)) {
@@ -222,11 +230,10 @@ class BreadthFirstSearch {
   Coverage coverage_;
   ProgressSearch progress_;
   StateSet visited_;                   // Keys.
-  std::vector<Origin> origins_;        // By index in visited_.
-  std::vector<std::string> frontier_;  // Whole states, in the order of visited_.
+  std::vector<Origin> origins_;        // Of each state.
+  std::vector<std::string> frontier_;  // Whole states, in the order of origins_. Empty outside the beam.
   std::vector<std::string> next_;
-  std::vector<Numbering> numberings_;  // Beside those two, if the search is `numbered`.
-  std::vector<Numbering> next_numberings_;
+  std::optional<NumberedStates> numbered_;
   uint64_t next_digest_ = 0;
   std::string bytes_;
   std::map<ViolationKind, Found> findings_;  // The first of each kind at its least depth.
@@ -237,7 +244,16 @@ class BreadthFirstSearch {
 }  // namespace
 
 ReferenceResult check_reference(const Semantics& semantics, const ReferenceOptions& options) {
-  return BreadthFirstSearch(semantics, options).run();
+  const Program& program = semantics.fabric().program();
+  if (!options.numbered || !has_sequence_numbers(program))
+    return BreadthFirstSearch(semantics, options, {}).run();
+  const auto is_real = [&](const Trace& trace) { return why_misnumbered(program, trace).empty(); };
+  ReferenceResult found;
+  for (const int32_t precision : Numbering::kPrecisions) {
+    found = BreadthFirstSearch(semantics, options, precision).run();
+    if (std::ranges::all_of(found.traces, is_real)) break;
+  }
+  return found;
 }
 
 }  // namespace ringcheck

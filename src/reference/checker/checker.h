@@ -30,6 +30,7 @@ struct ReferenceResult {
   std::vector<bool> coverage;  // For each of Program::points.
   std::vector<Trace>
       traces;  // The least violation; with all_kinds the least of each kind, by depth then kind.
+  std::vector<StepId> path;  // Of the first trace.
   // Of the first state that may or may not be stuck. A deeper trace may not be the shortest.
   std::optional<uint64_t> undecided_depth;
 };
@@ -40,9 +41,9 @@ struct ReferenceOptions {
   std::function<void(const ReferenceResult&)> on_level;  // Told the counts so far.
   // Asked before each level is expanded. An answer that is not empty ends the search, and is its reason.
   std::function<std::string(const ReferenceResult&)> why_stop;
-  // Follow only runs that sequence numbers allow. Merged steps need not keep them all, so kSafe proves
-  // nothing.
-  bool numbered = false;
+  bool numbered = false;  // Follow only the runs that sequence numbers allow.
+  // Expand only so many states of each level, picked by their hashes. kSafe then proves nothing.
+  uint32_t beam = UINT32_MAX;
 };
 
 // Every trace in the result has been replayed.

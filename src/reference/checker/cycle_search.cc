@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "reference/checker/numbered_states.h"
 #include "reference/merged/forget.h"
 #include "reference/merged/step_builder.h"
 #include "reference/starved/cycle_graph.h"
@@ -23,11 +24,15 @@ constexpr uint64_t kMostCycleStates = uint64_t{1} << 31;
 
 class CycleSearch {
  public:
-  CycleSearch(const Program& program, Reductions reductions)
-      : program_(program), merges_(!reductions.is_off(Reduction::kEagerSteps)), plan_(program, reductions) {}
+  CycleSearch(const Program& program, Reductions reductions, std::optional<int32_t> precision)
+      : program_(program), merges_(!reductions.is_off(Reduction::kEagerSteps)), plan_(program, reductions) {
+    if (precision) numbered_.emplace(fabric_, *precision);
+  }
 
   CycleOutcome run(uint64_t max_states) {
-    if (Conduct unused; fabric_.start(next_, &coverage_).ok() && take_eager_steps(unused)) number_of(next_);
+    const bool starts = fabric_.start(state_, &coverage_).ok();
+    next_ = state_;
+    if (Conduct unused; starts && take_eager_steps(unused)) number_next(kNone);
     CycleOutcome outcome;
     const auto may_go_on = [&] {
       return graph_.closed_states() < states_.size() && states_.size() <= max_states;
@@ -43,10 +48,17 @@ class CycleSearch {
   }
 
  private:
-  uint32_t number_of(State& state) {
-    if (plan_.reductions.applies(Reduction::kDeadValues)) merged::forget_words(plan_, fabric_, state);
-    encode(state, bytes_);
-    return states_.insert(bytes_).index;
+  // Nothing, if no sequence numbers allow the steps that led to `next_`.
+  std::optional<uint32_t> number_next(uint32_t parent) {
+    if (plan_.reductions.applies(Reduction::kDeadValues)) merged::forget_words(plan_, fabric_, next_);
+    encode(next_, bytes_);
+    if (!numbered_) return states_.insert(bytes_).index;
+    const std::optional<Numbering> numbering = numbered_->after(parent, state_, taken_);
+    if (!numbering) return {};
+    numbering->put_key(bytes_);
+    const auto [index, is_new] = states_.insert(bytes_);
+    if (is_new) numbered_->add(index, *numbering);
+    return index;
   }
 
   std::vector<Step> eager_steps(const State& state, Observer* observer) const {
@@ -63,7 +75,7 @@ class CycleSearch {
       before_ = next_;
       enabled.clear();
       fabric_.list_all(before_, enabled);
-      const Outcome outcome = fabric_.apply(next_, step);
+      const Outcome outcome = fabric_.apply(next_, taken_.emplace_back(step));
       if (!outcome.ok()) return false;
       conduct.add(
           fairness_.conduct({before_, enabled, step, outcome, next_}, fairness_.duties(before_, enabled)));
@@ -79,10 +91,13 @@ class CycleSearch {
     const Duties due = fairness_.duties(state_, enabled);
     for (uint32_t position = 0; position < enabled.size(); ++position) {
       next_ = state_;
+      taken_.assign(1, enabled[position]);
       const Outcome outcome = fabric_.apply(next_, enabled[position], &coverage_);
       if (!outcome.ok()) continue;
       Conduct conduct = fairness_.conduct({state_, enabled, enabled[position], outcome, next_}, due);
-      if (take_eager_steps(conduct)) graph_.add_step(position, number_of(next_), std::move(conduct));
+      if (!take_eager_steps(conduct)) continue;
+      if (const auto to = number_next(graph_.closed_states()))
+        graph_.add_step(position, *to, std::move(conduct));
     }
     graph_.close_state();
   }
@@ -137,14 +152,24 @@ class CycleSearch {
   State state_;
   State next_;
   State before_;
+  std::vector<Step> taken_;  // From `state_` to `next_`.
+  std::optional<NumberedStates> numbered_;
   std::string bytes_;
 };
 
 }  // namespace
 
 CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states) {
-  return CycleSearch(program, keeping_fair_cycles(program, reductions))
-      .run(std::min(max_states, kMostCycleStates));
+  const auto search = [&](std::optional<int32_t> precision) {
+    return CycleSearch(program, keeping_fair_cycles(program, reductions), precision)
+        .run(std::min(max_states, kMostCycleStates));
+  };
+  CycleOutcome found = search({});
+  for (const int32_t precision : Numbering::kPrecisions) {
+    if (!found.trace || why_misnumbered(program, *found.trace).empty()) break;
+    found = search(precision);
+  }
+  return found;
 }
 
 }  // namespace ringcheck

@@ -5,6 +5,7 @@
 
 #include "reference/checker/checker.h"
 #include "reference/checker/literal_runs.h"
+#include "reference/trace/numbering.h"
 
 namespace ringcheck {
 namespace {
@@ -123,7 +124,8 @@ std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work)
     } catch (const InputError&) {
       continue;  // The work is spent, or a step has passed a limit of the language.
     }
-    if (kind) return make_trace(program, run, *kind);
+    if (!kind) continue;
+    if (Trace trace = make_trace(program, run, *kind); why_misnumbered(program, trace).empty()) return trace;
   }
   return {};
 }
@@ -133,7 +135,7 @@ std::optional<Trace> trace_of_random_runs(const Program& program, uint64_t work)
 std::optional<Trace> search_literally(const Program& program, uint32_t shares) {
   ReferenceResult found;
   try {
-    found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares));
+    found = check_reference(MeteredSteps(program, kBreadthFirstWork / shares), {.numbered = true});
   } catch (const WorkSpent&) {
     return {};  // Even the way to the first state is too long.
   }

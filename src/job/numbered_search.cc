@@ -1,0 +1,80 @@
+#include "job/numbered_search.h"
+
+#include <fmt/format.h>
+
+#include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kStatesBeforeBeams = 30'000;
+constexpr uint64_t kStatesOfBeam = 100'000;
+
+// The fast engine's random runs know no numbers, so these stand in for them.
+ReferenceResult search_in_beams(const Semantics& semantics, uint32_t max_depth) {
+  ReferenceOptions options;
+  options.max_states = kStatesOfBeam;
+  options.why_stop = [&](const ReferenceResult& so_far) {
+    return so_far.depth < max_depth ? "" : "too deep";
+  };
+  options.numbered = true;
+  ReferenceResult found;
+  for (const uint32_t width : {4, 32, 256}) {
+    options.beam = width;
+    if (found.traces.empty()) found = check_reference(semantics, options);
+  }
+  return found;
+}
+
+}  // namespace
+
+SearchOutcome outcome_of(const ReferenceResult& found) {
+  return {.verdict = found.verdict == ReferenceResult::kSafe ? Verdict::kSafe
+                     : found.traces.empty()                  ? Verdict::kIncomplete
+                                                             : Verdict::kViolation,
+          .cause = found.cause,
+          .reason = found.reason,
+          .states = found.states,
+          .depth = static_cast<uint32_t>(found.depth),
+          .digest = found.digest,
+          .level_widths = found.levels,
+          .transitions = found.transitions,
+          .coverage = {found.coverage.begin(), found.coverage.end()},
+          .workers = 1};
+}
+
+SearchOutcome search_numbered(const Program& program, Reductions reductions, const SearchLimits& limits) {
+  const auto semantics = merged_semantics(program, reductions);
+  std::optional<ReferenceResult> deep;
+  Cause stopped_by = Cause::kNone;
+  ReferenceOptions options;
+  options.max_states = limits.max_states;
+  options.numbered = true;
+  options.why_stop = [&](const ReferenceResult& so_far) -> std::string {
+    stopped_by = Cause::kStopPoint;
+    if (has_reached_stop(limits, {.coverage = {so_far.coverage.begin(), so_far.coverage.end()}}))
+      return "a default bound made a step wait";
+    stopped_by = Cause::kDepthLimit;
+    if (so_far.depth > limits.max_depth)
+      return fmt::format("the search passed its limit of depth {}", limits.max_depth);
+    stopped_by = Cause::kStateLimit;
+    if (!deep && so_far.states > kStatesBeforeBeams) deep = search_in_beams(*semantics, limits.max_depth);
+    if (deep && !deep->traces.empty() && so_far.states > kStatesOfShortNumberedSearch)
+      return fmt::format("the search passed its limit of {} states", kStatesOfShortNumberedSearch);
+    return "";
+  };
+  const ReferenceResult found = check_reference(*semantics, options);
+  SearchOutcome outcome = outcome_of(found);
+  if (outcome.cause == Cause::kStopped) outcome.cause = stopped_by;
+  outcome.undecided_depth = found.undecided_depth;
+  if (const ReferenceResult& best = found.traces.empty() && deep ? *deep : found; !best.traces.empty()) {
+    const auto depth = static_cast<uint32_t>(best.path.size());
+    outcome.verdict = Verdict::kViolation;
+    outcome.violation = {best.traces[0].violation.kind, depth, best.path,
+                         !found.traces.empty() && depth <= outcome.undecided_depth.value_or(depth)};
+  }
+  return outcome;
+}
+
+}  // namespace ringcheck

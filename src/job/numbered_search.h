@@ -1,0 +1,22 @@
+// The search that stands in for one whose violation no sequence numbers allow. It has the same small steps,
+// on the reference checker, and follows only the runs that some numbers do allow. See docs/design/methods.md.
+// Thread-safe.
+#pragma once
+
+#include "merge/reductions.h"
+#include "search/outcome.h"
+
+namespace ringcheck {
+
+struct ReferenceResult;  // reference/checker/checker.h
+
+// For one that cannot give a `safe`, as once a real violation is known.
+inline constexpr uint64_t kStatesOfShortNumberedSearch = 500'000;
+
+// `reductions` must pull no steps. Nothing limits its memory, so it is an errand.
+SearchOutcome search_numbered(const Program& program, Reductions reductions, const SearchLimits& limits);
+
+// All but its violations.
+SearchOutcome outcome_of(const ReferenceResult& found);
+
+}  // namespace ringcheck
