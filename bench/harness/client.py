@@ -6,7 +6,6 @@ import os
 import re
 import ssl
 import time
-import uuid
 from pathlib import Path
 
 from harness import local
@@ -70,18 +69,18 @@ class Client:
         answer: Json = json.loads(self.request(route, body))
         return answer
 
-    def submit(self, user: str, jobs: list[Job]) -> list[str]:
-        """The ids of the jobs, which are searched even if the cluster has seen them before."""
-        def entry(job: Job) -> Json:
+    def submit(self, user: str, jobs: dict[str, Job]) -> list[str]:
+        """The ids of the jobs. Each key is searched once, even if the cluster knows its variant."""
+        def entry(key: str, job: Job) -> Json:
             file = local.family_file(job.family)
             variant = {"files": [{"name": file.name, "text": file.read_text()}],
                        "defines": {name: str(value) for name, value in job.defines.items()}}
             limits = {"max_states": job.max_states, "workers": job.workers}
-            return {"variant": variant, "key": uuid.uuid4().hex, "reuse": False,
+            return {"variant": variant, "key": key, "reuse": False,
                     **({"exhaustive": True} if job.exhaustive else {}),
                     **{name: value for name, value in limits.items() if value is not None}}
 
-        saved = self.call("jobs", {"user": user, "jobs": [entry(job) for job in jobs]})
+        saved = self.call("jobs", {"user": user, "jobs": [entry(*item) for item in jobs.items()]})
         return [job["job"] for job in saved["jobs"]]
 
     def finished(self, ids: list[str]) -> list[Json]:

@@ -1,8 +1,12 @@
 """Holds the results of a night against what each job must give."""
 
+import os
 import subprocess
 import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from fractions import Fraction
 from typing import Iterator
 
 from harness import local
@@ -10,61 +14,82 @@ from harness.local import Json
 from harness.plan import Job
 
 MOST_STATES_COUNTED_AGAIN = 20_000_000
-WHOLE_METHODS = "breadth-first", "proof"
 
 
 @dataclass
 class Finished:
     job: Job
     result: Json
-    submitted_s: float  # Both from the start of the night, on the client's clock.
-    answered_s: float
-    trace: bytes = b""
+    trace: str = ""
+    wait_s: float | None = None  # Until the client had both. None if it was restarted meanwhile.
 
 
-def replays(trace: bytes) -> bool:
+@dataclass
+class Judgement:
+    wrong: list[str]
+    counts_held_against: Counter[str]
+
+
+def replays(trace: str) -> bool:
     with tempfile.NamedTemporaryFile(suffix=".trace") as file:
-        file.write(trace)
+        file.write(trace.encode())
         file.flush()
         return subprocess.run([local.RINGCHECK, "replay", file.name], capture_output=True).returncode == 1
 
 
-def count_is_right(job: Job, states: int) -> bool:
-    """A proof has fewer states, and what a search forgets can depend on the size of a variant. So a count
-    that misses the table's polynomial is held against a search on this machine, if that is small enough."""
-    if states == job.states:
-        return True
-    if states > MOST_STATES_COUNTED_AGAIN:
-        return not job.exhaustive and states < job.states
-    method = ["--exhaustive"] if job.exhaustive else []
-    again = local.check(local.family_file(job.family), job.defines, *method, "--workers", "1",
-                        "--max-states", str(MOST_STATES_COUNTED_AGAIN)).result
-    return bool((again["verdict"], again["states"]) == (job.verdict, states))
+def check_count(done: Finished, finished: list[Finished]) -> tuple[str, str | None]:
+    """What the count is held against, and its fault if it has one. No check has a tolerance."""
+    job, states = done.job, done.result["states"]
+    if job.exact and states == job.states:
+        return "the table", None
+    if states <= MOST_STATES_COUNTED_AGAIN:
+        again = local.check(local.family_file(job.family), job.defines, *["--exhaustive"] * job.exhaustive,
+                            "--workers=1", f"--max-states={5 * MOST_STATES_COUNTED_AGAIN}").result
+        given, due = local.answer(done.result), local.answer(again)
+        return "a local search", None if given == due else f"gives {given}, but a local search {due}"
+    if job.exact and job.exhaustive:
+        return "the table", f"has {states} states, not {job.states}"
+    points = sorted((other.job.length, other.result["states"]) for other in finished
+                    if job.sweep and other.job.sweep == job.sweep and other.result["verdict"] == "safe")
+    if len(points) < 3:
+        return "nothing", None
+    slopes = {Fraction(b[1] - a[1], b[0] - a[0]) for a, b in zip(points, points[1:])}
+    return "their sweep", None if len(slopes) == 1 else f"is in a sweep whose counts are on no line: {points}"
 
 
-def faults_of(done: Finished) -> Iterator[str]:
+def faults_of(done: Finished, twin: Finished) -> Iterator[str]:
     job, result = done.job, done.result
     if result["verdict"] != job.verdict:
         yield f"is {result['verdict']} ({result['reason'] or result['violation']}), not {job.verdict}"
-    elif job.exact and result["method"] in WHOLE_METHODS and not count_is_right(job, result["states"]):
-        yield f"has {result['states']} states, not {job.states}"
-    elif job.max_states and result["states"] < job.max_states:
-        yield f"stopped short of its limit: {result['reason']}"
+    elif job.max_states:
+        if result["states"] < job.max_states:
+            yield f"stopped short of its limit: {result['reason']}"
+    elif job.kind and result["violation"]["kind"] != job.kind:
+        yield f"has a violation of the kind {result['violation']['kind']}, not {job.kind}"
     elif job.verdict == "violation" and not replays(done.trace):
         yield "has a trace that does not replay"
+    elif local.answer(twin.result) != local.answer(result):
+        yield f"gives {local.answer(result)}, but its twin {local.answer(twin.result)}"
+    elif twin.trace != done.trace:
+        yield "has another trace than its twin"
     if result["reused_from"] is not None:
         yield "was not searched, but reused"
 
 
-def wrong_answers(finished: list[Finished], earlier: dict[str, Json]) -> list[str]:
-    """`earlier` holds results of another run, by Job.name. Equal variants must agree across both."""
-    wrong = []
-    first = dict(earlier)
-    for done in finished:
-        faults = list(faults_of(done))
-        if done.result["verdict"] != "incomplete":
-            twin = first.setdefault(done.job.name, done.result)
-            if local.answer(twin) != local.answer(done.result):
-                faults.append(f"gives {local.answer(done.result)}, but its twin {local.answer(twin)}")
-        wrong += [f"job {done.result['job']}, {done.job.name}, {fault}" for fault in faults]
-    return wrong
+def judge(finished: list[Finished], earlier: list[Finished]) -> Judgement:
+    """`earlier` holds the answers of other runs. Equal variants, or twins, must agree across all."""
+    decided = [done for done in earlier + finished if done.result["verdict"] != "incomplete"]
+    first = {(done.job.name, done.job.exhaustive): done for done in reversed(decided)}
+
+    def examine(done: Finished) -> tuple[str, list[str]]:
+        twin = first.get((done.job.name, done.job.exhaustive), done)
+        has_count = done.result["verdict"] == done.job.verdict != "incomplete"
+        against, miscount = check_count(done, finished) if has_count else ("nothing", None)
+        faults = filter(None, [miscount, *faults_of(done, twin)])
+        return ("a twin" if against == "nothing" and has_count and twin is not done else against,
+                [f"job {done.result['job']}, {done.job.name}, {fault}" for fault in faults])
+
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        examined = list(pool.map(examine, finished))
+    return Judgement([fault for _, faults in examined for fault in faults],
+                     Counter(against for against, _ in examined))

@@ -1,6 +1,7 @@
 """The jobs of a night, drawn from a seed and a calibration table."""
 
 import bisect
+import itertools
 import math
 import random
 from dataclasses import dataclass, replace
@@ -21,7 +22,8 @@ BROKEN_SHARE = 0.25
 WORST_JOBS = 300
 WORST_STATES = 5e9
 STATE_LIMIT = 1.2e10  # A job's default, at which a runaway ends.
-SMALL_STATES = 1e6
+PROBE_STATES = 1e3, 5e5
+WIDE_STATES = 200_000  # For each message.
 
 USERS = [f"user{number:02}" for number in range(40)]
 HEAVY_USERS = 3
@@ -38,16 +40,36 @@ class Job:
     defines: local.Defines
     verdict: str
     states: int
-    exact: bool  # Whether `states` is the answer, or only an estimate.
-    user: str = USERS[-1]
+    exact: bool  # Whether `states` is the count under --exhaustive, or only an estimate.
+    user: str = "prober"  # Until the job is dealt to one of USERS.
     max_states: int | None = None
     workers: int | None = None
     exhaustive: bool = False
-    seconds: float = 0  # What an exhaustive search takes on one thread, if that is known.
+    seconds: float = 0  # What it takes on one thread, if that is known.
+    kind: str = ""  # Of its violation, if that is known.
+    sweep: int = 0  # Jobs with the same number above 0 have counts that are linear in their lengths.
+    rehearsal: int = 0  # The first that has this job, or 0.
 
     @property
     def name(self) -> str:
         return f"{self.family} {local.describe(self.defines)}"
+
+    @property
+    def length(self) -> int:
+        return int(self.defines[length_parameter(self.family)])
+
+    @property
+    def shape(self) -> str:
+        """Its name without its length."""
+        rest = {name: value for name, value in self.defines.items() if name != length_parameter(self.family)}
+        return f"{self.family} {local.describe(rest)}"
+
+    def is_wide(self, states: int) -> bool:
+        return length_parameter(self.family) in self.defines and states >= WIDE_STATES * self.length
+
+
+def length_parameter(family: str) -> str:
+    return "BYTES" if family == "rsocket-credits" else "MESSAGES"
 
 
 def ratio(a: float, b: float) -> float:
@@ -68,6 +90,7 @@ class Planner:
         self.random = random.Random(seed)
         self.share, self.size, self.exact = share, size, exact
         self.turn = self.random.randrange(len(families))
+        self.unused_probes: dict[str, list[Job]] = {"safe": [], "violation": []}
 
     def ordinary(self) -> list[Job]:
         sizes = [self.between(low, high) * self.size
@@ -100,9 +123,17 @@ class Planner:
         return self.deal([by_size[int((at + 0.5) * len(by_size) / count)] for at in range(count)])
 
     def probe(self) -> Job:
-        """A small job, whatever the size of the night."""
-        states = self.between(1e3, SMALL_STATES / 2)
-        return self.broken(states) if self.random.random() < BROKEN_SHARE else self.correct(states)
+        """A small job, whatever the size of the night. None comes twice until the safe ones are used up."""
+        unused = self.unused_probes
+        if not unused["safe"]:
+            unused["violation"] = [self.with_bug(bug) for bug in self.bugs if bug.states <= PROBE_STATES[1]]
+            unused["safe"] = [self.with_length(shape, messages)
+                              for shapes in self.shapes.values() for shape in shapes
+                              for messages in range(1, USUAL_MESSAGES)
+                              if PROBE_STATES[0] <= shape.states(messages) <= PROBE_STATES[1]]
+        states = self.between(*PROBE_STATES)
+        jobs = unused["violation" if unused["violation"] and self.random.random() < BROKEN_SHARE else "safe"]
+        return jobs.pop(min(range(len(jobs)), key=lambda at: ratio(jobs[at].states, states)))
 
     def scaled(self, count: int) -> int:
         return max(1, round(count * self.share))
@@ -121,12 +152,17 @@ class Planner:
 
         choices = [(shape, nearest_messages(shape, states)) for shape in shapes]
         self.random.shuffle(choices)
-        shape, messages = min(choices, key=misfit)
+        return self.with_length(*min(choices, key=misfit))
+
+    def with_length(self, shape: Shape, messages: int) -> Job:
         return Job(shape.family, {**shape.defines, "MESSAGES": messages}, "safe", shape.states(messages),
                    self.exact and (shape.exact or messages <= len(shape.counts)))
 
     def broken(self, states: float) -> Job:
-        bug: Bug = self.random.choice(sorted(self.bugs, key=lambda bug: ratio(bug.states, states))[:4])
+        nearest = sorted(self.bugs, key=lambda bug: ratio(bug.states, states))[:4]
+        return self.with_bug(self.random.choice(nearest))
+
+    def with_bug(self, bug: Bug) -> Job:
         return Job(bug.family, bug.defines, "violation", bug.states, self.exact)
 
     def runaway(self) -> Job:
@@ -139,11 +175,12 @@ class Planner:
         """Shuffles the jobs, and gives a few users most of the work."""
         self.random.shuffle(jobs)
         heavy = total = 0
+        light_users = itertools.cycle(USERS[HEAVY_USERS:])
         for job in sorted(jobs, key=lambda job: -job.states):
             total += job.states
             if heavy + job.states / 2 <= HEAVY_SHARE * total:
                 heavy += job.states
                 job.user = self.random.choice(USERS[:HEAVY_USERS])
             else:
-                job.user = self.random.choice(USERS[HEAVY_USERS:])
+                job.user = next(light_users)
         return jobs

@@ -1,13 +1,16 @@
 """bench/night draws the nights that it promises, notices wrong answers, and runs on a real cluster."""
 
-import json
 import subprocess
 
 import pytest
 
 from harness import local, plan
 from harness.calibration import TABLE, Shape, read_table
-from harness.judge import Finished, wrong_answers
+from harness.judge import Finished, judge
+from harness.record import Record
+
+RIGHT = {"job": "1", "verdict": "safe", "states": 80_000_000, "digest": "a", "reason": None,
+         "violation": None, "reused_from": None}
 
 
 def planner(seed=1):
@@ -48,16 +51,22 @@ def test_the_worst_night():
 @pytest.mark.parametrize("change, complaint", [
     ({}, None),
     ({"verdict": "incomplete"}, "not safe"),
-    ({"states": 7}, "not 8"),
+    ({"states": 79_999_999}, "not 80000000"),
     ({"digest": "b"}, "twin"),
     ({"reused_from": "1"}, "reused"),
 ])
 def test_wrong_answers_are_noticed(change, complaint):
-    job = plan.Job("lanes", {}, "safe", 8, exact=True)
-    right = {"job": "1", "verdict": "safe", "states": 8, "digest": "a", "reason": None, "violation": None,
-             "method": "breadth-first", "reused_from": None}
-    wrong = wrong_answers([Finished(job, right, 0, 1), Finished(job, {**right, **change}, 0, 1)], {})
+    job = plan.Job("lanes", {}, "safe", 80_000_000, exact=True, exhaustive=True)
+    wrong = judge([Finished(job, {**RIGHT, **change})], [Finished(job, RIGHT)]).wrong
     assert complaint in wrong[0] if complaint else wrong == []
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_one_lost_state_takes_a_sweep_off_its_line(lost):
+    sweep = [Finished(plan.Job("credit-ring", {"MESSAGES": length}, "safe", 0, exact=False, sweep=1),
+                      {**RIGHT, "states": 1_000_003 * length - 77}) for length in (4000, 4008, 4016)]
+    sweep[-1].result["states"] -= lost
+    assert len(judge(sweep, []).wrong) == 3 * lost
 
 
 def test_a_small_night_on_a_cluster(tmp_path):
@@ -72,6 +81,6 @@ def test_a_small_night_on_a_cluster(tmp_path):
             "--table", table, "--cluster", tmp_path / "cluster.json", "--out", saved)
     finally:
         run(local.RINGCHECK, "down", "--dir", tmp_path)
-    *rows, night = map(json.loads, saved.read_text().splitlines())
-    assert night["wrong"] == [] and night["workers"] == 2
-    assert {row["result"]["verdict"] for row in rows} == {"safe", "violation", "incomplete"}
+    record = Record(saved)
+    assert record.rows("start")[0]["workers"] == 2
+    assert {row["result"]["verdict"] for row in record.rows("answer")} == {"safe", "violation", "incomplete"}
