@@ -25,19 +25,18 @@ void StretchMember::assign(const Assignment& assignment) {
   if (assignment.term <= assignment_.term) return;
   ensure(std::ranges::count(assignment.members, assignment.leader) == 1,
          "a leader must be one of the members");
-  assignment_ = assignment;
+  earlier_members_ = std::exchange(assignment_, assignment).members;
   if (assignment.leader != setup_.config.self) dealer_.reset();
   if (dealer_) dealer_->assign(assignment);
 }
 
 void StretchMember::enter(search::Epoch epoch, MemberId dealer) {
-  owner_.reset();
   vault_.clear_out();
   SearchTuning tuning = setup_.config.tuning;
   tuning.probe_after_us *= kProbeSlackening;
   links_ = std::make_unique<search::Links>(epoch, search::Framer{setup_.job, setup_.config.self},
                                            *setup_.environment.network, tuning);
-  owner_ = std::make_unique<Owner>(setup_, *links_, dealer, vault_, effort_);
+  owner_.enter(*links_, dealer);
 }
 
 void StretchMember::receive(MemberId from, const Message& message) {
@@ -65,6 +64,8 @@ void StretchMember::lead() {
   if (!dealer_) {
     dealer_ = std::make_unique<Dealer>(setup_);
     dealer_->assign(assignment_);
+    dealer_->await(assignment_.leaving);
+    if (links_) dealer_->await(earlier_members_);
   }
   if (links_ && links_->deserted() && last.term < assignment_.term)
     dealer_->deal_again("another member has led");
@@ -79,9 +80,9 @@ bool StretchMember::take_letters() {
     const std::optional<Letter> letter = search::decode<Letter>(link->peek().value_or(""));
     link->pop();
     if (!letter) {
-      owner_->give_up({Setback::kFailedCheck, "a message between the dealer and an owner is malformed"});
+      owner_.give_up({Setback::kFailedCheck, "a message between the dealer and an owner is malformed"});
     } else if (const auto* orders = std::get_if<std::vector<Order>>(&*letter)) {
-      owner_->obey(*orders);
+      owner_.obey(*orders);
       took = true;
     } else if (dealer_) {
       dealer_->take(link->peer(), std::get<Report>(*letter));
@@ -96,11 +97,10 @@ bool StretchMember::work() {
   links_->tick(setup_.now_us());
   if (dealer_ && outcome_) return false;
   bool worked = take_letters();
-  worked = owner_->work() || worked;
-  if (const std::optional<Setback>& setback = owner_->setback();
-      setback && setback->kind != Setback::kAlarm) {
+  worked = owner_.work() || worked;
+  if (const std::optional<Setback>& setback = owner_.setback(); setback && setback->kind != Setback::kAlarm) {
     last_trouble_ = setback;
-    if (owner_->is_to_blame()) failed_own_check_ = setback->what;
+    if (owner_.is_to_blame()) failed_own_check_ = setback->what;
   }
   if (!dealer_) return worked;
   take_letters();
@@ -121,7 +121,7 @@ MemberStatus StretchMember::status() const {
   status.phase = links_ ? MemberPhase::kSearching : MemberPhase::kForming;
   status.term = links_ ? assignment_.term : 0;
   status.by_stretches = true;
-  status.memory_bytes = owner_ ? owner_->memory_bytes() : 0;
+  status.memory_bytes = owner_.memory_bytes();
   status.disk_bytes = vault_.bytes();
   status.large = effort_.is_large || effort_.searching_us >= setup_.config.tuning.large_us;
   if (last_trouble_) {

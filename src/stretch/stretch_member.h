@@ -1,4 +1,4 @@
-// One worker's part in a search by stretches: an Owner for each epoch, and the Dealer if it leads. Not
+// One worker's part in a search by stretches: an Owner, and the Dealer if it leads. Not
 // thread-safe.
 #pragma once
 
@@ -46,10 +46,11 @@ class StretchMember final : public SearchMember {
   const search::MemberSetup setup_;
   const uint64_t begun_us_;
   Assignment assignment_;
+  std::vector<MemberId> earlier_members_;  // Of the assignment before.
   Vault vault_;
   Effort effort_;
   std::unique_ptr<search::Links> links_;  // Of the newest epoch.
-  std::unique_ptr<Owner> owner_;
+  Owner owner_{setup_, vault_, effort_};
   std::unique_ptr<Dealer> dealer_;
   std::optional<SearchOutcome> outcome_;
   std::optional<Setback> last_trouble_;

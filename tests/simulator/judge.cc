@@ -67,8 +67,10 @@ void Judge::see(Node node, const fleet::Report& report) {
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
-    if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity}))
+    if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity})) {
+      if (status.by_stretches && run.leader) see_line(run);
       reached_[run.job] = std::max(reached_[run.job], status.level);
+    }
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
     const Search& last = specimen_of(run.job).searches.back();
@@ -76,6 +78,15 @@ void Judge::see(Node node, const fleet::Report& report) {
         status.level + kLastLevels >= (status.by_stretches ? last.final_progress : last.outcome.depth)) {
       on_moment(Moment::kLastLevels, node, run.job);
     }
+  }
+}
+
+// However its group changes, a proof goes back only after a fault or a shortage.
+void Judge::see_line(const fleet::TaskReport& run) {
+  if (faults_ || scenario_.memory != Memory::kRoomy || run.term != assignments_[run.job].term) return;
+  if (run.status.level < reached_[run.job] && !flipped_.contains(run.job)) {
+    fail_unless_lenient(fmt::format("job {} went back from progress {} to {} with no fault", run.job,
+                                    reached_[run.job], run.status.level));
   }
 }
 

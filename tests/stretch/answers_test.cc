@@ -139,7 +139,7 @@ TEST(Answers, ThreadsThatRunOutOfMemoryTakeFewerValuesAtOnce) {
   stretch::Portions portions(config, 1);
   for (const size_t open : {4, 4, 2, 1}) {
     stretch::Sweep sweep;
-    for (const stretch::Portion& portion : portions.choose(sweep, hands))
+    for (const stretch::Portion& portion : portions.choose(sweep, hands, stretch::kEndless))
       sweep.deal(portion.high, portion.owner);
     EXPECT_EQ(sweep.frontier(), open);
     EXPECT_EQ(portions.deal_less(sweep, true), open > 1);

@@ -82,6 +82,10 @@ TEST(Checks, AStretchIsNotDryUntilItsExitsAreInBatches) {
   EXPECT_EQ(first.stretch.audit().out.states.count, 4 * long_lanes().length);
 }
 
+TEST(Checks, AStateThatChangedIsFoundBeforeItsExitsCanLeave) {
+  EXPECT_THROW(FirstStretch{flipping_model(Flip::kInState, 5, true)}, FailedCheck);
+}
+
 TEST(Checks, AStepMayNotLowerProgressEvenWithinAStretch) {
   const std::vector<uint64_t> from = lanes_state(long_lanes(), {1, 1, 0});
   const std::vector<uint64_t> to = lanes_state(long_lanes(), {1, 0, 0});
@@ -138,6 +142,25 @@ TEST_F(Closing, RefusesAsManyBatchesWithOtherContents) {
   closes_on(second);
   is_final_after(first);
   EXPECT_THROW(is_final_after(second), Setback);
+}
+
+TEST_F(Closing, RefusesTotalsThatChangedInMemory) {
+  Report report;
+  report.coverage = {0, kReached};
+  sweep.take(1, report);
+  closes_on(second);
+  is_final_after(first);
+  const Sweep sound = sweep;
+  const std::vector<std::function<void(Totals&)>> flips = {
+      [](Totals& totals) { totals.line ^= kEndless; }, [](Totals& totals) { totals.states.count ^= 4; },
+      [](Totals& totals) { totals.states.digest ^= 4; }, [](Totals& totals) { totals.transitions ^= 4; },
+      [](Totals& totals) { totals.coverage[0] ^= 4; }};
+  for (const auto& flip : flips) {
+    sweep = sound;
+    flip(const_cast<Totals&>(sweep.totals()));
+    EXPECT_THROW(sweep.has_ended() || is_final_after(second), Setback);
+    EXPECT_THROW(sweep.take(1, report), Setback);
+  }
 }
 
 TEST_F(Closing, RefusesAnAuditThatDiffersFromTheReport) {

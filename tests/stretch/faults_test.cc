@@ -151,6 +151,66 @@ TEST(Losses, AProofGetsOnThoughTheyComeMoreOftenThanCheckpoints) {
   }
 }
 
+// A proof that counts the states it expands, with those of its scouts.
+struct CountedProof {
+  CountedProof(size_t members, const MemberConfig& config) : group(counting_model(), config) {
+    begin_with(group, members);
+  }
+
+  std::shared_ptr<const Model> counting_model() {
+    const std::shared_ptr<const Model> lanes = lanes_model(long_lanes());
+    return std::make_shared<MeddledModel>(lanes,
+                                          [this, lanes](Expander& real, std::span<const uint64_t> records) {
+                                            expanded += records.size() / lanes->state_words();
+                                            return real.expand(records);
+                                          });
+  }
+
+  uint64_t expanded = 0;
+  TestGroup group;
+};
+
+MemberConfig without_checkpoints() {
+  MemberConfig config = proof_config();
+  config.tuning.most_lost_us = 1'000'000'000;
+  return config;
+}
+
+TEST(Moves, AProofOfAnyAgeMovesToAnotherWorkerAndSearchesNothingAgain) {
+  constexpr uint64_t kMostScouted = 900;  // For the stretches that the newcomer begins beside the leaver.
+  const SearchOutcome by_levels = on_one_thread(long_lanes());
+  for (uint64_t age_us = 2'000; age_us < 700'000; age_us *= 2) {
+    SCOPED_TRACE(age_us);
+    CountedProof proof(1, without_checkpoints());
+    TestGroup& group = proof.group;
+    group.run_for(age_us);
+    const uint32_t line = group.leader().status().level;
+    group.assignment.leaving = std::exchange(group.assignment.members, {});
+    group.add_members(1);
+    group.assign();
+    ASSERT_TRUE(group.run_until([&] { return !group.leader().status().released.empty(); }));
+    ASSERT_FALSE(group.leader().outcome());
+    ASSERT_GT(group.leader().status().level, line);
+    group.kill(group.assignment.leaving[0]);
+    group.assign();
+    expect_same_proof(group.finish(), by_levels);
+    EXPECT_EQ(group.finish().recoveries, 0);
+    EXPECT_LT(proof.expanded, by_levels.states + kMostScouted);
+  }
+}
+
+TEST(Moves, AProofGetsOnThoughItsLeaderChangesMoreOftenThanAStretchEnds) {
+  TestGroup group(lanes_model(long_lanes()), without_checkpoints());
+  begin_with(group, 3);
+  for (size_t change = 0; change < 100 && group.run_for(20'000) && !group.leader().outcome(); ++change) {
+    group.assignment.leader = group.assignment.members[change % 3];
+    group.assign();
+  }
+  ASSERT_TRUE(group.leader().outcome());
+  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+  EXPECT_EQ(group.finish().recoveries, 0);
+}
+
 TEST_F(Faults, ACrawlingOwnerIsLeftOut) {
   const uint64_t first_half_us = group.now_us;
   group.slow_down(members[2], 100);

@@ -23,6 +23,8 @@ inline constexpr uint64_t kEndless = uint64_t{1} << 32;  // More than any progre
 struct Values {
   uint64_t low = 0;
   uint64_t high = 0;
+
+  bool operator==(const Values&) const = default;
 };
 
 // The batches that have crossed from one stretch to the next, as each side counts them for itself.
@@ -52,6 +54,12 @@ struct Totals {
   uint64_t transitions = 0;
   Flow exits;
   std::vector<uint8_t> coverage;  // At least theirs, and only what some run reaches.
+  uint64_t seal = checksum();  // It goes wherever they go, so that none changes unseen in anybody's memory.
+
+  uint64_t checksum() const {
+    return search::checksum(search::encode(line, states, transitions, exits, coverage), 0);
+  }
+  bool is_intact() const { return seal == checksum(); }
 };
 
 // A point that is reached is kept as eight set bits, so that no single flip loses it.
@@ -72,7 +80,10 @@ struct Milestone {
   States state;
 };
 
-struct Hello {};  // Begins an epoch.
+// Begins an epoch. The member answers with its Stock.
+struct Hello {
+  bool is_afresh = false;  // It first forgets all that it has in memory.
+};
 
 struct Grant {
   Values values;
@@ -89,21 +100,28 @@ struct Next {
   MemberId owner = 0;
 };
 
-// The stretch has had all its entries, so it is to be audited and freed.
+// The stretch has had all its entries, so it is to be audited.
 struct Close {
   uint64_t low = 0;
-  bool keeps_exits = false;  // For a Save.
 };
 
-struct Save {
+// The stretch that ends at `totals.line` is freed. Its exits, with these totals, are now the member's *base*.
+struct Finalise {
   Totals totals;
 };
+
+// The stretch of an earlier epoch will not be granted again.
+struct Drop {
+  uint64_t low = 0;
+};
+
+struct Save {};  // The base becomes a checkpoint.
 
 struct Copy {
   MemberId keeper = 0;
 };
 
-using Order = std::variant<Hello, Grant, Next, Close, Save, Copy>;
+using Order = std::variant<Hello, Grant, Next, Close, Finalise, Drop, Save, Copy>;
 
 struct Account {
   uint64_t low = 0;
@@ -132,7 +150,21 @@ struct Standing {
   Totals checkpoint;      // Its line is 0 if it has none.
 };
 
+struct Leftover {
+  Values values;
+  std::optional<Milestone> milestone;  // Of its grant.
+};
+
+// What a member has in memory from earlier epochs.
+struct Stock {
+  Totals base;                         // Its line is 0 if it has none.
+  std::optional<Milestone> milestone;  // One before the base.
+  std::vector<Leftover> stretches;
+};
+
 struct Report {
+  std::optional<Stock> stock;  // First in an epoch.
+  uint64_t base_line = 0;
   std::optional<Standing> standing;  // First in an epoch, and whenever it has changed.
   uint64_t grants = 0;               // Taken in this epoch.
   bool is_idle = false;

@@ -43,9 +43,10 @@ void Dealer::assign(const Assignment& assignment) {
   }
   for (const auto& [member, hand] : before) {
     departed_.insert(member);
-    if (!sweep_.needs(member)) continue;
+    std::erase_if(leftovers_, [gone = member](const auto& entry) { return entry.second.first == gone; });
+    if (course_ == Course::kTakingStock || !sweep_.needs(member)) continue;
     history_.recoveries += course_ == Course::kDealing && !sweep_.stretches().empty() ? 1 : 0;
-    deal_again("a member was lost");
+    deal_afresh("a member was lost");
   }
   suspends_ = assignment.suspend;
   is_fleet_calm_ = assignment.losses_per_worker_s == 0;
@@ -53,27 +54,60 @@ void Dealer::assign(const Assignment& assignment) {
   has_news_ = true;
 }
 
+void Dealer::await(const std::vector<MemberId>& members) {
+  for (const MemberId member : members) {
+    if (const auto found = hands_.find(member); found != hands_.end()) found->second.may_have_stock = true;
+  }
+}
+
 void Dealer::deal_again(const std::string& why) {
-  if (course_ != Course::kDealing) return;
+  if (!is_in_epoch()) return;
   course_ = Course::kNeedsEpoch;
   note_ = fmt::format("deals its stretches again, at progress {}: {}", sweep_.totals().line, why);
 }
 
+void Dealer::deal_afresh(const std::string& why) {
+  for (auto& [member, hand] : hands_) hand.must_forget = true;
+  deal_again(why);
+}
+
 void Dealer::begin() {
-  course_ = Course::kDealing;
+  course_ = Course::kTakingStock;
   departed_.clear();
+  leftovers_.clear();
+  based_line_ = 0;
+  await({setup_.config.self});
   for (auto& [member, hand] : hands_) {
     hand.has_answered = hand.is_idle = false;
-    hand.grants = 0;
-    hand.orders.assign(1, Hello{});
+    hand.grants = hand.base_line = 0;
+    hand.base = {};
+    // Threads keep no exits that they have sent.
+    hand.orders.assign(1, Hello{hand.must_forget || !setup_.has_log()});
   }
-  const MemberId holder = best_holder(hands_);
-  sweep_ = holder == 0 ? Sweep() : Sweep(hands_.at(holder).standing.checkpoint, holder);
   safekeeping_ =
       std::make_unique<Safekeeping>(tuning_, setup_.now_us(), !is_fleet_calm_ || history_.recoveries > 0);
   milestone_.reset();
-  standstill_us_ = 0;
   has_news_ = true;
+}
+
+// From the furthest base or checkpoint, once all have answered that may have one in memory.
+void Dealer::start_sweep() {
+  const auto is_awaited = [](const auto& entry) {
+    return entry.second.may_have_stock && !entry.second.has_answered;
+  };
+  if (std::ranges::any_of(hands_, is_awaited)) return;
+  const MemberId holder = best_holder(hands_);
+  sweep_ = holder == 0 ? Sweep() : Sweep(hands_.at(holder).standing.checkpoint, holder);
+  const auto& [member, hand] =
+      *std::ranges::max_element(hands_, {}, [](const auto& entry) { return entry.second.base.line; });
+  if (hand.base.line >= std::max<uint64_t>(sweep_.totals().line, 1)) sweep_ = Sweep(hand.base, member);
+  course_ = Course::kDealing;
+  standstill_us_ = 0;
+}
+
+bool Dealer::needs(MemberId member) const {
+  return sweep_.needs(member) ||
+         std::ranges::any_of(leftovers_, [&](const auto& entry) { return entry.second.first == member; });
 }
 
 SearchOutcome Dealer::outcome_so_far(std::string reason, Cause cause) const {
@@ -114,22 +148,38 @@ void Dealer::suffer(const Setback& setback) {
         outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound));
   }
   ++history_.recoveries;
-  deal_again(setback.what);
+  setback.kind == Setback::kLostCheckpoint ? deal_again(setback.what) : deal_afresh(setback.what);
+}
+
+void Dealer::note_milestone(const std::optional<Milestone>& milestone) {
+  if (milestone && (!milestone_ || milestone->progress > milestone_->progress)) milestone_ = milestone;
+}
+
+void Dealer::take_stock(MemberId from, const Stock& stock) {
+  Hand& hand = hands_.at(from);
+  hand.must_forget = false;
+  hand.base = stock.base;
+  hand.base_line = stock.base.line;
+  note_milestone(stock.milestone);
+  for (const Leftover& leftover : stock.stretches)
+    leftovers_.emplace(leftover.values.low, std::pair(from, leftover));
 }
 
 void Dealer::take(MemberId from, const Report& report) {
   const auto found = hands_.find(from);
-  if (found == hands_.end() || course_ != Course::kDealing) return;
+  if (found == hands_.end() || !is_in_epoch()) return;
   Hand& hand = found->second;
-  hand.has_answered = has_news_ = true;
+  hand.has_answered = hand.may_have_stock = has_news_ = true;
   hand.is_silent = false;
   hand.silent_us = 0;
   hand.is_idle = report.is_idle && report.grants == hand.grants;
   hand.memory_bytes = report.memory_bytes;
   if (report.standing) hand.standing = *report.standing;
-  if (report.milestone && (!milestone_ || report.milestone->progress > milestone_->progress)) {
-    milestone_ = report.milestone;
-  }
+  if (report.stock) take_stock(from, *report.stock);
+  based_line_ = std::max(based_line_, report.base_line);
+  // The scout of a stretch that is left over may be far ahead.
+  if (course_ == Course::kDealing && report.milestone && report.milestone->progress <= sweep_.frontier())
+    note_milestone(report.milestone);
   const auto busy_us = static_cast<double>(report.busy_us);
   const double kept = 1 / (1 + busy_us / static_cast<double>(tuning_.stretch_us));
   hand.expanded = hand.expanded * kept + static_cast<double>(report.expanded);
@@ -137,12 +187,19 @@ void Dealer::take(MemberId from, const Report& report) {
   expanded_ += report.expanded;
   history_.worked_us += report.busy_us;
   if (report.setback) return suffer(*report.setback);
+  if (course_ == Course::kTakingStock) return;
   try {
     sweep_.take(from, report);
   } catch (const Setback& setback) {
     return suffer(setback);
   }
-  if (hand.standing.checkpoint.line > sweep_.totals().line) deal_again("a member has a later checkpoint");
+  if (std::max(hand.standing.checkpoint.line, hand.base_line) > sweep_.totals().line)
+    deal_again("a member has a later checkpoint");
+}
+
+uint64_t Dealer::patience_us() const {
+  return (is_fleet_calm_ ? kCalmBeats : kBeatsPerSuspicion) * (tuning_.suspect_after_us / kBeatsPerSuspicion)
+         << stalls_;
 }
 
 // Time-outs only cause stretches to be dealt again. One step can outlast any, so each doubles the next.
@@ -157,13 +214,15 @@ void Dealer::watch(uint64_t now_us) {
   elapsed_us_ += passed_us;
   standstill_us_ += passed_us;
   const uint64_t beat_us = tuning_.suspect_after_us / kBeatsPerSuspicion;
-  const uint64_t patience_us = (is_fleet_calm_ ? kCalmBeats : kBeatsPerSuspicion) * beat_us << stalls_;
   bool is_stalled = false;
   for (auto& [member, hand] : hands_) {
     hand.silent_us += passed_us;
     hand.is_silent = hand.silent_us > 2 * beat_us;
-    is_stalled = is_stalled || (hand.silent_us >= patience_us && sweep_.needs(member));
+    if (hand.silent_us < patience_us()) continue;
+    hand.may_have_stock = false;
+    is_stalled = is_stalled || sweep_.needs(member);
   }
+  if (course_ == Course::kTakingStock) return;
   if (standstill_us_ >= tuning_.suspect_after_us << stalls_ && are_most_idle() &&
       !sweep_.stretches().empty()) {
     Hand& first = hands_.at(sweep_.stretches().front().owner);
@@ -172,22 +231,29 @@ void Dealer::watch(uint64_t now_us) {
   if (!is_stalled) return;
   ++stalls_;
   ++history_.recoveries;
-  deal_again("a member has stalled");
+  deal_afresh("a member has stalled");
 }
 
 void Dealer::advance(uint64_t now_us) {
   while (const Dealt* closed = sweep_.close_next()) {
-    Hand& hand = hands_.at(closed->owner);
-    const uint64_t line = closed->values.high;
-    const bool saves = line < kEndless && hand.standing.can_keep &&
-                       safekeeping_->chooses(line, suspends_ && line == sweep_.frontier(), now_us);
-    hand.orders.emplace_back(Close{closed->values.low, saves});
+    hands_.at(closed->owner).orders.emplace_back(Close{closed->values.low});
     portions_.learn(*closed);
   }
+  const uint64_t line_before = sweep_.totals().line;
   while (const std::optional<Dealt> last = sweep_.finalise_next()) {
-    if (safekeeping_->is_due(last->values.high))
-      hands_.at(last->owner).orders.emplace_back(Save{sweep_.totals()});
+    Hand& hand = hands_.at(last->owner);
+    hand.orders.emplace_back(Finalise{sweep_.totals()});
+    hand.base_line = last->values.high;
     standstill_us_ = 0;
+  }
+  if (const uint64_t line = sweep_.totals().line; sweep_.feeder() != 0 && line < kEndless) {
+    Hand& feeder = hands_.at(sweep_.feeder());
+    const bool is_last = suspends_ && sweep_.stretches().empty() &&
+                         line > std::max(safekeeping_->chosen_line(), feeder.standing.checkpoint.line) &&
+                         (sweep_.has_begun() || feeder.base_line == line);
+    if ((line > line_before || is_last) && feeder.standing.can_keep &&
+        safekeeping_->chooses(line, is_last, now_us))
+      feeder.orders.emplace_back(Save{});
   }
   if (sweep_.totals().line > furthest_line_) stalls_ = 0;
   furthest_line_ = std::max(furthest_line_, sweep_.totals().line);
@@ -198,34 +264,51 @@ void Dealer::advance(uint64_t now_us) {
 
 void Dealer::grant(const Portion& portion) {
   const Values values{sweep_.frontier(), portion.high};
-  if (sweep_.has_begun()) {
-    hands_.at(sweep_.last_owner()).orders.emplace_back(Next{values, portion.owner});
-  }
-  // Seeds add nothing once all the entries are known.
-  const bool needs_seeds = !sweep_.is_all_closed();
-  const bool loads = !sweep_.has_begun() && values.low > 0;
   Hand& hand = hands_.at(portion.owner);
+  const bool loads = must_load();
+  if (values.low > 0 && !loads)
+    hands_.at(sweep_.last_owner()).orders.emplace_back(Next{values, portion.owner});
+  // Seeds add nothing once all the entries are known.
   hand.orders.emplace_back(Grant{values, loads ? std::optional(sweep_.totals().exits) : std::nullopt,
-                                 needs_seeds ? portion.scout_states : 0,
+                                 sweep_.is_all_closed() ? 0 : portions_.scout_states(values),
                                  (hands_.size() - 1) * tuning_.stretch_us / kReportsPerStretchTime,
-                                 is_large(), needs_seeds ? milestone_ : std::nullopt});
+                                 is_large(), milestone_});
   ++hand.grants;
   hand.is_idle = false;
   sweep_.deal(portion.high, portion.owner);
 }
 
-void Dealer::deal() {
-  // Whoever has the last exits searches one more value, even if it is leaving: to load a checkpoint, or to
-  // make one for a suspension.
-  if (const uint64_t line = sweep_.frontier(); line > 0 && line < kEndless && sweep_.is_all_closed()) {
-    const bool is_unsaved = sweep_.has_begun() && safekeeping_->chosen_line() != line &&
-                            hands_.at(sweep_.last_owner()).standing.can_keep;
-    if (suspends_ ? is_unsaved : !sweep_.has_begun()) {
-      grant({sweep_.last_owner(), portions_.values_from(line + 1) > 0 ? line + 1 : kEndless});
+// Whether the next stretch's entries are only on a disk.
+bool Dealer::must_load() const {
+  return !sweep_.has_begun() && sweep_.feeder() != 0 &&
+         hands_.at(sweep_.feeder()).base_line != sweep_.frontier();
+}
+
+// Even to a member that is leaving.
+void Dealer::grant_leftovers() {
+  while (!leftovers_.empty() && leftovers_.begin()->first <= sweep_.frontier()) {
+    const auto [member, leftover] = std::move(leftovers_.extract(leftovers_.begin()).mapped());
+    Hand& hand = hands_.at(member);
+    if (leftover.values.low == sweep_.frontier() && hand.may_have_stock && !hand.is_benched) {
+      note_milestone(leftover.milestone);
+      grant({member, leftover.values.high});
+    } else {
+      hand.orders.emplace_back(Drop{leftover.values.low});
     }
   }
+}
+
+void Dealer::deal() {
+  // Whoever has the checkpoint searches one more value, even if it is leaving.
+  if (const uint64_t line = sweep_.frontier(); must_load() && !suspends_)
+    grant({sweep_.feeder(), portions_.values_from(line + 1) > 0 ? line + 1 : kEndless});
+  if (!must_load()) grant_leftovers();
   if (suspends_) return;
-  for (const Portion& portion : portions_.choose(sweep_, hands_)) grant(portion);
+  for (bool is_filled = true; is_filled; grant_leftovers()) {
+    const uint64_t limit = leftovers_.empty() ? kEndless : leftovers_.begin()->first;
+    for (const Portion& portion : portions_.choose(sweep_, hands_, limit)) grant(portion);
+    is_filled = limit < kEndless && sweep_.frontier() == limit;
+  }
   if (is_too_wide()) throw Setback{Setback::kTooWide, {}};
 }
 
@@ -244,23 +327,26 @@ bool Dealer::are_most_idle() const {
 
 bool Dealer::work(search::Links& links) {
   const uint64_t now_us = setup_.now_us();
-  if (course_ == Course::kDealing && now_us - watched_us_ >= tuning_.probe_after_us) {
+  if (is_in_epoch() && now_us - watched_us_ >= tuning_.probe_after_us) {
     watch(now_us);
     has_news_ = true;
   }
-  if (course_ != Course::kDealing || !std::exchange(has_news_, false)) return false;
-  try {
-    advance(now_us);
-    deal();
-  } catch (const Setback& setback) {
-    suffer(setback);
-    return true;
+  if (!is_in_epoch() || !std::exchange(has_news_, false)) return false;
+  if (course_ == Course::kTakingStock) start_sweep();
+  if (course_ == Course::kDealing) {
+    try {
+      advance(now_us);
+      deal();
+      if (sweep_.has_ended()) {
+        end(outcome_so_far("", Cause::kNone));
+        outcome_.verdict = Verdict::kSafe;
+      }
+    } catch (const Setback& setback) {
+      suffer(setback);
+      return true;
+    }
+    safekeeping_->tend(hands_, now_us);
   }
-  if (sweep_.has_ended()) {
-    end(outcome_so_far("", Cause::kNone));
-    outcome_.verdict = Verdict::kSafe;
-  }
-  safekeeping_->tend(hands_, now_us);
   bool sent = false;
   for (auto& [member, hand] : hands_) {
     if (hand.orders.empty()) continue;

@@ -1,8 +1,9 @@
 // The leader's part in a search by stretches. It deals them out, sees them closed and final, and decides when
-// a new epoch must deal again from a checkpoint. It lasts for as long as its member leads. Not thread-safe.
+// a new epoch must deal again. It lasts for as long as its member leads. Not thread-safe.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -21,11 +22,13 @@ SearchOutcome alarm_outcome();
 
 class Dealer {
  public:
-  enum class Course : uint8_t { kNeedsEpoch, kDealing, kEnded, kNeedsLevels };
+  enum class Course : uint8_t { kNeedsEpoch, kTakingStock, kDealing, kEnded, kNeedsLevels };
 
   explicit Dealer(const search::MemberSetup& setup);
 
   void assign(const Assignment& assignment);
+  // These may have stretches from an earlier dealer.
+  void await(const std::vector<MemberId>& members);
   // Begins an epoch.
   void begin();
   void take(MemberId from, const Report& report);
@@ -42,6 +45,15 @@ class Dealer {
   std::string take_note() { return std::exchange(note_, {}); }
 
  private:
+  bool is_in_epoch() const { return course_ == Course::kTakingStock || course_ == Course::kDealing; }
+  bool needs(MemberId member) const;
+  uint64_t patience_us() const;
+  void take_stock(MemberId from, const Stock& stock);
+  void note_milestone(const std::optional<Milestone>& milestone);
+  void deal_afresh(const std::string& why);  // With nothing but checkpoints.
+  void start_sweep();
+  bool must_load() const;
+  void grant_leftovers();
   void end(SearchOutcome outcome);
   void suffer(const Setback& setback);
   void watch(uint64_t now_us);
@@ -66,6 +78,9 @@ class Dealer {
   bool has_news_ = false;
   Portions portions_;
   Sweep sweep_;
+  std::multimap<uint64_t, std::pair<MemberId, Leftover>>
+      leftovers_;            // By where they begin, until granted or dropped.
+  uint64_t based_line_ = 0;  // Of the furthest base that a member has reported in this epoch.
   std::unique_ptr<Safekeeping> safekeeping_;
   std::optional<Milestone> milestone_;  // The furthest of this epoch.
   std::string note_;

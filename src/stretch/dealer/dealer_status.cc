@@ -77,9 +77,10 @@ void Dealer::describe(MemberStatus& status) const {
     if (hand.silent_us >= suspicion_us && member != setup_.config.self) status.suspects.push_back(member);
     if (hand.stays && is_slow(hand)) status.slow.push_back(member);
     if (hand.stays) continue;
+    const bool is_outdone = hand.base_line == 0 || hand.base_line < based_line_;
     if (course_ == Course::kEnded ||
         (is_current && hand.has_answered && hand.standing.checkpoint.line <= safekeeping_->secured_line() &&
-         (status.phase == MemberPhase::kSuspended || !sweep_.needs(member)))) {
+         (status.phase == MemberPhase::kSuspended || (is_outdone && !needs(member))))) {
       status.released.push_back(member);
     }
   }

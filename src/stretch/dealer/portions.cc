@@ -96,7 +96,13 @@ uint64_t Portions::length_for(const Hand& hand, const Load& load, uint64_t left,
   return is_frugal_ ? 1 : static_cast<uint64_t>(length);
 }
 
-std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands) {
+uint64_t Portions::scout_states(Values values) const {
+  const auto length = static_cast<double>(values_from(values.low) - values_from(values.high));
+  return static_cast<uint64_t>(
+      std::clamp(kScoutShare * sizes_.mean * length, kLeastScoutStates, kMostScoutStates));
+}
+
+std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands, uint64_t limit) {
   measure(sweep, hands);
   std::vector<MemberId> members = takers(hands);
   const size_t count = members.size();
@@ -104,7 +110,7 @@ std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands) {
   if (members.empty()) return {};
   std::unordered_map<MemberId, Load> loads;
   for (const Dealt& stretch : sweep.stretches()) {
-    if (stretch.is_closed) continue;
+    if (stretch.is_closed && !is_frugal_) continue;  // It is about to be freed.
     const Sample sample = sample_of(stretch);
     Load& load = loads[stretch.owner];
     ++load.stretches;
@@ -117,17 +123,15 @@ std::vector<Portion> Portions::choose(const Sweep& sweep, const Hands& hands) {
   std::vector<Portion> portions;
   uint64_t left = values_from(sweep.frontier());
   for (const MemberId member : members) {
-    if (left == 0 || sweep.stretches().size() + portions.size() >= most_open_) break;
+    if (left == values_from(limit) || sweep.stretches().size() + portions.size() >= most_open_) break;
     const Hand& hand = hands.at(member);
     // Near the end, the others would search all that is left while a slow member searched one value.
     const double rounds_left = 1.5 + static_cast<double>(left) / static_cast<double>(count);
     if (others_work && hand.speed() > 0 && hand.speed() * rounds_left < usual_speed_) continue;
-    const uint64_t length = length_for(hand, loads[member], left, count);
+    const uint64_t length = std::min(length_for(hand, loads[member], left, count), left - values_from(limit));
     if (length == 0) continue;
     left -= length;
-    const double scouted = kScoutShare * sizes_.mean * static_cast<double>(length);
-    portions.push_back({member, left == 0 ? kEndless : values_ - left,
-                        static_cast<uint64_t>(std::clamp(scouted, kLeastScoutStates, kMostScoutStates))});
+    portions.push_back({member, left == 0 ? limit : values_ - left});
   }
   return portions;
 }

@@ -18,7 +18,6 @@ namespace ringcheck::stretch {
 struct Portion {
   MemberId owner = 0;
   uint64_t high = 0;
-  uint64_t scout_states = 0;
 };
 
 class Portions {
@@ -26,8 +25,10 @@ class Portions {
   Portions(const MemberConfig& config, size_t state_words);
 
   void learn(const Dealt& closed);
-  // The stretches that should follow those of the sweep now, in order.
-  std::vector<Portion> choose(const Sweep& sweep, const Hands& hands);
+  // The stretches that should follow those of the sweep now, in order. None goes past `limit`.
+  std::vector<Portion> choose(const Sweep& sweep, const Hands& hands, uint64_t limit);
+  // About how many states a scout may expand for a stretch.
+  uint64_t scout_states(Values values) const;
 
   // A member has run out of memory. From now on each has one value at a time. If they have already, and are
   // threads that share their memory, only half as many get one. False if no less can be dealt.

@@ -33,7 +33,6 @@ bool Safekeeping::chooses(uint64_t line, bool is_last, uint64_t now_us) {
   const uint64_t usual_us = expects_loss_ ? std::min(gap_us(), chosen_us_ - begun_us_) : gap_us();
   const uint64_t wait_us = is_at_rest(now_us) ? usual_us : kMostGapsOnItsWay * gap_us();
   if (!is_last && now_us - chosen_us_ < wait_us) return false;
-  chosen_.insert(line);
   chosen_line_ = line;
   chosen_us_ = now_us;
   return true;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
 #include <vector>
 
 #include "search/assignment.h"
@@ -24,8 +23,6 @@ class Safekeeping {
   // Whether the exits at `line` are to be saved. They are if `is_last` before a suspension.
   bool chooses(uint64_t line, bool is_last, uint64_t now_us);
   uint64_t chosen_line() const { return chosen_line_; }  // The latest.
-  // True once for each line that was chosen.
-  bool is_due(uint64_t line) { return chosen_.erase(line) > 0; }
 
   // Orders the copies that are missing.
   void tend(Hands& hands, uint64_t now_us);
@@ -41,7 +38,6 @@ class Safekeeping {
   const SearchTuning& tuning_;
   const bool expects_loss_;
   const uint64_t begun_us_;
-  std::set<uint64_t> chosen_;
   uint64_t chosen_line_ = 0;
   uint64_t chosen_us_;
   uint64_t newest_line_ = 0;

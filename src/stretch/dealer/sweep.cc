@@ -19,6 +19,16 @@ Sweep::Sweep(Totals start, MemberId holder)
       found_(totals_.states.count),
       entering_(totals_.exits) {}
 
+void Sweep::check_totals() const {
+  check_group(totals_.is_intact(), "the totals of a proof changed in memory");
+}
+
+bool Sweep::has_ended() const {
+  if (totals_.line < kEndless) return false;
+  check_totals();
+  return true;
+}
+
 void Sweep::deal(uint64_t high, MemberId owner) { dealt_.push_back({{frontier(), high}, owner}); }
 
 Dealt& Sweep::stretch_of(MemberId owner, uint64_t low) {
@@ -35,11 +45,15 @@ void Sweep::take(MemberId from, const Report& report) {
     check_group(!stretch.is_closed, "a stretch changed after it was closed");
     found_ += account.found.count - std::exchange(stretch.account, account).found.count;
   }
-  add_coverage(report.coverage, totals_.coverage);
+  if (!report.coverage.empty()) {
+    check_totals();
+    add_coverage(report.coverage, totals_.coverage);
+    totals_.seal = totals_.checksum();
+  }
   for (const Account& audit : report.audits) {
     Dealt& stretch = stretch_of(from, audit.low);
     check_group(stretch.is_closed && audit == stretch.account, "a stretch's audit differs from its report");
-    stretch.is_audited = true;
+    stretch.audit = audit;
   }
 }
 
@@ -54,10 +68,13 @@ const Dealt* Sweep::close_next() {
 }
 
 std::optional<Dealt> Sweep::finalise_next() {
-  if (dealt_.empty() || !dealt_.front().is_audited) return std::nullopt;
+  if (dealt_.empty() || !dealt_.front().audit) return std::nullopt;
   const Dealt stretch = dealt_.front();
   const Account& account = stretch.account;
-  check_group(account.in == totals_.exits, "a stretch's entries are not the exits of the one before");
+  check_totals();
+  check_group(stretch.audit == account, "a stretch's account changed in memory");
+  check_group(account.low == totals_.line && account.in == totals_.exits,
+              "a stretch's entries are not the exits of the one before");
   const uint64_t entries = stretch.values.low == 0 ? 1 : account.in.states.count;
   const uint64_t states = account.found.count + account.out.states.count;
   check_group(states >= entries && (states == 0 || entries > 0),
@@ -67,6 +84,7 @@ std::optional<Dealt> Sweep::finalise_next() {
   totals_.states += account.found;
   totals_.transitions += account.transitions;
   totals_.exits = account.out;
+  totals_.seal = totals_.checksum();
   feeder_ = stretch.owner;
   dealt_.pop_front();
   --closed_;

@@ -18,7 +18,7 @@ struct Dealt {
   MemberId owner = 0;
   Account account;
   bool is_closed = false;
-  bool is_audited = false;
+  std::optional<Account> audit = std::nullopt;
 };
 
 class Sweep {
@@ -38,7 +38,7 @@ class Sweep {
   uint64_t frontier() const { return dealt_.empty() ? totals_.line : dealt_.back().values.high; }
   bool has_begun() const { return frontier() > first_line_; }
   bool is_all_closed() const { return closed_ == dealt_.size(); }
-  bool has_ended() const { return totals_.line == kEndless; }
+  bool has_ended() const;
   uint64_t found() const { return found_; }  // States, in final stretches or not.
 
   // The member that has the exits of the last final stretch, or 0.
@@ -48,6 +48,7 @@ class Sweep {
   bool needs(MemberId member) const;
 
  private:
+  void check_totals() const;
   Dealt& stretch_of(MemberId owner, uint64_t low);
 
   Totals totals_;

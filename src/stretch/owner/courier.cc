@@ -7,20 +7,12 @@ constexpr int kRecordsPerSlice = 4;
 
 }  // namespace
 
-void Courier::save(const Totals& totals, Outlet& outlet) {
-  if (saving_) saving_->outlet->release();
-  saving_ = Saving{totals, &outlet};
-}
-
 bool Courier::save_some() {
   if (!saving_) return false;
   auto& [totals, outlet, records] = *saving_;
   vault_.write(self_, {totals.line, records},
                records == 0 ? Vault::head_for(totals, outlet->bytes()) : outlet->batches()[records - 1]);
-  if (++records > outlet->batches().size()) {
-    outlet->release();
-    saving_.reset();
-  }
+  if (++records > outlet->batches().size()) saving_.reset();
   return true;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "search/links/links.h"
@@ -15,8 +16,10 @@ class Courier {
  public:
   Courier(MemberId self, Vault& vault, search::Links& links) : self_(self), vault_(vault), links_(links) {}
 
-  // It releases the outlet once that is saved, or a later one takes its place.
-  void save(const Totals& totals, Outlet& outlet);
+  // In place of any that it is still saving.
+  void save(const Totals& totals, std::shared_ptr<const Outlet> outlet) {
+    saving_ = Saving{totals, std::move(outlet)};
+  }
   void copy_to(MemberId keeper) { copies_.try_emplace(keeper, RecordPlace{vault_.held().line}); }
   // True if it did anything.
   bool work();
@@ -24,7 +27,7 @@ class Courier {
  private:
   struct Saving {
     Totals totals;
-    Outlet* outlet = nullptr;
+    std::shared_ptr<const Outlet> outlet;
     uint64_t records = 0;
   };
 

@@ -14,15 +14,31 @@ constexpr const char* kUnknownStretch = "an order names a stretch that its owner
 
 }  // namespace
 
-Holdings::Holdings(const search::MemberSetup& setup, search::Links& links, Vault& vault, Effort& effort)
+Holdings::Holdings(const search::MemberSetup& setup, Vault& vault, Effort& effort)
     : setup_(setup),
-      links_(links),
       vault_(vault),
       effort_(effort),
       arena_(setup.shard_options().memory_budget_bytes),
       steps_(setup),
-      scout_(*setup.model, steps_),
-      courier_(setup.config.self, vault, links) {}
+      scout_(*setup.model, steps_) {}
+
+Stock Holdings::reopen(search::Links& links) {
+  links_ = &links;
+  courier_ = std::make_unique<Courier>(setup_.config.self, vault_, links);
+  closed_below_ = grants_ = 0;
+  audits_.clear();
+  reported_coverage_.clear();
+  if (base_.outlet) base_.outlet->rewind();
+  Stock stock{base_.totals, base_.milestone, {}};
+  for (auto& [low, open] : open_) {
+    open.stage = Stage::kLeftOver;
+    open.checkpoint.reset();
+    open.stretch.reopen();
+    open.outlet->rewind();
+    stock.stretches.push_back({open.stretch.values, open.grant ? open.grant->milestone : std::nullopt});
+  }
+  return stock;
+}
 
 Account Holdings::Open::account() const {
   Account account = stretch.account();
@@ -30,30 +46,44 @@ Account Holdings::Open::account() const {
   return account;
 }
 
+void Holdings::drop_leftovers(const auto& is_dropped) {
+  std::erase_if(open_, [&](const auto& entry) {
+    const Open& open = entry.second;
+    if (open.stage != Stage::kLeftOver || !is_dropped(open.stretch.values)) return false;
+    if (current_ == &open) steps_.abandon_batch();
+    if (scout_.is_aimed_at(open.stretch.values)) scout_.stand_down();
+    return true;
+  });
+}
+
 Holdings::Open& Holdings::open_at(Values values) {
-  Outlet& outlet =
-      outlets_
-          .try_emplace(values.high, arena_, steps_.words, setup_.config.tuning.batch_bytes, setup_.has_log())
-          .first->second;
-  return open_.try_emplace(values.low, values, steps_, arena_, outlet).first->second;
+  drop_leftovers([&](Values old) { return old != values && old.low < values.high && values.low < old.high; });
+  Open& open = open_.try_emplace(values.low, values, steps_, arena_, setup_).first->second;
+  if (open.stretch.values != values) throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  open.stage = std::max(open.stage, Stage::kEntered);
+  return open;
 }
 
 Outlet& Holdings::outlet_at(uint64_t line) {
-  const auto outlet = outlets_.find(line);
-  if (outlet == outlets_.end()) throw Setback{Setback::kFailedCheck, kUnknownStretch};
-  return outlet->second;
+  for (auto& [low, open] : open_) {
+    if (open.stage >= Stage::kGranted && open.stretch.values.high == line) return *open.outlet;
+  }
+  if (!base_.outlet || base_.totals.line != line) throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  return *base_.outlet;
 }
 
 void Holdings::obey(const Grant& grant) {
   Open& open = open_at(grant.values);
+  // One that is left over has had its seeds, or is still finding them.
+  open.needs_seeds = grant.scout_states > 0 && (open.needs_seeds || !open.grant);
+  effort_.stretches += open.grant ? 0 : 1;
+  open.stage = Stage::kGranted;
   open.grant = grant;
-  open.needs_seeds = grant.scout_states > 0;
-  open.reported.low = grant.values.low;
+  open.reported = {.low = grant.values.low};
   if (grant.values.low == 0) open.stretch.sow(setup_.model->initial_state());
   if (grant.checkpoint) open.checkpoint = Loading{{grant.values.low}, *grant.checkpoint};
   report_gap_us_ = grant.report_gap_us;
   ++grants_;
-  ++effort_.stretches;
   effort_.is_large = effort_.is_large || grant.is_large;
 }
 
@@ -65,19 +95,36 @@ void Holdings::obey(const Close& close) {
   Open& open = found->second;
   if (!open.account().is_dry) throw Setback{Setback::kFailedCheck, "a stretch was closed with work left"};
   audits_.push_back(open.stretch.audit());
-  open.outlet.close();
-  if (!close.keeps_exits) open.outlet.release();
+  open.outlet->close();
+  open.stage = Stage::kClosed;
   closed_below_ = open.stretch.values.high;
-  open_.erase(found);
   was_paused_ = false;
 }
 
-void Holdings::obey(const Save& save) { courier_.save(save.totals, outlet_at(save.totals.line)); }
+void Holdings::obey(const Finalise& finalise) {
+  const auto found =
+      std::ranges::find(open_, Stage::kClosed, [](const auto& entry) { return entry.second.stage; });
+  if (found == open_.end() || found->second.stretch.values.high != finalise.totals.line)
+    throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  const Open& open = found->second;
+  base_ = {finalise.totals, open.outlet, open.grant ? open.grant->milestone : std::nullopt};
+  if (scout_.is_aimed_at(open.stretch.values)) scout_.stand_down();
+  open_.erase(found);
+}
+
+void Holdings::obey(const Drop& drop) {
+  drop_leftovers([&](Values old) { return old.low == drop.low; });
+}
+
+void Holdings::obey(const Save& /*save*/) {
+  if (!base_.outlet) throw Setback{Setback::kFailedCheck, kUnknownStretch};
+  courier_->save(base_.totals, base_.outlet);
+}
 
 bool Holdings::take_entries() {
   int batches = 0;
   for (; batches < kEntryBatchesPerSlice; ++batches) {
-    search::PeerLane* link = links_.ready(search::Lane::kLevels);
+    search::PeerLane* link = links_->ready(search::Lane::kLevels);
     if (link == nullptr) break;
     const auto entry = search::decode<std::pair<Values, ExitBatch>>(link->peek().value_or(""));
     link->pop();
@@ -151,13 +198,12 @@ bool Holdings::pass_exits_on() {
   const bool idle = is_idle();
   for (auto& [low, open] : open_) {
     const uint64_t gap_us = idle ? 0 : open.has_work() ? busy_gap_us : dry_gap_us;
-    if (!open.outlet.has_unsealed() || now_us - open.sealed_us < gap_us) continue;
-    open.outlet.seal();
+    if (!open.outlet->has_unsealed() || now_us - open.sealed_us < gap_us) continue;
+    open.outlet->seal();
     open.sealed_us = now_us;
   }
-  bool sent = false;
-  for (auto& [line, outlet] : outlets_) sent = outlet.send(links_, setup_.config.self) || sent;
-  std::erase_if(outlets_, [](const auto& entry) { return entry.second.is_spent(); });
+  bool sent = base_.outlet && base_.outlet->send(*links_, setup_.config.self);
+  for (auto& [low, open] : open_) sent = open.outlet->send(*links_, setup_.config.self) || sent;
   return sent;
 }
 
@@ -166,7 +212,7 @@ bool Holdings::yields() const {
 }
 
 bool Holdings::work() {
-  bool worked = courier_.work();
+  bool worked = courier_->work();
   if (!yields()) {
     worked = take_entries() || worked;
     worked = search() || worked;
@@ -177,24 +223,23 @@ bool Holdings::work() {
 bool Holdings::is_idle() const {
   return !yields() &&
          std::ranges::none_of(open_, [](const auto& entry) { return entry.second.has_work(); }) &&
-         links_.ready(search::Lane::kLevels) == nullptr;
+         links_->ready(search::Lane::kLevels) == nullptr;
 }
 
 bool Holdings::has_news() const {
-  return !audits_.empty() || std::ranges::any_of(open_, [](const auto& entry) {
-    return entry.second.grant && entry.second.account() != entry.second.reported;
-  });
+  return !audits_.empty() ||
+         std::ranges::any_of(open_, [](const auto& entry) { return entry.second.has_news(); });
 }
 
 void Holdings::report(Report& report) {
+  report.base_line = base_.totals.line;
   report.grants = grants_;
   report.is_idle = is_idle();
   report.expanded = std::exchange(steps_.expanded, 0);
   report.busy_us = std::exchange(busy_us_, 0);
   report.memory_bytes = memory_bytes();
   for (auto& [low, open] : open_) {
-    if (open.grant && open.account() != open.reported)
-      report.accounts.push_back(open.reported = open.account());
+    if (open.has_news()) report.accounts.push_back(open.reported = open.account());
   }
   report.milestone = scout_.take_milestone();
   report.audits = std::exchange(audits_, {});

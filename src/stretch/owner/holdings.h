@@ -1,11 +1,16 @@
-// The stretches that one member has in one epoch, and their exits. The earliest that has work goes first,
-// since all later ones wait for it.
+// The stretches that one member has, and their exits. The earliest that has work goes first, since all later
+// ones wait for it.
+//
+// They outlast epochs. A stretch holds only reachable states, whoever sent them, so in a new epoch it is one
+// that has very good seeds: it takes all its entries again, sends all its exits again, and is audited as any
+// other.
 //
 // It throws a Setback, FailedCheck or std::bad_alloc, and is then fit only to be destroyed. Not thread-safe.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -25,14 +30,18 @@ struct Effort {
 
 class Holdings {
  public:
-  Holdings(const search::MemberSetup& setup, search::Links& links, Vault& vault, Effort& effort);
+  Holdings(const search::MemberSetup& setup, Vault& vault, Effort& effort);
 
-  void obey(const Hello& /*hello*/) {}
+  // Begins an epoch. Nothing else may be called before the first, or once the last one's links are gone.
+  Stock reopen(search::Links& links);
+
   void obey(const Grant& grant);
   void obey(const Next& next);
   void obey(const Close& close);
+  void obey(const Finalise& finalise);
+  void obey(const Drop& drop);
   void obey(const Save& save);
-  void obey(const Copy& copy) { courier_.copy_to(copy.keeper); }
+  void obey(const Copy& copy) { courier_->copy_to(copy.keeper); }
 
   // One slice. True if it did anything.
   bool work();
@@ -51,22 +60,36 @@ class Holdings {
     Flow whole;
   };
 
+  // In this epoch. A stretch's first entries may overtake its grant.
+  enum class Stage : uint8_t { kLeftOver, kEntered, kGranted, kClosed };
+
+  struct Base {
+    Totals totals;
+    std::shared_ptr<Outlet> outlet;
+    std::optional<Milestone> milestone;
+  };
+
   struct Open {
-    Open(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet)
-        : stretch(values, steps, arena, outlet), outlet(outlet) {}
+    Open(Values values, Steps& steps, shard::Arena& arena, const search::MemberSetup& setup)
+        : outlet(
+              std::make_shared<Outlet>(arena, steps.words, setup.config.tuning.batch_bytes, setup.has_log())),
+          stretch(values, steps, arena, *outlet) {}
 
     bool has_work() const { return stretch.has_work() || needs_seeds || checkpoint.has_value(); }
     Account account() const;
+    bool has_news() const { return stage == Stage::kGranted && account() != reported; }
 
+    std::shared_ptr<Outlet> outlet;
     Stretch stretch;
-    Outlet& outlet;
-    std::optional<Grant> grant;  // Its first entries may overtake that.
+    Stage stage = Stage::kLeftOver;
+    std::optional<Grant> grant;  // The latest.
     bool needs_seeds = false;
     std::optional<Loading> checkpoint;  // Until that is loaded.
     uint64_t sealed_us = 0;
     Account reported;
   };
 
+  void drop_leftovers(const auto& is_dropped);
   Open& open_at(Values values);
   Outlet& outlet_at(uint64_t line);
   bool yields() const;
@@ -77,15 +100,15 @@ class Holdings {
   bool pass_exits_on();
 
   const search::MemberSetup& setup_;
-  search::Links& links_;
+  search::Links* links_ = nullptr;
   Vault& vault_;
   Effort& effort_;
   shard::Arena arena_;
   Steps steps_;
   Scout scout_;
-  std::map<uint64_t, Outlet> outlets_;  // By the line at which their stretches end.
+  Base base_;
   std::map<uint64_t, Open> open_;
-  Courier courier_;
+  std::unique_ptr<Courier> courier_;
   Open* current_ = nullptr;  // The last to take steps. It is valid while they are midway.
   uint64_t closed_below_ = 0;
   uint64_t grants_ = 0;

@@ -18,6 +18,12 @@ void Outlet::seal() {
   writer_.reset();
 }
 
+void Outlet::rewind() {
+  next_.reset();
+  sent_ = 0;
+  is_closed_ = has_ended_ = false;
+}
+
 bool Outlet::send(search::Links& links, MemberId self) {
   if (!next_) return false;
   search::PeerLane& link = links.to(next_->owner, search::Lane::kLevels);

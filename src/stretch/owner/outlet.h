@@ -15,9 +15,9 @@ namespace ringcheck::stretch {
 
 class Outlet {
  public:
-  // If `may_be_saved`, it keeps what it has sent until release().
-  Outlet(shard::Arena& arena, size_t words, size_t batch_bytes, bool may_be_saved)
-      : arena_(arena), batch_bytes_(batch_bytes), is_kept_(may_be_saved), writer_(words) {}
+  // If `is_kept`, it keeps what it has sent, for a checkpoint or a later epoch.
+  Outlet(shard::Arena& arena, size_t words, size_t batch_bytes, bool is_kept)
+      : arena_(arena), batch_bytes_(batch_bytes), is_kept_(is_kept), writer_(words) {}
   ~Outlet() { arena_.refund(bytes_); }
   Outlet(const Outlet&) = delete;
   Outlet& operator=(const Outlet&) = delete;
@@ -34,19 +34,19 @@ class Outlet {
 
   void connect(const Next& next) { next_ = next; }
   void close() { is_closed_ = true; }
-  void release() { is_kept_ = false; }
+  // All its batches go again, once it is connected anew.
+  void rewind();
   // Sends what the link has room for. True if there was any.
   bool send(search::Links& links, MemberId self);
-  bool is_spent() const { return has_ended_ && !is_kept_; }
 
-  // Each an encoded ExitBatch. They are all here until release().
+  // Each an encoded ExitBatch. They are all here if it is kept.
   const std::deque<std::string>& batches() const { return batches_; }
   uint64_t bytes() const { return bytes_; }
 
  private:
   shard::Arena& arena_;
   size_t batch_bytes_;
-  bool is_kept_;
+  const bool is_kept_;
   bool is_closed_ = false;
   bool has_ended_ = false;  // It has said that no batches follow.
   shard::RecordWriter writer_;

@@ -1,6 +1,8 @@
 #include "stretch/owner/owner.h"
 
 #include <new>
+#include <type_traits>
+#include <utility>
 
 #include "base/failed_check.h"
 
@@ -11,15 +13,24 @@ constexpr uint64_t kGapsPerBusyReport = 4;
 
 }  // namespace
 
-Owner::Owner(const search::MemberSetup& setup, search::Links& links, MemberId dealer, Vault& vault,
-             Effort& effort)
-    : setup_(setup),
-      dealer_(links.to(dealer, search::Lane::kControl)),
-      vault_(vault),
-      holdings_(std::make_unique<Holdings>(setup, links, vault, effort)) {}
+void Owner::enter(search::Links& links, MemberId dealer) {
+  links_ = &links;
+  dealer_ = &links.to(dealer, search::Lane::kControl);
+  is_greeted_ = is_to_blame_ = false;
+  setback_.reset();
+  stock_.reset();
+  told_.reset();
+}
+
+void Owner::greet(const Hello& hello) {
+  if (hello.is_afresh) holdings_.reset();
+  if (!holdings_) holdings_ = std::make_unique<Holdings>(setup_, vault_, effort_);
+  stock_ = holdings_->reopen(*links_);
+  is_greeted_ = true;
+}
 
 void Owner::attempt(const auto& act) {
-  if (!holdings_) return;
+  if (setback_) return;
   try {
     act();
   } catch (const Setback& setback) {
@@ -40,11 +51,22 @@ void Owner::give_up(Setback setback) {
 
 void Owner::obey(const std::vector<Order>& orders) {
   attempt([&] {
-    for (const Order& order : orders) std::visit([&](const auto& one) { holdings_->obey(one); }, order);
+    for (const Order& order : orders) {
+      std::visit(
+          [&]<typename Kind>(const Kind& one) {
+            if constexpr (std::is_same_v<Kind, Hello>) {
+              greet(one);
+            } else if (is_greeted_) {
+              holdings_->obey(one);
+            }
+          },
+          order);
+    }
   });
 }
 
 bool Owner::work() {
+  if (!is_greeted_ && !setback_) return false;
   bool worked = false;
   attempt([&] { worked = holdings_->work(); });
   const uint64_t now_us = setup_.now_us();
@@ -57,7 +79,7 @@ bool Owner::has_new_standing() const {
 }
 
 bool Owner::is_report_due(uint64_t now_us) const {
-  if (dealer_.blocked()) return false;
+  if (dealer_->blocked()) return false;
   if (!told_ || has_new_standing()) return true;
   const uint64_t since_us = now_us - told_->at_us;
   if (since_us >= setup_.config.tuning.suspect_after_us / kBeatsPerSuspicion) return true;
@@ -71,6 +93,7 @@ bool Owner::is_report_due(uint64_t now_us) const {
 
 void Owner::report(uint64_t now_us) {
   Report report;
+  report.stock = std::exchange(stock_, {});
   report.setback = setback_;
   if (has_new_standing()) {
     const MemberConfig& config = setup_.config;
@@ -81,7 +104,7 @@ void Owner::report(uint64_t now_us) {
   if (holdings_) holdings_->report(report);
   told_ = Told{now_us, vault_.held().line, vault_.can_keep(), report.is_idle,
                report.is_idle || !told_ ? report.grants : told_->grants_when_idle};
-  dealer_.send(search::encode(Letter(std::move(report))));
+  dealer_->send(search::encode(Letter(std::move(report))));
 }
 
 }  // namespace ringcheck::stretch

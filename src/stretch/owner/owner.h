@@ -1,4 +1,4 @@
-// One member's side of one epoch: it takes the dealer's orders, and reports. After a setback it frees all,
+// One member's side of the search: it takes the dealer's orders, and reports. After a setback it frees all,
 // and waits for the next epoch. Not thread-safe.
 #pragma once
 
@@ -12,9 +12,11 @@ namespace ringcheck::stretch {
 
 class Owner {
  public:
-  Owner(const search::MemberSetup& setup, search::Links& links, MemberId dealer, Vault& vault,
-        Effort& effort);
+  Owner(const search::MemberSetup& setup, Vault& vault, Effort& effort)
+      : setup_(setup), vault_(vault), effort_(effort) {}
 
+  // Call it first. The owner then rests until that dealer's Hello.
+  void enter(search::Links& links, MemberId dealer);
   void obey(const std::vector<Order>& orders);
   bool work();
   void give_up(Setback setback);
@@ -25,13 +27,18 @@ class Owner {
 
  private:
   void attempt(const auto& act);
+  void greet(const Hello& hello);
   bool has_new_standing() const;
   bool is_report_due(uint64_t now_us) const;
   void report(uint64_t now_us);
 
   const search::MemberSetup& setup_;
-  search::PeerLane& dealer_;
   Vault& vault_;
+  Effort& effort_;
+  search::Links* links_ = nullptr;
+  search::PeerLane* dealer_ = nullptr;
+  bool is_greeted_ = false;
+  std::optional<Stock> stock_;  // Until it is reported.
   std::unique_ptr<Holdings> holdings_;
   std::optional<Setback> setback_;
   bool is_to_blame_ = false;

@@ -31,6 +31,12 @@ Scout::Scout(const Model& model, Steps& steps) : model_(model), steps_(steps) {
 void Scout::aim(const Grant& grant) {
   values_ = grant.values;
   allowance_ = grant.scout_states;
+  if (grant.milestone &&
+      milestones_.back().progress > values_.low + kLead) {  // It fills a gap behind its run.
+    milestones_.clear();
+    furthest_ = 0;
+    pass(*grant.milestone);
+  }
   if (grant.milestone && grant.milestone->progress > milestones_.back().progress) pass(*grant.milestone);
   phase_ = Phase::kRun;
   front_ = milestones_.back().state;

@@ -24,9 +24,9 @@ class Scout {
  public:
   Scout(const Model& model, Steps& steps);
 
-  // The stretches must come in ascending order.
   void aim(const Grant& grant);
-  bool is_aimed_at(Values values) const { return values_.low == values.low; }
+  bool is_aimed_at(Values values) const { return values_ == values; }
+  void stand_down() { values_ = {}; }
   // Takes one batch of steps, and gives the seeds that it met. They last until the next call.
   std::span<const uint64_t> advance();
   bool is_done() const { return phase_ == Phase::kDone; }

@@ -21,6 +21,7 @@ Steps::Steps(const search::MemberSetup& setup)
                   std::clamp<size_t>(kWordsPerBatch / words, 1,
                                      std::min<size_t>(kStatesPerBatch, setup.config.tuning.slice_states))),
       fingerprinter(words, setup.model->progress_fields()),
+      model_(*setup.model),
       limits_(setup.config.limits),
       expander_(setup.model->expander()) {}
 
@@ -41,6 +42,10 @@ std::span<const uint64_t> Steps::successors_of(std::span<const uint64_t> records
   expanded += is_midway() ? 0 : records.size() / words;
   work += last_.work + kWorkPerSuccessorWord * last_.records.size();
   return last_.records;
+}
+
+void Steps::abandon_batch() {
+  if (std::exchange(last_, {}).unfinished) expander_ = model_.expander();
 }
 
 void Steps::check_successors() const {

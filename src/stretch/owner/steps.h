@@ -19,6 +19,7 @@ class Steps {
   // Some successors of `records`, which last until the next call. While is_midway(), pass the same again.
   std::span<const uint64_t> successors_of(std::span<const uint64_t> records);
   bool is_midway() const { return last_.unfinished; }
+  void abandon_batch();
   // Call it once they have been used.
   void check_successors() const;
 
@@ -31,6 +32,7 @@ class Steps {
   uint64_t work = 0;  // As Expansion::work.
 
  private:
+  const Model& model_;
   const SearchLimits& limits_;
   std::unique_ptr<Expander> expander_;
   Expansion last_;

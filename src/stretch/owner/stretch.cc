@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <new>
+#include <numeric>
 
 #include "base/failed_check.h"
 
@@ -51,6 +52,8 @@ void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
         continue;
       }
       if (!value->filling.add(&records[index * words], fingerprint, progress)) throw std::bad_alloc();
+      value->stamps.push_back(static_cast<Stamp>(fingerprint.tally(progress).digest));
+      arena_.charge(sizeof(Stamp));
       found_ += fingerprint.tally(progress);
       least_waiting_ = std::min(least_waiting_, progress);
     }
@@ -93,6 +96,10 @@ void Stretch::gather_batch() {
     value.unread -= words / steps_.words;
   }
   if (value.unread == 0) value.draining.clear();
+  const auto count = static_cast<ptrdiff_t>(batch_.size() / steps_.words);
+  check_own_work(count <= std::ssize(value.stamps), shard::kChangedState);
+  batch_stamp_ = std::accumulate(value.stamps.begin(), value.stamps.begin() + count, Stamp{0});
+  value.stamps.erase(value.stamps.begin(), value.stamps.begin() + count);
 }
 
 void Stretch::expand() {
@@ -101,7 +108,11 @@ void Stretch::expand() {
   file(successors, batch_progress_);
   steps_.check_successors();
   transitions_ += successors.size() / steps_.words;
-  if (!steps_.is_midway()) expanded_ += steps_.fingerprinter.tally(batch_);
+  const Tally batch = steps_.fingerprinter.tally(batch_);
+  check_own_work(static_cast<Stamp>(batch.digest) == batch_stamp_, shard::kChangedState);
+  if (steps_.is_midway()) return;
+  expanded_ += batch;
+  arena_.refund(batch.count * sizeof(Stamp));
 }
 
 Account Stretch::account() const {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <span>
 #include <vector>
@@ -21,7 +22,9 @@ class Stretch {
  public:
   Stretch(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet)
       : values(values), steps_(steps), arena_(arena), outlet_(outlet) {}
-  ~Stretch() { arena_.refund(by_progress_.size() * sizeof(Value)); }
+  ~Stretch() {
+    arena_.refund(by_progress_.size() * sizeof(Value) + (found_.count - expanded_.count) * sizeof(Stamp));
+  }
   Stretch(const Stretch&) = delete;
   Stretch& operator=(const Stretch&) = delete;
 
@@ -29,6 +32,8 @@ class Stretch {
   void sow(std::span<const uint64_t> seeds) { file(seeds, values.low); }
   // False unless it is exactly the next batch that the stretch before has made. This one is then spoilt.
   bool enter(const ExitBatch& batch);
+  // It takes its entries again from the first batch. All that it has found so far are then seeds.
+  void reopen() { in_ = {}; }
 
   bool has_work() const { return expanded_.count < found_.count; }
   // Takes one batch of steps. While the Steps are midway, nothing else may use them.
@@ -41,6 +46,10 @@ class Stretch {
   const Values values;
 
  private:
+  // The low bits of a state's digest. Exits may outlive their stretch's owner, and so its audit. A state that
+  // changed while it waited must therefore be found before its successors leave.
+  using Stamp = uint32_t;
+
   struct Value {
     Value(shard::Arena& arena, shard::PageFile& file, size_t words)
         : table(arena), filling(arena, file, words), draining(arena, file, words) {}
@@ -49,7 +58,8 @@ class Stretch {
     shard::LevelStates filling;
     shard::LevelStates draining;
     shard::LevelReader reader;
-    uint64_t unread = 0;  // Of `draining`.
+    uint64_t unread = 0;       // Of `draining`.
+    std::deque<Stamp> stamps;  // Of the states that wait, in order.
   };
   using Entry = std::pair<const shard::Progress, Value>;
 
@@ -66,6 +76,7 @@ class Stretch {
   shard::Progress least_waiting_ = UINT32_MAX;  // No lesser value has a queue.
 
   std::vector<uint64_t> batch_;
+  Stamp batch_stamp_ = 0;  // The sum of theirs.
   shard::Progress batch_progress_ = 0;
 
   Tally found_;

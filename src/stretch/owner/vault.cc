@@ -45,6 +45,7 @@ void Vault::clear_out() {
   if (disk_ == nullptr) return;
   if (arrival_ && !arrival_->is_whole()) arrival_.reset();
   can_keep_ = true;
+  if (!held_.is_intact()) held_ = {};
   for (const std::string& name : disk_->list()) {
     if (name != file_at(held_.line) && !(arrival_ && name == file_at(arrival_->totals.line)))
       disk_->remove(name);
