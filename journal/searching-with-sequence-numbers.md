@@ -22,6 +22,7 @@ Nothing was tried on an adapter. The rule for `arrival = any` rests on no source
 
 ## What is left
 
-- That search has one thread and one worker's memory. Beam searches stand in for random runs, which end at their first violation even if it is false.
+- That search has one thread and one worker's memory, and makes some 10,000 states a second (247,800 in a job of 25 s, on a busy machine). Beam searches stand in for random runs, which end at their first violation even if it is false.
 - Under `arrival = any`, the numbers that have come out of turn are not kept, only the highest. More than 64 zones become one. A cycle is numbered once round. Each of these only adds runs.
+- Forms have no numbers, so a length of `any` whose only violations are false is `incomplete`.
 - The search for a way out of a hang has no numbers, as before.

@@ -8,7 +8,6 @@
 namespace ringcheck {
 namespace {
 
-constexpr uint64_t kStatesBeforeBeams = 30'000;
 constexpr uint64_t kStatesOfBeam = 100'000;
 
 // The fast engine's random runs know no numbers, so these stand in for them.
@@ -46,7 +45,6 @@ SearchOutcome outcome_of(const ReferenceResult& found) {
 
 SearchOutcome search_numbered(const Program& program, Reductions reductions, const SearchLimits& limits) {
   const auto semantics = merged_semantics(program, reductions);
-  std::optional<ReferenceResult> deep;
   Cause stopped_by = Cause::kNone;
   ReferenceOptions options;
   options.max_states = limits.max_states;
@@ -58,17 +56,15 @@ SearchOutcome search_numbered(const Program& program, Reductions reductions, con
     stopped_by = Cause::kDepthLimit;
     if (so_far.depth > limits.max_depth)
       return fmt::format("the search passed its limit of depth {}", limits.max_depth);
-    stopped_by = Cause::kStateLimit;
-    if (!deep && so_far.states > kStatesBeforeBeams) deep = search_in_beams(*semantics, limits.max_depth);
-    if (deep && !deep->traces.empty() && so_far.states > kStatesOfShortNumberedSearch)
-      return fmt::format("the search passed its limit of {} states", kStatesOfShortNumberedSearch);
     return "";
   };
   const ReferenceResult found = check_reference(*semantics, options);
   SearchOutcome outcome = outcome_of(found);
   if (outcome.cause == Cause::kStopped) outcome.cause = stopped_by;
   outcome.undecided_depth = found.undecided_depth;
-  if (const ReferenceResult& best = found.traces.empty() && deep ? *deep : found; !best.traces.empty()) {
+  const bool goes_deeper = found.traces.empty() && found.cause == Cause::kStateLimit;
+  const ReferenceResult best = goes_deeper ? search_in_beams(*semantics, limits.max_depth) : found;
+  if (!best.traces.empty()) {
     const auto depth = static_cast<uint32_t>(best.path.size());
     outcome.verdict = Verdict::kViolation;
     outcome.violation = {best.traces[0].violation.kind, depth, best.path,

@@ -10,10 +10,8 @@ namespace ringcheck {
 
 struct ReferenceResult;  // reference/checker/checker.h
 
-// For one that cannot give a `safe`, as once a real violation is known.
-inline constexpr uint64_t kStatesOfShortNumberedSearch = 500'000;
-
-// `reductions` must pull no steps. Nothing limits its memory, so it is an errand.
+// `reductions` must pull no steps. At its limit of states, beam searches look for a deeper violation. Nothing
+// limits its memory, so it is an errand.
 SearchOutcome search_numbered(const Program& program, Reductions reductions, const SearchLimits& limits);
 
 // All but its violations.

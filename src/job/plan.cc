@@ -27,6 +27,8 @@ namespace {
 
 // The search for a hidden hang may have this many states, or as many as the search before it had.
 constexpr uint64_t kStatesForHangs = 1'000'000;
+constexpr uint64_t kFirstNumberedStates = 50'000;
+constexpr uint64_t kNumberedStatesToShorten = 500'000;
 constexpr uint64_t kStatesOfACompile = 4'000;
 constexpr uint64_t kStatesBeforePilot = 10'000;
 // Even if nothing has waited yet. A wait in so long a proof is an alarm, which only levels can explain.
@@ -374,9 +376,16 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
 // reference checker has too, so that its outcome can stand for that of such a search.
 JobPlan::Step JobPlan::after_misnumbered(Progress next, const Errands& errands) const {
   if (next.numbered) {
-    Search again = due_;
-    if (next.kept) again.limits.max_states = std::min(again.limits.max_states, kStatesOfShortNumberedSearch);
-    return after_search(errands.search_numbered(again), errands);
+    // A brief search comes first, so that a deep violation is shown before a long one can fail.
+    JobPlan brief = *this;
+    uint64_t& most = brief.due_.limits.max_states;
+    most = std::min(most, next.kept ? kNumberedStatesToShorten : kFirstNumberedStates);
+    SearchOutcome outcome = errands.search_numbered(brief.due_);
+    if (!next.kept && outcome.cause == Cause::kStateLimit && most < due_.limits.max_states) {
+      if (outcome.violation) return brief.after_search(std::move(outcome), errands);
+      outcome = errands.search_numbered(due_);
+    }
+    return after_search(std::move(outcome), errands);
   }
   next.take_numbers();
   if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
@@ -527,7 +536,7 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
   if (Progress next = progress_; replayed.cause == Cause::kLeftOutRuns && !next.numbered) {
     next.take_numbers();
     JobPlan then(job_, options_, std::move(next));
-    then.due_.limits.max_states = kStatesOfShortNumberedSearch;
+    then.due_.limits.max_states = kFirstNumberedStates;
     if (std::optional<FoundViolation> real = errands.search_numbered(then.due_).violation) {
       real->minimal = false;
       outcome.violation = std::move(real);

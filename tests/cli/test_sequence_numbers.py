@@ -97,6 +97,15 @@ def test_only_a_cycle_that_numbers_allow_starves(tmp_path):
     assert result["violation"]["kind"] == "starved"
 
 
+def test_a_real_violation_is_found_beyond_the_states_of_the_search_with_numbers(tmp_path):
+    (tmp_path / "a.ring").write_text(RING % CASES["a new packet has used the number"] + """
+        host h { mem count[4]: 0..30; }
+        process counter[i in 4] on h { for (n in 1..30) { count[i] = n; } }
+        invariant exists (i in 0..3) h.count[i] < 30;""")
+    result, = run_json("check", tmp_path / "a.ring", "--max-states=10000", status=1)
+    assert result["violation"]["kind"] == "invariant" and not result["violation"]["minimal"]
+
+
 def test_stale_packets_that_can_come_in_order_are_a_violation_whichever_trace_is_first(tmp_path):
     (tmp_path / "a.ring").write_text("""
         fabric { cpu = sc; } host tx { } host rx { mem x[3]: bool; mem pad: bool; mem go: bool; }

@@ -55,6 +55,16 @@ def test_fair_goals_give_their_expected_results(cluster):
     check_expected_results(cluster, sorted(ROOT.glob("tests/starved/*.ring")))
 
 
+def test_a_job_whose_first_trace_fits_no_sequence_numbers_is_decided(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text("// expect: safe\n// expect with MOST=1: violation final\n" + """
+        param MOST = 2; fabric { cpu = sc; }
+        host tx { } host rx { mem x: 0..2; mem n: 0..20; } qp q: tx <-> rx;
+        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
+        process receiver on rx { if (x == 2) { assert(x == 2); } for (i in 1..20) { n = i; } }
+        final rx.x <= MOST || rx.n < 20;""")
+    check_expected_results(cluster, [tmp_path / "a.ring"])
+
+
 def test_the_file_that_is_costly_to_compile_gives_its_expected_result_on_a_larger_worker(start_cluster):
     check_expected_results(start_cluster(1, "--worker-memory", "1G", port_offset=40), [COSTLY_TO_COMPILE])
 
