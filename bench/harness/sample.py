@@ -19,7 +19,8 @@ from pathlib import Path
 from harness import local
 
 PROGRESS = re.compile(r"([\d,]+) states?(?: of about [\d,]+ to [\d,]+)?, (depth|message) ([\d,]+),")
-OPENING_STATES = 60_000  # Up to here, a job may still be in a search that it gives up.
+WARM_STATES = 500_000  # Up to here, a search may still lack its compiled code.
+MOST_EARLIER_SEARCH_S = 60
 
 
 @dataclass
@@ -51,12 +52,14 @@ class Sample:
 
 
 def cpu_s(pid: int) -> float:
-    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]
+    ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def sample(family: str, defines: local.Defines, seconds: float) -> Sample:
-    """Runs the job until it ends, or one of its searches has had that much processor time."""
+def sample(family: str, defines: local.Defines, seconds: float, long: bool) -> Sample:
+    """Runs the job until it ends, or one of its searches has had that much processor time.
+
+    A `long` job should go by stretches, so a search by levels is taken for one that it will give up."""
     screen, terminal = pty.openpty()
     termios.tcsetwinsize(terminal, (24, 1000))
     command = [local.RINGCHECK, "check", str(local.family_file(family)), *local.flags(defines),
@@ -71,10 +74,11 @@ def sample(family: str, defines: local.Defines, seconds: float) -> Sample:
                             cpu_s(process.pid))
                 if lines and line.states == lines[-1].states:
                     continue
-                if lines and not OPENING_STATES <= lines[-1].states < line.states:
+                if lines and not WARM_STATES <= lines[-1].states < line.states:
                     lines.clear()
                 lines.append(line)
-                if line.cpu_s - lines[0].cpu_s >= seconds:
+                if line.cpu_s - lines[0].cpu_s >= (MOST_EARLIER_SEARCH_S if long and unit == "depth"
+                                                   else seconds):
                     os.kill(process.pid, signal.SIGKILL)
                     break
         _, status, usage = os.wait4(process.pid, 0)
