@@ -15,3 +15,9 @@
 
 - Four cases of `test_sequence_numbers.py`, and its `replay --on`, now demand `safe` in place of `incomplete`. Two stay `incomplete`, now for a run that the fabric does not follow. All state `depth`, and demand that the real trace is `minimal`.
 - The two expected failures are ordinary tests in that file.
+
+A second reader (a model) found:
+
+- The old expectations were outdated by design. `safe` and `minimal` demand more than `incomplete` and any violation did, and each case keeps its twin with a real violation.
+- The cases that stay `incomplete` still fail if their false trace is reported. `depth = 5` gives room to the one case with five posts.
+- No test failed when `Numbering::includes` ignored the bounds. tests/reference/numbering_test.cc now catches that and five other planted bugs.

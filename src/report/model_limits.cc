@@ -9,6 +9,7 @@
 #include "language/tables/settings.h"
 #include "merge/failing_ends.h"
 #include "merge/usage.h"
+#include "reference/trace/numbering.h"
 #include "report/weakenings.h"
 #include "report/words.h"
 
@@ -36,6 +37,7 @@ class ModelLimits {
            "the `atomic` blocks of a host that name no lock share one lock");
     add_if(has_step(program_, Code::kQuiet),
            "a timer that waits for `quiet()` outlasts all that is under way");
+    add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
     return std::move(phrases_);
   }
 

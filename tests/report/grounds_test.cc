@@ -62,10 +62,12 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
        {std::array{"placement = any;", "write(q, b.x, 1); fetch_add(q, b.x, 1, y);", "never arrives ahead"},
         std::array{"cpu = arm;", "cpu_fetch_add(y, 1);", "a CPU atomic"},
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
+        std::array{"", "write(q, b.x, 1); reset(q);", "outlives 2^23"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));
   }
+  EXPECT_THAT(assumed_of(two_hosts_with("reuse = fresh;", "reset(q);")), Not(HasSubstr("outlives")));
   EXPECT_THAT(plain, Not(HasSubstr("`post_recv`")));
   const std::string pooled = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
     qp q: a <-> b { receives = pool; } process p on a { post_recv(pool); })";
