@@ -158,7 +158,7 @@ class Failure {
       if (confirms(at, sighting) || (at.code == Code::kDrained && at.in_guard))
         return Places{place.behind(at, 1)};
       place.tag += is_look(program_, thread, at) ? 1 : 0;
-      const Places next = successors(program_, at, place);
+      Places next = successors(program_, at, place);
       if (next.empty() || at.code == Code::kRetry || at.code == Code::kRecv || place.tag > kMostLooks)
         return std::nullopt;
       return next;
@@ -170,7 +170,7 @@ class Failure {
   bool only_watches(const Thread& thread, const Instruction& sighting, IsGoal is_goal) const {
     return all_ways_pass({}, [&](const Place& place) -> std::optional<Places> {
       const Instruction& at = thread.code[place.pc];
-      const Places next = successors(program_, at, place);
+      Places next = successors(program_, at, place);
       if (!is_step(at.code)) return next;
       for (const Place& arm : at.code == Code::kChoose ? next : Places{place}) {
         if (is_bound_for(thread, arm, sighting, is_goal)) return Places();
