@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "language/traverse.h"
+#include "merge/counters.h"
 
 namespace ringcheck {
 namespace {
@@ -14,25 +15,14 @@ bool never_waits(const Instruction& at) {
   return std::ranges::count(kCodes, at.code) != 0;
 }
 
-// Without wrapping, so that it can do so only so often.
-bool counts_up(const Program& program, const Instruction& at) {
-  if (at.code != Code::kAssign || at.index != kNone) return false;
-  const Expr& value = program.exprs[at.value];
-  const Expr& sum = value.op == Op::kFit ? program.exprs[value.a] : value;
-  if (sum.op != Op::kAdd) return false;
-  const Expr& old = program.exprs[sum.a];
-  return old.op == Op::kVar && old.value == at.variable && old.a == kNone &&
-         program.exprs[sum.b].range.low > 0;
-}
-
 // Whether it raises a count that nothing else sets before the thread waits or delivers.
 bool runs_out(const Program& program, const Thread& thread, Pc start) {
-  if (!counts_up(program, thread.code[start])) return false;
+  if (drift_of(program, thread.code[start]) != kUpward) return false;
   const uint32_t count = thread.code[start].variable;
   bool is_set = false;
   walk(thread, start, [&](Pc pc) {
     const Instruction& at = thread.code[pc];
-    is_set = is_set || (at.variable == count && !counts_up(program, at));
+    is_set = is_set || (at.variable == count && drift_of(program, at) != kUpward);
     return never_waits(at);
   });
   return !is_set;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "language/intervals.h"
 #include "language/traverse.h"
 
 namespace ringcheck {
@@ -197,6 +198,17 @@ bool may_lower(const Program& program, const Thread& thread, Pc pc, uint32_t var
 }
 
 }  // namespace
+
+Drift drift_of(const Program& program, const Instruction& at) {
+  if (at.code != Code::kAssign) return kEitherWay;
+  const Expr& assigned = program.exprs[at.value];
+  const Expr& sum = assigned.op == Op::kFit ? program.exprs[assigned.a] : assigned;
+  if (sum.op != Op::kAdd && sum.op != Op::kSub) return kEitherWay;
+  if (language::contains(sum.range, language::kEverything)) return kEitherWay;  // It may wrap at 64 bits.
+  const Expr& old = program.exprs[sum.a];
+  if (old.op != Op::kVar || old.value != at.variable || old.a != at.index) return kEitherWay;
+  return program.exprs[sum.b].range.low <= 0 ? kEitherWay : sum.op == Op::kAdd ? kUpward : kDownward;
+}
 
 std::vector<uint32_t> floors_of(const Program& program, const Thread& thread, uint32_t variable) {
   std::vector<uint32_t> floors(thread.code.size(), variable);

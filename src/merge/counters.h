@@ -7,6 +7,11 @@
 
 namespace ringcheck {
 
+enum Drift : uint8_t { kUpward = 1, kDownward = 2, kEitherWay = kUpward | kDownward };
+
+// What the instruction does to the sum of its variable's elements. Only so many can move that one way.
+Drift drift_of(const Program& program, const Instruction& at);
+
 // Whether the step loads a word that only grows, for a guard that fails unless the word is great enough.
 bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
                        Pc pc);

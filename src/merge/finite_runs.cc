@@ -13,23 +13,11 @@
 #include <boost/graph/strong_components.hpp>
 #include <map>
 
+#include "merge/counters.h"
 #include "merge/dead/thread_flow.h"
 
 namespace ringcheck {
 namespace {
-
-enum Drift : uint8_t { kUpward = 1, kDownward = 2, kEitherWay = kUpward | kDownward };
-
-// What the instruction does to the sum of its variable's elements.
-Drift drift_of(const Program& program, const Instruction& at) {
-  if (at.code != Code::kAssign) return kEitherWay;
-  const Expr& value = program.exprs[at.value];
-  const Expr& sum = value.op == Op::kFit ? program.exprs[value.a] : value;
-  if (sum.op != Op::kAdd && sum.op != Op::kSub) return kEitherWay;
-  const Expr& old = program.exprs[sum.a];
-  if (old.op != Op::kVar || old.value != at.variable || old.a != at.index) return kEitherWay;
-  return program.exprs[sum.b].range.low <= 0 ? kEitherWay : sum.op == Op::kAdd ? kUpward : kDownward;
-}
 
 std::vector<std::vector<ExprId>> indexes_of_picks(const Thread& thread) {
   std::vector<ExprId> indexes(thread.code.size());

@@ -2,6 +2,7 @@
 
 #include "language/flow_graph.h"
 #include "language/traverse.h"
+#include "merge/counters.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -10,15 +11,11 @@ namespace {
 constexpr uint64_t kMostCountedValues = 80;
 
 bool counts_up(const Program& program, const Thread& thread, const Instruction& at) {
-  if (at.code != Code::kAssign || thread.variables[at.variable].size != 1) {
+  if (drift_of(program, at) != kUpward || thread.variables[at.variable].size != 1) {
     return false;
   }
   const Type& type = thread.variables[at.variable].type;
-  const Expr& value = program.exprs[at.value];
-  const Expr& sum = value.op == Op::kFit ? program.exprs[value.a] : value;
-  return static_cast<uint64_t>(type.high) - type.low < kMostCountedValues && sum.op == Op::kAdd &&
-         program.exprs[sum.a].op == Op::kVar && program.exprs[sum.a].value == at.variable &&
-         program.exprs[sum.b].range.low > 0;
+  return static_cast<uint64_t>(type.high) - type.low < kMostCountedValues;
 }
 
 class Loops {
