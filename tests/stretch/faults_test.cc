@@ -211,6 +211,26 @@ TEST(Moves, AProofGetsOnThoughItsLeaderChangesMoreOftenThanAStretchEnds) {
   EXPECT_EQ(group.finish().recoveries, 0);
 }
 
+TEST(Losses, OneCostsOnlyTheLostMembersStretchesEvenWithNoCheckpoint) {
+  constexpr size_t kMembers = 6;
+  constexpr uint64_t kLargestValue = 576;
+  const SearchOutcome by_levels = on_one_thread(long_lanes());
+  CountedProof calm(kMembers, without_checkpoints());
+  calm.group.finish();
+  for (size_t victim = 0; victim < kMembers; ++victim) {
+    CountedProof proof(kMembers, without_checkpoints());
+    TestGroup& group = proof.group;
+    group.run_to_level(20);
+    const MemberId lost = group.assignment.members[victim];
+    group.pause(lost, 1'000'000);
+    group.run_for(100'000);  // The others work on until it is missed.
+    group.kill(lost);
+    group.assign();
+    expect_same_proof(group.finish(), by_levels);
+    EXPECT_LT(proof.expanded, calm.expanded + 3 * kLargestValue) << victim;
+  }
+}
+
 TEST_F(Faults, ACrawlingOwnerIsLeftOut) {
   const uint64_t first_half_us = group.now_us;
   group.slow_down(members[2], 100);

@@ -46,7 +46,7 @@ void Dealer::assign(const Assignment& assignment) {
     std::erase_if(leftovers_, [gone = member](const auto& entry) { return entry.second.first == gone; });
     if (course_ == Course::kTakingStock || !sweep_.needs(member)) continue;
     history_.recoveries += course_ == Course::kDealing && !sweep_.stretches().empty() ? 1 : 0;
-    deal_afresh("a member was lost");
+    deal_again("a member was lost");
   }
   suspends_ = assignment.suspend;
   is_fleet_calm_ = assignment.losses_per_worker_s == 0;
@@ -231,7 +231,7 @@ void Dealer::watch(uint64_t now_us) {
   if (!is_stalled) return;
   ++stalls_;
   ++history_.recoveries;
-  deal_afresh("a member has stalled");
+  deal_again("a member has stalled");
 }
 
 void Dealer::advance(uint64_t now_us) {
