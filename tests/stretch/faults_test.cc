@@ -93,7 +93,7 @@ TEST_F(Faults, ASuspendedProofGoesOnWhereItStopped) {
   for (const MemberId old : std::vector(members)) members.push_back(group.start(group.kill(old)));
   group.assignment.suspend = false;
   EXPECT_EQ(line_after_regrouping(), line);
-  finish();
+  EXPECT_EQ(finish().recoveries, 0);
 }
 
 TEST_F(Faults, AStalledOwnersStretchIsDealtAgainWithoutTheScheduler) {
