@@ -24,4 +24,4 @@ These are single runs on 32 cores with a load of 68 to 105, which was highest in
 **Where the seconds go.** The dealer begins its new epoch 3 to 13 ms after the scheduler has declared the loss. The rest was searching again, and noticing the loss, which has not changed:
 up to 1.5 s for a crash, and up to 14 s for silence. The others now keep what they search meanwhile, which is at most 16 stretches each.
 
-It has not been measured on separate machines.
+On 80 simulated members, with 490,000 states in 700 values, replacing one member midway cost 0.4% more time, the dealer 1.1%, and 20 members at once 3.2%. It has not been measured on separate machines.
