@@ -8,7 +8,7 @@
 | Mend the epoch: give the lost stretch a new owner, and reconnect its neighbours. | Not built. Batches of the old and new owner would have to be told apart, and a lost dealer needs a second mechanism. |
 | Begin a new epoch, in which owners keep their stretches and send all exits again. | Chosen. A kept stretch is one with very good seeds, so the rule that ends the search is unchanged. It also [mends a move](bugs/jobs-new-move-restarts-a-young-proof.md). |
 
-**What it broke.** A state that changed in its queue was found only by its owner's audit. Its successors could now outlive that owner, and add to the count. So each waiting state has a stamp of 4 bytes, which is checked with each batch of steps.
+**What it broke.** A state that changed in its queue was found only by its owner's audit. Its successors could now outlive that owner, and add to the count. So each waiting state has a stamp of 4 bytes, which is checked with each batch of steps. On one loaded core, `check` of 200 messages took 10.8 and 11.0 s of processor time with it, and 10.1 and 10.8 s before.
 The planted bug `checkpoint-loaded-in-part` then survived, since a loss seldom loads a checkpoint. The test of a suspended proof now allows no recovery, and catches it.
 
 ## Figures
