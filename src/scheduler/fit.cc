@@ -162,7 +162,8 @@ std::string too_large_reason(const State& state, const JobEntry& job) {
 void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
                         (kMemoryFill * static_cast<double>(std::max<uint64_t>(state.memory_bytes, 1)));
-  const uint32_t in_memory = state.in_service == 0 ? 1 : std::ceil(filled);
+  // A proof with fewer members would only have fewer stretches open.
+  const uint32_t in_memory = state.in_service == 0 || job.progress.by_stretches ? 1 : std::ceil(filled);
   // A need grows by half at least, since each step costs a move.
   uint32_t& peak = job.note.peak_need;
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)

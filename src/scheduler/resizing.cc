@@ -128,6 +128,7 @@ class Resizer {
                 [&](const Allotment& s) { return std::pair(state_.move_ms(*s.job, s.target), s.job->id()); });
     for (const Allotment& share : running_) {
       shrink(share);
+      refill_reserve(share);
       replace_slow(share);
       enlist(*share.job);
       let_go(share);
@@ -170,8 +171,10 @@ class Resizer {
 
   uint32_t spare() const { return free_.size() - std::min<size_t>(free_.size(), lacking_); }
 
+  uint32_t unreserved() const { return spare() - std::min(spare(), state_.reserve()); }
+
   uint32_t spare_and_swift(uint32_t most = 1) const {
-    most = std::min(most, spare());
+    most = std::min(most, unreserved());
     uint32_t count = 0;
     for (auto worker = free_.begin(); count < most && worker != free_.end(); ++worker)
       count += swift(**worker) ? 1 : 0;
@@ -272,7 +275,7 @@ class Resizer {
       return swift(worker) || (worker.guests.empty() && worker.times_slow <= 2);
     };
     if (is_stopped(job) && job.peak_workers <= 1)
-      take(job, std::min(short_of(job, share.target), spare()), may_be_swift);
+      take(job, std::min(short_of(job, share.target), unreserved()), may_be_swift);
     const uint32_t step = spare_and_swift(short_of(job, share.target));
     const bool recruiting = !job.recruits.empty() && job.recruited_ms == state_.now_ms;
     if (is_forming(job) || recruiting || growth_pays(state_, share, step)) take_swift(job, step);
@@ -293,6 +296,16 @@ class Resizer {
       state_.dismiss_recruits(job);
     }
     coming_ += release_down_to(job, share.target);
+  }
+
+  // Proofs give up members at little cost, so half comes from them. The rest waits for a job to end.
+  void refill_reserve(const Allotment& share) {
+    JobEntry& job = *share.job;
+    const uint32_t supply = free_.size() + coming_;
+    const uint32_t wanted = lacking_ + (state_.reserve() + 1) / 2;
+    if (supply >= wanted || !job.progress.by_stretches || !job.is_steady() || job.size() <= share.target)
+      return;
+    coming_ += release_down_to(job, job.size() - std::min(wanted - supply, job.size() - share.target));
   }
 
   // A slow member has few partitions by now. It still answers late, which matters if levels are short.

@@ -14,7 +14,9 @@ namespace {
 
 constexpr int64_t kNewMs = 4000;
 constexpr int64_t kSettledMs = 20'000;
-constexpr double kLevelWeight = 100;
+constexpr double kLevelWeight = 200;
+constexpr double kLevelDrag = 2;  // A group that goes by levels keeps about half of its members' speed.
+constexpr double kLead = 2;       // Times what a job would take on all the workers that it can use.
 constexpr uint32_t kWorkersPerBorrower = 8;
 constexpr int64_t kAssuredLoanMs = 20'000;
 constexpr int64_t kLeastStallMs = 60'000;
@@ -151,10 +153,14 @@ void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   for (Allotment& share : shares) share.borrows = chosen.contains(share.job);
 }
 
-// With workers in proportion to the work ahead, all jobs end together. Where the sweep line does not show
-// that work, costly levels are the best sign of it, and waste the least in waiting.
-double weight_of(const JobEntry& job) {
-  return job.progress.ahead_s + kLevelWeight * std::sqrt(job.progress.level_work_s);
+// Each spare worker goes to the job that would end last. Where the sweep line does not show the work ahead,
+// costly levels are the best sign of it. A job that can use few workers cannot catch up, so it gets a lead,
+// and the night ends with those that can use any number.
+double seconds_left(const JobEntry& job, uint32_t workers) {
+  const MemberStatus& progress = job.progress;
+  const double work_s = progress.ahead_s * (progress.by_stretches ? 1 : kLevelDrag) +
+                        kLevelWeight * std::sqrt(progress.level_work_s);
+  return work_s / workers + kLead * work_s / std::max(progress.useful_members, 1U);
 }
 
 // First to the jobs that make do.
@@ -163,7 +169,7 @@ void divide_rest(std::vector<Allotment>& shares, uint32_t left) {
   const auto claim = [&](size_t index) {
     const Allotment& share = shares[index];
     if (share.target < share.most)
-      claims.emplace(share.target < share.job->need(), weight_of(*share.job) / share.target, index);
+      claims.emplace(share.target < share.job->need(), seconds_left(*share.job, share.target), index);
   };
   for (size_t index = 0; index < shares.size(); ++index) claim(index);
   for (; left > 0 && !claims.empty(); --left) {
@@ -207,7 +213,7 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     shares.push_back({job, granted, most, granted});
   }
   state.foremost = shares.empty() ? 0 : shares.front().job->id();
-  divide_rest(shares, left);
+  divide_rest(shares, left - std::min(left, state.reserve()));
   choose_borrowers(state, shares);
   return shares;
 }

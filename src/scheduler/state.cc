@@ -19,6 +19,9 @@ constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doub
 constexpr int64_t kSearchPerShrink = 10;
 constexpr int64_t kChangeGapMsPerMember = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
+constexpr int64_t kReserveLastsMs = 60'000;
+constexpr uint32_t kWorkersPerReserve = 40;
+constexpr size_t kLargestReserve = 8;
 constexpr size_t kLongestNotedOutcomeBytes = 128 << 10;  // A note is one value in the store.
 
 }  // namespace
@@ -158,6 +161,11 @@ double State::losses_per_worker_s() const {
   if (losses.empty()) return 0;
   const auto window_s = static_cast<double>(now_ms - losses.front().at_ms + kLeastLossWindowMs) / 1000;
   return static_cast<double>(losses.size()) / window_s / std::max(present, 1U);
+}
+
+uint32_t State::reserve() const {
+  const auto is_recent = [&](int64_t at_ms) { return now_ms - at_ms < kReserveLastsMs; };
+  return std::min<uint32_t>(std::ranges::count_if(small_ends_ms, is_recent), in_service / kWorkersPerReserve);
 }
 
 void State::order(WorkerEntry& worker, const ToWorker& message) {
@@ -405,6 +413,8 @@ void State::end(JobEntry& job, JobResult result) {
   result.attempt = job.note.attempt;
   result.elapsed_ms = elapsed_ms(job);
   job.result = std::move(result);
+  if (!job.note.large) small_ends_ms.push_back(now_ms);
+  if (small_ends_ms.size() > kLargestReserve) small_ends_ms.pop_front();
   unsaved.insert({Record::kResult, job.id(), unsaved_results[job.spec->user]++});
   remove_members(job);
   enter(job, Phase::kSaving);

@@ -340,6 +340,7 @@ struct State {
   std::deque<PastRecovery> recoveries;
   uint64_t recoveries_total = 0;
   std::deque<PastLoss> losses;  // The processes that were lately lost and have not come back, oldest first.
+  std::deque<int64_t> small_ends_ms;  // When the last few jobs ended that never were large.
 
   JobEntry* find(JobId job);
   // Whether its reports are overdue.
@@ -377,6 +378,8 @@ struct State {
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
   bool may_shrink(const JobEntry& job) const;
   double losses_per_worker_s() const;
+  // How many spare workers are kept from large jobs, so that trials have whole cores.
+  uint32_t reserve() const;
 
   void order(WorkerEntry& worker, const ToWorker& message);
 

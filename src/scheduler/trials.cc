@@ -20,11 +20,17 @@ bool is_full(const WorkerEntry* worker) {
          worker->guests.size() >= kGuestsPerWorker;
 }
 
-// A trial holds up the whole group of the large job beside it, so smaller groups come first. The foremost
-// job comes last, so that it ends however many others keep coming.
+// How many members wait while this worker serves a guest. In a proof, they wait only for the dealer.
+size_t held_up_on(const JobEntry& large, const WorkerEntry& worker) {
+  if (!large.progress.by_stretches) return large.members.size();
+  const auto leader = std::ranges::find(large.members, large.leader, &MemberEntry::id);
+  return leader != large.members.end() && leader->worker != &worker ? 1 : large.members.size();
+}
+
+// The foremost job comes last, so that it ends however many others keep coming.
 auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   const JobEntry* large = worker.resident != nullptr ? worker.resident : worker.recruit.job;
-  const size_t group = large == nullptr ? 0 : large->members.size();
+  const size_t group = large == nullptr ? 0 : held_up_on(*large, worker);
   return std::tuple(!worker.holds.contains(job.id()), state.slow(worker),
                     large != nullptr && large->id() == state.foremost, worker.disk_fill() > 0.5,
                     worker.guests.size() + (group > 0 ? 1 : 0), group, state.lot_of(worker));

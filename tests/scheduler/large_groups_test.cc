@@ -32,6 +32,43 @@ TEST(LongProof, SharesItsWorkersWithTheNextAndLosesNothing) {
   EXPECT_LT(fleet.searches[first].moves, 20);
 }
 
+TEST(LongProof, WithFewMessagesEndsBeforeOneThatCanUseAnyNumberOfWorkers) {
+  ModelFleet fleet(40);
+  const JobId fine = fleet.submit({.states = 1e9, .states_per_second = 5e5, .messages = 20'000});
+  const JobId coarse = fleet.submit({.states = 1e9, .states_per_second = 5e5, .messages = 200});
+  ASSERT_TRUE(fleet.finish(108));
+  EXPECT_LT(fleet.searches[coarse].saved_ms + 5000, fleet.searches[fine].saved_ms);
+}
+
+TEST(LongProof, LeavesWholeCoresToSmallJobsForAsLongAsTheyKeepComing) {
+  ModelFleet fleet(80);
+  const JobId proof = fleet.submit(long_proof());
+  fleet.run_for(5);
+  ASSERT_EQ(fleet.searches[proof].active, 80);
+  for (int count = 0; count < 5; ++count) {
+    const JobId small = fleet.submit({.states = 2e5, .states_per_second = 5e5});
+    fleet.run_for(0.2);
+    EXPECT_EQ(fleet.nodes[fleet.group_of(small).at(0)].tasks.size(), count == 0 ? 2 : 1);
+    fleet.run_for(3);
+    EXPECT_GE(fleet.searches[proof].active, 78);
+  }
+  EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[proof].active == 80; }, 65));
+}
+
+TEST(LongProof, HostsATrialBeforeASmallerGroupThatGoesByLevels) {
+  ModelFleet fleet(20);
+  fleet.submit({.states = 2e8, .workers = 2, .states_per_second = 5e5});
+  fleet.submit({.states = 2e8, .workers = 2, .states_per_second = 5e5});
+  fleet.run_for(5);
+  const JobId proof = fleet.submit(long_proof());
+  fleet.run_for(5);
+  const JobId small = fleet.submit({.states = 2e5, .states_per_second = 5e5});
+  fleet.run_for(0.2);
+  const auto& tasks = fleet.nodes[fleet.group_of(small).at(0)].tasks;
+  ASSERT_TRUE(tasks.contains(proof));
+  EXPECT_NE(tasks.at(proof).member, tasks.at(proof).group->assignment.leader);
+}
+
 class ScriptedProof : public Scripted {
  protected:
   void grow() {
@@ -47,6 +84,15 @@ TEST_F(ScriptedProof, LeavesItsSparesWhenItEnds) {
   run_for(500);
   ASSERT_EQ(assignment.members.size(), 4);
   EXPECT_EQ(scheduler->status(job)->depth, std::nullopt);
+  go_on();
+  run_for(500);
+  EXPECT_EQ(assignment.members.size(), 1);
+}
+
+TEST_F(ScriptedProof, DoesNotComeToNeedTheMemoryThatItsSparesFill) {
+  grow();
+  reports[1].tasks.at(0).status.group_memory_bytes = uint64_t{8} << 30;
+  run_for(500);
   go_on();
   run_for(500);
   EXPECT_EQ(assignment.members.size(), 1);

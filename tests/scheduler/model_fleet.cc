@@ -358,7 +358,8 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   status.level = status.closed_levels = static_cast<uint32_t>(job.messages - messages_left);
   status.width = static_cast<uint64_t>(std::min(search.states, job.states / job.messages));
   status.ahead_s = messages_left * static_cast<double>(status.width) / job.states_per_second;
-  status.useful_members = static_cast<uint32_t>(std::max(1.0, std::min(messages_left / 3, status.ahead_s)));
+  status.useful_members = static_cast<uint32_t>(
+      std::max({1.0, std::min(messages_left / 3, status.ahead_s), std::min(messages_left, cores)}));
   status.released = now_ms_ - search.regrouped_ms < 1000 ? std::vector<MemberId>() : group.assignment.leaving;
   if (status.phase == MemberPhase::kFinished) nodes[leader].results.insert(search.spec.id);
 }

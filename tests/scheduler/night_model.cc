@@ -80,6 +80,21 @@ std::vector<ModelJob> night_of_proofs(int count, double fewest, double most, std
   return jobs;
 }
 
+// The same, but a tenth end at a violation that nothing foretells, and a tenth are wide and go by levels.
+std::vector<ModelJob> mixed_night(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = night_of_proofs(count, fewest, most, random);
+  for (int i = 2; i < count; i += 5) {
+    ModelJob& job = jobs[i];
+    job.widens = i % 2 == 0;
+    job.ring = !job.widens;
+    job.states /= job.widens ? 10 : 3;
+    job.levels = job.widens ? 100 : 400;
+    job.live_share = 0.5;
+    job.messages = 0;
+  }
+  return jobs;
+}
+
 enum class Trouble : uint8_t { kNone, kLosses, kSlowWorkers };
 
 struct Night {
@@ -106,6 +121,7 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
   std::mt19937 random(seed);
   const auto make = night.name.starts_with("rings")    ? night_of_rings
                     : night.name.starts_with("proofs") ? night_of_proofs
+                    : night.name.starts_with("mixed")  ? mixed_night
                                                        : uneven_night;
   std::vector<ModelJob> jobs =
       night.jobs == 0 ? wide_night() : make(night.jobs, night.fewest_states, night.most_states, random);
@@ -193,6 +209,8 @@ int main(int count, char** arguments) {
       {"rings-1000", 1000, 300},
       {"proofs-128", 128, 38},
       {"proofs-1000", 1000, 300},
+      {"mixed-128", 128, 38, 5e7, 2.5e9},
+      {"mixed-1000", 1000, 300, 5e7, 2.5e9},
       {"proofs-5000", 5000, 300},
       {"proofs-many", 5000, 3000, 1e6, 5e8}};
   fmt::print(
