@@ -17,6 +17,7 @@ from .machines import Isolated, Loopback, enter_namespaces
 from .moments import Moments
 from .nemesis import Nemesis
 from .promises import breaches
+from .proof_faults import PROOF_KINDS
 from .store_faults import STORE_KINDS
 from .testbed import Testbed
 from .variants import CALM, find_answers, variants_to_answer
@@ -66,7 +67,7 @@ def run(options):
     moments = Moments(find_answers(variants, options.answers, options.threads))
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
-    kinds = [kind for kind in KINDS + STORE_KINDS
+    kinds = [kind for kind in KINDS + STORE_KINDS + PROOF_KINDS
              if re.search(options.kinds, kind.name) and not (options.loopback and kind.needs_isolation)
              and (options.real_disks or not kind.needs_real_disks)]
     if not kinds:
@@ -111,6 +112,8 @@ def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
     parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
     parser.add_argument("--long-users", type=int, default=1, help="each has one proof by stretches at a time")
+    parser.add_argument("--hand-over-users", type=int, default=1, help="their proofs go on by levels")
+    parser.add_argument("--ladder-users", type=int, default=1, help="each has one ladder at a time")
 
 
 def add_answers(parser, required=False):

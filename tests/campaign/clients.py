@@ -100,7 +100,8 @@ class ApiClient:
 
     def submit(self, entries):
         jobs = [{**api_entry(entry["variant"], entry["comment"]), "key": entry["key"],
-                 "reuse": entry["reuse"], **({"workers": entry["workers"]} if entry["workers"] else {})}
+                 "reuse": entry["reuse"],
+                 **{key: entry[key] for key in ("workers", "rung") if entry.get(key)}}
                 for entry in entries]
         return self.call("submit", {"entries": entries}, "/jobs", {"user": self.user, "jobs": jobs})
 

@@ -3,6 +3,7 @@
 A call is *after* an event if it was sent after the answer that showed the event had arrived. Calls that
 overlap prove nothing about each other.
 """
+import itertools
 from collections import defaultdict
 
 from .variants import ENDLESS
@@ -69,9 +70,19 @@ class Evidence:
                 and any(call["sent"] < self.finished_at[job["job"]] for call in self.cancels[job["job"]]))
 
     def searched(self):
-        """The results that are not of a cancel or an endless variant, each with its variant."""
+        """The results that are not of a cancel, an endless variant or an unreached rung, with variants."""
         return [(job, self.variant(job)) for job in self.results.values()
-                if self.variant(job) not in (None, *ENDLESS) and not self.was_cancelled(job)]
+                if self.variant(job) not in (None, *ENDLESS) and not self.was_cancelled(job)
+                and job.get("cause") != "not_reached"]
+
+    def rungs_below(self):
+        """For each job on a ladder but the lowest, the last that is known of the rung below it."""
+        ladders = defaultdict(dict)
+        for job_id, job in self.jobs.items():
+            if rung := self.entry(job).get("rung"):
+                ladders[job["user"], rung["ladder"]][rung["size"]] = self.results.get(job_id, job)
+        return {rungs[upper]["job"]: rungs[lower] for rungs in ladders.values()
+                for lower, upper in itertools.pairwise(sorted(rungs))}
 
     def was_finishing_a_trace(self, job_id, due):
         """Whether a cancelled job said so, and was not seen to do anything else between `due` and then."""

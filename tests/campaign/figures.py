@@ -5,6 +5,7 @@ finished. Only the last two mean that it has caught up. All are seen only after 
 times are upper bounds.
 """
 import bisect
+import math
 from collections import Counter, defaultdict
 
 TARGETS_S = {"crash": 5, "silence": 15}
@@ -79,7 +80,14 @@ def summary(evidence):
     yield tally("Methods", (job["method"] for job, _ in evidence.searched()))
     proofs = [job for job, _ in evidence.searched() if job["depth"] is None]
     recovered = sum(job["recoveries"] > 0 for job in proofs)
-    yield f"Proofs by stretches: {len(proofs):,}, of which {recovered:,} recovered."
+    yield (f"Proofs by stretches: {len(proofs):,}, of which {sum(job['workers'] > 1 for job in proofs):,} "
+           f"had a group and {recovered:,} recovered.")
+    aimed = [fault for fault in faults if fault.get("moment") == "last stretch"]
+    late = sum(evidence.results.get(fault["job"], {}).get("finished_at", math.inf) < fault["time"]
+               for fault in aimed)
+    yield f"Faults at a last stretch: {len(aimed):,}, of which {late:,} came after the result was saved."
+    yield tally("Hand-overs from stretches", (record["why"] for record in evidence.records["hand_over"]))
+    yield tally("Rungs of ladders", (job["cause"] or job["verdict"] for job in results if "rung" in job))
     early = {job["job"] for _, job in evidence.early_sightings()}
     cancelled = [job for job in results if job["job"] in early and evidence.was_cancelled(job)]
     yield f"Jobs that showed an early trace: {len(early):,}, of which {len(cancelled):,} were then cancelled."

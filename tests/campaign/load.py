@@ -13,7 +13,8 @@ from . import COORDINATORS
 from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
 from .roles import Hog, NightlyUsers, Operator, TokenHolder
-from .variants import COMMENTED, SMALL, WIDE, build_version, large_variants, long_variants
+from .variants import (COMMENTED, LADDERS, SMALL, WIDE, build_version, handed_over_variants, large_variants,
+                       long_variants)
 
 WATCH_PERIOD_S = 0.1
 WATCHED = ("states", "depth", "recoveries", "waiting", "search")
@@ -42,10 +43,12 @@ class User:
                 "reuse": self.dice.random() < (0.05 if self.large else 0.3),
                 "workers": self.dice.randint(2, self.load.options.largest_group) if fixed else None}
 
+    def entries(self):
+        return [self.entry() for _ in range(1 if self.large else self.dice.choice((1, 1, 3)))]
+
     def run(self):
         while not self.load.ending.is_set():
-            count = 1 if self.large else self.dice.choice((1, 1, 3))
-            for job in self.submit([self.entry() for _ in range(count)]):
+            for job in self.submit(self.entries()):
                 self.follow(job["job"])
             self.load.ending.wait(self.dice.uniform(0, 0.2 if self.large else 1))
 
@@ -89,6 +92,17 @@ class User:
             time.sleep(0.2)
 
 
+class Climber(User):
+    """Submits a ladder at a time."""
+
+    def entries(self):
+        (variant, sizes), name = next(self.variants), next(self.keys)
+        return [{"key": f"{name}#{size}", "variant": f"{variant} SLOTS={size}", "comment": "", "reuse": False,
+                 "workers": None,
+                 "rung": {"ladder": name, "parameter": "SLOTS", "size": size, "asked": sizes[-1]}}
+                for size in sizes]
+
+
 class Load:
     def __init__(self, cluster, history, options):
         self.cluster, self.history, self.options = cluster, history, options
@@ -108,6 +122,9 @@ class Load:
         users += [User(self, f"wide-{n}", WIDE, True) for n in range(options.wide_users)]
         long = long_variants(options.scale)
         users += [User(self, f"long-{n}", long, True) for n in range(options.long_users)]
+        handed_over = handed_over_variants(options.scale)
+        users += [User(self, f"hand-over-{n}", handed_over, True) for n in range(options.hand_over_users)]
+        users += [Climber(self, f"ladder-{n}", LADDERS, False) for n in range(options.ladder_users)]
         users += [Hog(self, f"hog-{n}") for n in range(options.hogs)]
         users += [Operator(self, "operator"), TokenHolder(self, "tokens"), NightlyUsers(self, "nightly")]
         self.users = [self.spawn(user.run) for user in users]

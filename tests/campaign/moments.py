@@ -6,6 +6,7 @@ import threading
 MOMENTS = ("acknowledgement", "violation reported", "early trace", "last levels", "before a violation",
            "trace walk", "recovery", "change of group", "overflow")
 LARGE_STATES = 1_200_000  # By now the scheduler has taken a job to be large.
+FORESIGHT_S = 0.7
 
 
 @dataclasses.dataclass(frozen=True)
@@ -13,6 +14,7 @@ class Aim:
     moment: str | None = None
     job: str | None = None
     coordinator: int | None = None  # The one that just answered.
+    delay_s: float = 0  # Until the moment, if it is foreseen.
 
 
 class Moments:
@@ -23,6 +25,7 @@ class Moments:
         self.changed = threading.Condition()
         self.latest = collections.defaultdict(Aim)
         self.variants, self.reported, self.groups, self.progress = {}, set(), {}, {}
+        self.counted = {}  # By job: when the states of its proof last changed, and to what.
 
     def large_groups(self):
         """The jobs that are in the middle of a large search on several workers, each with its group."""
@@ -62,6 +65,15 @@ class Moments:
         oldest = sorted((job for job, group in self.groups.items() if record["node"] in group), key=int)[:1]
         yield from (Aim("overflow", job) for job in oldest)
 
+    def in_stretches(self, job, time, states, all_states):
+        """A proof ends between two reports, so its end is foreseen from its pace."""
+        then, before = self.counted.setdefault(job, (time, states))
+        if states != before:
+            self.counted[job] = time, states
+        if states > before:
+            delay_s = (all_states - states) * (time - then) / (states - before)
+            yield from [Aim("last stretch", job, delay_s=delay_s)] if 0 <= delay_s < FORESIGHT_S else []
+
     def in_view(self, view):
         groups = collections.defaultdict(set)
         for worker, jobs in view["busy"].items():
@@ -75,6 +87,8 @@ class Moments:
                 continue
             if groups[job] - before.get(job, groups[job]):
                 yield Aim("change of group", job)
+            if progress["depth"] is None:
+                yield from self.in_stretches(job, view["time"], progress["states"], answer["states"])
             share = progress["states"] / answer["states"]
             if answer["verdict"] != "violation":
                 yield from [Aim("last levels", job)] if share > 0.9 else []

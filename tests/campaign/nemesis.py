@@ -15,6 +15,7 @@ from .moments import MOMENTS, Aim
 from .testbed import wait_until
 
 AIM_TIMEOUT_S = 6
+OWN_MOMENT_TIMEOUT_S = 20
 CATCH_UP_TIMEOUT_S = 120
 ABSENCE_S = 12
 
@@ -30,7 +31,8 @@ class Strike:
 
     def take_aim(self, moment):
         """Without a moment, it aims at one of the three oldest jobs, which have the most to lose."""
-        self.aim = self.moments.wait_for(moment, AIM_TIMEOUT_S) if moment else Aim()
+        timeout_s = OWN_MOMENT_TIMEOUT_S if self.kind.moment else AIM_TIMEOUT_S
+        self.aim = self.moments.wait_for(moment, timeout_s) if moment else Aim()
         running = sorted(self.moments.groups, key=int)
         self.job = self.aim.job if self.aim.job in running else self.dice.choice(running[:3] or [None])
         self.nodes = self.kind.choose(self)
@@ -97,7 +99,7 @@ class Nemesis:
 
     def strike(self, strike):
         with self.three_good_stores() if strike.kind.spoils_a_store else contextlib.nullcontext():
-            moment = strike.dice.choice((*MOMENTS, None, None))
+            moment = strike.kind.moment or strike.dice.choice((*MOMENTS, None, None))
             for attempt in itertools.count():
                 if self.halted:
                     return

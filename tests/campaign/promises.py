@@ -164,7 +164,7 @@ def violations_are_reported(evidence, answers):
     for job in evidence.results.values():
         variant = evidence.variant(job)
         right = answers.get(variant, {}).get("violation")
-        if not right or job["verdict"] == "violation":
+        if not right or job["verdict"] == "violation" or job.get("cause") == "not_reached":
             continue
         met = right["kind"] in (job["reason"] or "") or (
             (job["depth"] or 0) > right["depth"] and "=any" not in variant and "with" not in right)
@@ -176,6 +176,22 @@ def endless_jobs_get_no_verdict(evidence, answers):
     for job in evidence.results.values():
         if evidence.variant(job) in ENDLESS and job["verdict"] != "incomplete":
             yield f"job {job['job']} ({evidence.variant(job)}) is {job['verdict']}"
+
+
+def ladders_are_climbed_in_order(evidence, answers):
+    """A rung is searched if the one below is `safe`, and only once it is."""
+    rungs_below = evidence.rungs_below()
+    for job_id, job in evidence.results.items():
+        below = rungs_below.get(job_id)
+        is_reached = below is None or below["verdict"] == "safe"
+        if evidence.was_cancelled(job) and not job["states"]:
+            continue
+        if is_reached and job.get("cause") == "not_reached":
+            yield f"job {job_id} was left unsearched, though no rung below it failed"
+        elif not is_reached and (job.get("cause") != "not_reached" or job["verdict"] != "incomplete"):
+            yield f"job {job_id} was searched, though job {below['job']} below it is not safe"
+        elif below and job["finished_at"] < (below.get("finished_at") or math.inf):
+            yield f"job {job_id} ended before job {below['job']}, the rung below it"
 
 
 def reuse_is_as_asked(evidence, answers):
@@ -256,7 +272,11 @@ def traces_replay(evidence, answers):
 
 
 def early_traces_are_never_lost(evidence, answers):
-    """Not even to a cancel. Only one that is no longer replaces it."""
+    """Not even to a cancel. Only one that is no longer replaces it.
+
+    The documents except a shortest trace whose depth counts smaller steps. No variant of the load needs
+    that, so nothing is excused here.
+    """
     shown_at = defaultdict(dict)  # By job and depth.
     for call, job in evidence.early_sightings():
         shown_at[job["job"]].setdefault(job["violation"]["depth"], call["time"])
@@ -421,7 +441,7 @@ CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_en
           only_owners_cancel, cancels_act_promptly, nodes_stop_promptly, tokens_work_only_while_valid,
           drains_last, limits_are_kept, nothing_is_left_behind, service_returns, other_builds_get_no_work,
           nodes_stay_sound, early_traces_are_never_lost, calm_costs_no_search, short_absences_cost_no_search,
-          jobs_get_on_under_faults)
+          jobs_get_on_under_faults, ladders_are_climbed_in_order)
 
 
 def breaches(evidence, answers):

@@ -13,6 +13,7 @@ FAULTS = 24
 def campaign(folder, *flags):
     load = "--gap-s 0 --scale 0.3 --workers 4 --large-users 2 --small-users 1"
     load += " --wide-users 0 --calm-s 0 --prompt-s 20"  # Beside other tests. See test_time.py.
+    load += " --hand-over-users 0 --ladder-users 0"
     words = [*load.split(), *map(str, flags), *([] if can_isolate() else ["--loopback"])]
     done = subprocess.run([ROOT / "scripts" / "campaign", "run", "--dir", folder, *words],
                           capture_output=True, text=True)
@@ -30,7 +31,8 @@ def test_the_store_survives_its_operator(tmp_path):
 
 
 def test_a_small_campaign_breaks_no_promise(tmp_path):
-    evidence = campaign(tmp_path, "--faults", FAULTS, "--at-once", 3, "--kinds", "^(?!store:|fleet:)")
+    evidence = campaign(tmp_path, "--faults", FAULTS, "--at-once", 3, "--ladder-users", 1,
+                        "--kinds", "^(?!store:|fleet:|last stretch:)")
     assert len(evidence.records["fault"]) == FAULTS
     assert {"safe", "violation"} <= {job["verdict"] for job in evidence.results.values()}
     assert any(view["losses"] for view in evidence.records["view"]), "no fault reached a search"

@@ -7,6 +7,7 @@ import pytest
 from .evidence import Evidence
 from .figures import recovery_times
 from .history import FORMAT, History, read_history
+from .moments import Moments
 from .promises import CHECKS, FRUITLESS_RECOVERIES, breaches
 from .variants import ENDLESS, lanes_answer
 
@@ -162,6 +163,12 @@ def add_job(job_id, key, **fields):
     return doctor
 
 
+def ladder(keys):
+    return both(*(change_entry(key, rung={"ladder": "l", "size": size}) for size, key in enumerate(keys)))
+
+
+UNREACHED = {"verdict": "incomplete", "cause": "not_reached", "states": 0}
+
 DOCTORINGS = [
     (remove("end"), "history_is_whole"),
     (add("bug", message=""), "history_is_whole"),
@@ -250,6 +257,12 @@ DOCTORINGS = [
     (change("view 32", losses=[{"job": "2", "age_s": 1}]), "calm_costs_no_search"),
     (change("view 35", progress=at("1", 2, 1)), "short_absences_cost_no_search"),
     (change("view 39", progress=at("1", 2, 16)), "jobs_get_on_under_faults"),
+    (add_job("5", "5", **UNREACHED), "ladders_are_climbed_in_order"),
+    (both(ladder("15"), add_job("5", "5", **UNREACHED)), "ladders_are_climbed_in_order"),
+    (both(ladder("25"), add_job("5", "5", cause="not_reached")), "ladders_are_climbed_in_order"),
+    (ladder("21"), "ladders_are_climbed_in_order"),
+    (ladder("23"), "ladders_are_climbed_in_order"),
+    (both(ladder("12"), change_result("2", finished_at=94)), "ladders_are_climbed_in_order"),
     (add("trouble", node="worker-0", message=""), "nodes_stay_sound"),
 ]
 
@@ -268,6 +281,24 @@ def test_a_doctored_history_fails(doctor, checks):
 def test_every_check_is_seen_to_fail():
     failing = {name for _, checks in DOCTORINGS for name in checks.split()}
     assert failing == {check.__name__ for check in CHECKS}
+
+
+def test_a_ladder_ends_at_its_first_violation():
+    history = sound_history()
+    both(ladder("125"), change_entry("5", variant=BROKEN), add_job("5", "5", **UNREACHED))(history)
+    assert broken(history.values()) == set()
+
+
+def test_the_last_stretch_is_foreseen_from_a_proofs_pace():
+    moments = Moments({"proof": {"verdict": "safe", "states": 1000}})
+    moments.variants["1"] = "proof"
+
+    def delays(time, states):
+        view = {"time": time, "busy": {"w": ["1"]}, "losses": [],
+                "progress": {"1": {"states": states, "depth": None}}}
+        return [aim.delay_s for aim in moments.in_view(view) if aim.moment == "last stretch"]
+
+    assert [delays(*seen) for seen in ((1, 300), (2, 600), (2.5, 600), (3, 920))] == [[], [], [], [0.25]]
 
 
 def test_overlapping_calls_may_disagree():

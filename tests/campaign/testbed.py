@@ -20,6 +20,7 @@ ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledge
                     "has no predecessor|has no step to the trace|a request failed|"
                     "a stretch's|a stretch (has not|was closed|changed|that)|has less progress|"
                     "do not add up|successor changed|an owner is malformed")
+HAND_OVERS = re.compile(r"job (\d+) (?:ends its proof|goes on by levels), since (.*)")
 RACKS = 3
 
 
@@ -164,8 +165,11 @@ class Testbed:
     def __exit__(self, *_):
         kill(self.nodes)
         for node in self.nodes:
-            for line in filter(ALARMS.search, node.log.read_text(errors="replace").splitlines()):
+            log = node.log.read_text(errors="replace")
+            for line in filter(ALARMS.search, log.splitlines()):
                 self.history.add("trouble", node=node.name, message=line)
+            for job, why in HAND_OVERS.findall(log):
+                self.history.add("hand_over", job=job, why=why)
             if (node.folder / "etcd.log").exists():
                 shutil.copy(node.folder / "etcd.log", node.log.with_suffix(".etcd.log"))
         self.other_build.unlink()

@@ -58,8 +58,15 @@ WIDE = (
     "faa-revoke SLOTS=3 FAULTS=2 MESSAGES=any",
 )
 
+# A variant whose SLOTS grows, and its sizes. The first breaks at 12 slots, and the last meets its limit.
+LADDERS = (
+    ("narrow-tail MESSAGES=13", (6, 7, 8, 12, 16)),
+    ("cursor-rewind WINDOW=2 MESSAGES=64", (2, 3, 4, 5)),
+    ("credit-ring MESSAGES=20 max_states=2000", (2, 4, 8, 12, 16)),
+)
+
 # The wide night's files keep their sizes, unlike the examples of the same names.
-FOLDERS = ("bench/wide-night", "bench/coupled-night", "tests/cli", "examples")
+FOLDERS = ("bench/wide-night", "bench/coupled-night", "tests/cli", "tests/campaign", "examples")
 
 
 def large_variants(scale):
@@ -103,9 +110,23 @@ def long_variants(scale):
     )
 
 
+def handed_over_variants(scale):
+    """Their proofs begin by stretches. All but the first must then hand over to the search by levels."""
+    side = max(16, round(24 * scale ** (1 / 3)))
+    return (
+        f"cubes SIDE={side}",
+        f"cubes SIDE={side} BUG=1",  # A proof that lost any of its last stretch could say `safe`.
+        f"cubes SIDE={side} max_states={60 * (side + 1) ** 3}",
+        "cubes SIDE=18 BULGE=520",  # Safe, but one value of its progress fits in no worker of 300 MiB.
+    )
+
+
 def variants_to_answer(options):
+    rungs = tuple(f"{variant} SLOTS={size}" for variant, sizes in LADDERS for size in sizes)
     return (SMALL + large_variants(options.scale) + (WIDE if options.wide_users else ())
-            + (long_variants(options.scale) if options.long_users else ()))
+            + (long_variants(options.scale) if options.long_users else ())
+            + (handed_over_variants(options.scale) if options.hand_over_users else ())
+            + (rungs if options.ladder_users else ()))
 
 
 def parse(variant):
