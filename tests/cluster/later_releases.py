@@ -53,6 +53,25 @@ def thin_out(traces):
         seen.update(traits)
 
 
+def write_manifest(sources, day):
+    """A night with one variant that passes and one that does not, with other sizes on each of four days."""
+    jobs = [{"file": "examples/lanes.ring", "params": {"STATES": 3 + day % 4}},
+            {"file": "examples/fetch-add-tail.ring", "params": {"BUG": "BLIND_RETRY"}}]
+    (sources / "night.json").write_text(json.dumps({"jobs": jobs}))
+    return sources / "night.json"
+
+
+def write_nights(cluster, sources):
+    """The rows of each. In the second, a run with another limit has replaced the first run's jobs."""
+    nights = {}
+    for day, night in enumerate(("2027-01-04", "2027-01-05")):
+        manifest = write_manifest(sources, day)
+        for limits in [{}, {"max_states": 10 ** 6}][:day + 1]:
+            manifest.write_text(json.dumps({**json.loads(manifest.read_text()), **limits}))
+            nights[night] = cluster.jobs("nightly", manifest, "--night", night, "--user", "ada", "--wait")
+    return nights
+
+
 def write_store(version, program, sources, folder):
     cluster = LocalCluster(folder, PORT)
     cluster.program = program
@@ -73,6 +92,7 @@ def write_store(version, program, sources, folder):
         submit("reused", folder / "one-write.ring", "--wait")
         submit("violation", sources / "examples/fetch-add-tail.ring", "-DBUG=BLIND_RETRY", "--wait")
         submit("limited", sources / "examples/lanes.ring", "--max-states", 10, "--wait")
+        nights = write_nights(cluster, sources)
         cancelled = submit_deep("cancelled")
         cluster.jobs("cancel", cancelled)
         cluster.jobs("wait", cancelled)
@@ -86,7 +106,7 @@ def write_store(version, program, sources, folder):
                   for job in jobs if job["has_trace"]}
         variants = {job["job"]: cluster.call(0, f"/jobs/{job['job']}/variant") for job in jobs}
         (folder / "answers.json").write_text(json.dumps(
-            {"jobs": jobs, "traces": traces, "variants": variants, "tokens": tokens}))
+            {"jobs": jobs, "traces": traces, "variants": variants, "tokens": tokens, "nights": nights}))
     finally:
         cluster.down()
 

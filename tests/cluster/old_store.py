@@ -1,6 +1,12 @@
 """Holds an earlier release's store against what that release said of it, which is `cluster.said`."""
 
 
+def standings(rows):
+    """What a night's report says that no release may change."""
+    return sorted([row[key] for key in ("job", "user", "file", "variant", "outcome", "expected", "standing")]
+                  for row in rows)
+
+
 def assert_store_is_whole(cluster, index, fabric, added):
     """`added` is what a finished job has gained since."""
     for old in cluster.said["jobs"]:

@@ -1,7 +1,8 @@
-"""Upgrades an older cluster node by node while users submit, and checks every job that was acknowledged.
+"""Upgrades an older cluster node by node while users submit, and checks all that they were told.
 
 It needs the last release's binary in RINGCHECK_OLD, so `scripts/test-upgrade` runs it.
 """
+import datetime
 import functools
 import itertools
 import json
@@ -12,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from first_release import unpack_sources
-from later_releases import COMMITS
+from later_releases import COMMITS, write_manifest
 from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
+from old_store import standings
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
@@ -37,6 +39,9 @@ class Users:
         self.acknowledged = []  # The variant and the job.
         self.answers = {}  # The first that was seen of each finished job.
         self.traces = {}
+        self.variants = {}
+        self.nights = {}  # The rows that the old command gave for each.
+        self.tokens = []  # Each with the status that it should get.
 
     def submit(self, program):
         client = LocalCluster(self.cluster.dir, PORT)
@@ -49,6 +54,28 @@ class Users:
             printed = eventually(lambda: client.run(*command).stdout, 120)
             self.acknowledged.append((variant, json.loads(printed)))
 
+    def run_nights(self):
+        """With the old command, since clients are upgraded last. Each night also revokes a token."""
+        client = LocalCluster(self.cluster.dir, PORT)
+        client.program = OLD
+
+        def insist(*command):
+            eventually(lambda: client.run(*command).returncode == 0, 120)
+
+        for day in itertools.count():
+            if self.over.wait(1):
+                return
+            night = str(datetime.date(2020, 1, 1) + datetime.timedelta(day))
+            insist("nightly", write_manifest(self.sources, day), "--night", night)
+            self.nights[night] = None
+            kept, revoked = (client.run("token", f"{user}-{day}").stdout.strip() for user in ("ada", "bob"))
+            insist("token", f"bob-{day}", "--revoke")
+            self.tokens += [(kept, 200), (revoked, 401)]
+            for night in [night for night, rows in self.nights.items() if not rows][:3]:
+                if (done := client.run("report", "night", "--night", night, "--json")).returncode == 1:
+                    rows = list(map(json.loads, done.stdout.splitlines()))
+                    self.nights[night] = all(row["standing"] != "undecided" for row in rows) and rows
+
     def watch(self):
         for index in itertools.cycle(COORDINATORS):
             if self.over.wait(0.2):
@@ -56,6 +83,9 @@ class Users:
             status, page = self.cluster.api(index, "/api/v1/jobs?state=finished&limit=1000")
             for job in page["jobs"] if status == 200 else []:
                 self.answers.setdefault(job["job"], job)
+                if job["job"] not in self.variants:
+                    fetched, variant = self.cluster.api(index, f"/api/v1/jobs/{job['job']}/variant")
+                    self.variants.update({job["job"]: variant} if fetched == 200 else {})
                 if job["has_trace"] and job["job"] not in self.traces:
                     fetched, trace = self.cluster.api(index, f"/api/v1/jobs/{job['job']}/trace")
                     self.traces.update({job["job"]: trace} if fetched == 200 else {})
@@ -125,7 +155,8 @@ def check_jobs(cluster, users):
 
     ids = [job["job"] for _, job in users.acknowledged]
     jobs = cluster.jobs("wait", *ids)
-    assert len(set(ids)) == len(ids) == sum(not job["weakens"] for job in cluster.jobs("status", "--all"))
+    listed = cluster.jobs("status", "--all")
+    assert len(set(ids)) == len(ids) == sum(not job["weakens"] and not job["tags"] for job in listed)
     for (variant, acknowledged), job in zip(users.acknowledged, jobs, strict=True):
         assert job["key"] == acknowledged["key"]
         check(job, variant)
@@ -142,10 +173,25 @@ def check_jobs(cluster, users):
     assert users.traces
     for (job_id, trace), index in itertools.product(users.traces.items(), COORDINATORS):
         assert cluster.call(index, f"/jobs/{job_id}/trace") == trace
+    for (job_id, variant), index in itertools.product(users.variants.items(), COORDINATORS):
+        assert cluster.call(index, f"/jobs/{job_id}/variant") == variant
     fabrics = [job["fabric_version"] for job in jobs]
     old = subprocess.run([OLD, "check", users.sources / "examples/lanes.ring", "--json"], capture_output=True)
     assert set(fabrics) == {json.loads(old.stdout)["fabric_version"], FABRIC}
     print(f"{len(jobs)} jobs checked: {fabrics.count(FABRIC)} of them on fabric {FABRIC}")
+
+
+def check_nights_and_tokens(cluster, users):
+    eventually(lambda: cluster.call(0, "/jobs?state=unfinished")["total"] == 0)
+    assert any(users.nights.values())
+    for night, then in users.nights.items():
+        rows = cluster.jobs("report", "night", "--night", night)
+        assert sorted(row["standing"] for row in rows) == ["as_expected", "unexpected"], night
+        assert not then or standings(rows) == standings(then), night
+    for (token, status), index in itertools.product(users.tokens, COORDINATORS):
+        assert cluster.api(index, "/api/v1/jobs?limit=1", token=token)[0] == status
+    print(f"{len(users.answers)} results, {len(users.traces)} traces, {len(users.nights)} nights "
+          f"and {len(users.tokens)} tokens compared")
 
 
 @pytest.mark.parametrize("plan", PLANS)
@@ -159,7 +205,7 @@ def test_rolling_upgrade(tmp_path_factory, plan):
     try:
         with ThreadPoolExecutor() as pool:
             tasks = [pool.submit(users.submit, program) for program in [OLD, RINGCHECK] * 2]
-            tasks.append(pool.submit(users.watch))
+            tasks += [pool.submit(users.watch), pool.submit(users.run_nights)]
             try:
                 upgrade(cluster, users, plan)
             finally:
@@ -167,5 +213,6 @@ def test_rolling_upgrade(tmp_path_factory, plan):
         for task in tasks:
             task.result()
         check_jobs(cluster, users)
+        check_nights_and_tokens(cluster, users)
     finally:
         cluster.down()

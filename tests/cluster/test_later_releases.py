@@ -7,7 +7,7 @@ import time
 import pytest
 from later_releases import COMMITS, PORT, archive_of
 from local_cluster import COORDINATORS, LocalCluster
-from old_store import assert_store_is_whole
+from old_store import assert_store_is_whole, standings
 
 
 @pytest.fixture(scope="module", params=COMMITS)
@@ -44,6 +44,13 @@ def test_each_trace_replays_to_the_same_violation(cluster):
 @pytest.mark.parametrize("index", COORDINATORS)
 def test_all_that_the_store_held_is_there(cluster, index):
     assert_store_is_whole(cluster, index, cluster.fabric, added={})
+
+
+def test_each_night_reads_as_it_did(cluster):
+    nights = cluster.said.get("nights", {})
+    assert nights or cluster.fabric == 2  # The archive of 0.2.0 was written without any.
+    for night, rows in nights.items():
+        assert standings(cluster.jobs("report", "night", "--night", night)) == standings(rows)
 
 
 def test_each_result_is_shown_with_its_fabric(cluster):
