@@ -2,6 +2,7 @@
 import argparse
 import re
 import signal
+import subprocess
 import sys
 import tempfile
 from pathlib import Path
@@ -55,8 +56,24 @@ def check(options):
     return 1 if any(found.values()) else 0
 
 
+def run_side_by_side(options, folder):
+    """Shares the faults among several clusters, each with the next seed."""
+    runs = {}
+    for index in range(options.clusters):
+        seed, faults = options.seed + index, len(range(index, options.faults, options.clusters))
+        own = ["--clusters", 1, "--seed", seed, "--faults", faults, "--dir", folder / str(seed),
+               "--answers", options.answers, "--port", options.port + index * (9 + options.workers)]
+        runs[seed] = subprocess.Popen([sys.executable, "-m", "campaign", *sys.argv[1:], *map(str, own)],
+                                      stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    for seed, process in runs.items():
+        print(f"\nSeed {seed}. {process.communicate()[0]}", end="", flush=True)
+    failed = [seed for seed, process in runs.items() if process.returncode != 0]
+    print(f"\nFAILED: seeds {failed}" if failed else f"\nEvery promise held on all {len(runs)} clusters.")
+    return 1 if failed else 0
+
+
 def run(options):
-    if not options.loopback:
+    if not options.loopback and options.clusters == 1:
         enter_namespaces(options.real_disks)
     folder = Path(options.dir or tempfile.mkdtemp(prefix="campaign-")).resolve()
     folder.mkdir(parents=True, exist_ok=True)
@@ -65,6 +82,8 @@ def run(options):
     options.histories = [folder / "history.jsonl"]
     variants = variants_to_answer(options) + ((CALM,) if options.calm_s else ())
     moments = Moments(find_answers(variants, options.answers, options.threads))
+    if options.clusters > 1:
+        return run_side_by_side(options, folder)
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
     kinds = [kind for kind in KINDS + STORE_KINDS + PROOF_KINDS
@@ -92,6 +111,7 @@ def run(options):
 
 def add_faults(parser):
     parser.add_argument("--faults", type=int, default=100)
+    parser.add_argument("--clusters", type=int, default=1, help="they share the faults; 3 cores each")
     parser.add_argument("--calm-s", type=float, default=60, help="before any fault; a short absence follows")
     parser.add_argument("--at-once", type=int, default=2, help="the most faults that are in force together")
     parser.add_argument("--gap-s", type=float, default=1, help="from a repair to the next fault")

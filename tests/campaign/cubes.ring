@@ -2,10 +2,9 @@
 // work at each message as the campaign wants.
 param MESSAGES = 64;
 param SIDE = 30;
-param BULGE = 0;      // The ninth message has the square of this in wide states at once, to be too much for one worker.
+param BULGE = 0;      // The ninth message has the square of this in further states, to be too much for one worker.
 param BUG = false;    // One way through the last cube ends in a violation. No random run takes it.
 
-const BALLAST = BULGE > 0 ? 128 : 1;
 const PRIME = 10007;  // The assertions on it hold, and keep their variables from being forgotten.
 
 fabric { }
@@ -15,7 +14,6 @@ host machine { }
 stream messages: MESSAGES;
 
 process climber on machine {
-  var ballast[BALLAST]: 0..1 << 60;
   for (m in 1..MESSAGES) {
     var x: 0..SIDE = 0;
     var y: 0..SIDE = 0;
@@ -37,9 +35,8 @@ process climber on machine {
     b = any(0, m == 9 ? BULGE : 0);
     choose {
       when (true) { assert(a * b != PRIME); }
-      when (true) { assert(ballast[(a + b) % BALLAST] != PRIME); }
+      when (true) { assert(a + b != PRIME); }
     }
-    ballast[m % BALLAST] = m << 50;
     deliver(messages, m);
   }
 }

@@ -67,7 +67,7 @@ class User:
                 if self.dice.random() < 0.2:
                     self.api.submit(entries)
                 if self.dice.random() < 0.05:
-                    self.api.submit([{**entries[0], "variant": "lanes LANES=1 STATES=3"}])
+                    self.api.submit([{**entries[0], "variant": "lanes LANES=1 STATES=3", "rung": None}])
                 return call["jobs"]
             if self.dice.random() < 0.3:
                 break

@@ -87,7 +87,7 @@ class Moments:
                 continue
             if groups[job] - before.get(job, groups[job]):
                 yield Aim("change of group", job)
-            if progress["depth"] is None:
+            if progress["depth"] is None and len(groups[job]) > 1:
                 yield from self.in_stretches(job, view["time"], progress["states"], answer["states"])
             share = progress["states"] / answer["states"]
             if answer["verdict"] != "violation":

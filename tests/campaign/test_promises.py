@@ -294,7 +294,7 @@ def test_the_last_stretch_is_foreseen_from_a_proofs_pace():
     moments.variants["1"] = "proof"
 
     def delays(time, states):
-        view = {"time": time, "busy": {"w": ["1"]}, "losses": [],
+        view = {"time": time, "busy": {"v": ["1"], "w": ["1"]}, "losses": [],
                 "progress": {"1": {"states": states, "depth": None}}}
         return [aim.delay_s for aim in moments.in_view(view) if aim.moment == "last stretch"]
 

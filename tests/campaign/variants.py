@@ -117,7 +117,7 @@ def handed_over_variants(scale):
         f"cubes SIDE={side}",
         f"cubes SIDE={side} BUG=1",  # A proof that lost any of its last stretch could say `safe`.
         f"cubes SIDE={side} max_states={60 * (side + 1) ** 3}",
-        "cubes SIDE=18 BULGE=520",  # Safe, but one value of its progress fits in no worker of 300 MiB.
+        "cubes SIDE=12 BULGE=3500",  # Safe, but one value of its progress fits in no worker of 300 MiB.
     )
 
 
