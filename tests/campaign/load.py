@@ -143,6 +143,8 @@ class Load:
 
     def fetch_trace(self, client, job, early=False):
         call = client.trace(job, early)
+        if early:  # A shorter one may have come since the job was last seen, and the history must show that.
+            client.status(job)
         if call["outcome"] == "ok" and call["sha256"] not in self.replayed:
             self.replayed.add(call["sha256"])
             replay(self.history, client.last_trace)

@@ -1,0 +1,59 @@
+# The closing check of 0.5.0
+
+A model that wrote none of this round's last changes held the brief and `docs/promises.md` against `tests/campaign`, added what was missing, and ran it. **No run gave a wrong answer or lost anything.** Three failed a check, as told below.
+None ran on the release's last code.
+
+## What holds each promise
+
+| promise | check in `promises.py` |
+|---|---|
+| An acknowledged job is saved, and ends. | `no_job_is_lost`, `every_job_ends` |
+| No job without a majority; refused means not saved. | `no_job_without_majority`, `refused_is_not_saved` |
+| Whole requests, keys, ids. | `all_or_none_are_saved`, `one_key_one_job`, `ids_*` |
+| No changed result or stale answer; reports. | `results_never_change`, `no_stale_answer`, `reports_show_the_last_submission` |
+| Faults change no verdict; `safe` is whole; traces are minimal. | `results_are_exact`, `caveats_are_exact`, `no_avoidable_incomplete`, `endless_jobs_get_no_verdict` |
+| A violation keeps a trace that replays. | `violations_are_reported`, `traces_*`, `early_traces_are_never_lost` |
+| Reuse, collisions, ladders. | `reuse_is_as_asked`, `collisions_are_unlikely`, `ladders_are_climbed_in_order` (new) |
+| Time. | `calm_costs_no_search`, `short_absences_cost_no_search`, `jobs_get_on_under_faults`, `*_promptly`, `service_returns` |
+| Limits and access. | the remaining ones |
+
+The campaign revokes no worker and sets no limit on time. Only `tests/cluster` holds those.
+
+## Every run
+
+Each cluster had three coordinators and six workers. The machine's 32 cores had a load of 30 to 100. Jobs are those that ended.
+
+| program | seed | kinds | faults | jobs | outcome |
+|---|---|---|---|---|---|
+| f0496ee4 | 401 | all, with the load as it was | 150 | 501 | held |
+| f0496ee4 | 402 | last stretch | 48 | 62 | **failed** `answers_are_documented`: the new client sent a malformed rung, which was rightly refused |
+| f0496ee4 | 403 | all, on unequal workers | 120 | 397 | held |
+| f0496ee4 | 404 | breakpoint | 13 | 134 | held; stopped early, since the breakpoint was never hit |
+| f0496ee4 | 405 | all | 0 | 0 | did not start, for a missing import |
+| f0496ee4 | 405 | all | 150 | 981 | **failed** `traces_replay` and `calm_costs_no_search` |
+| f0496ee4 | 406 | all | 150 | 853 | **failed** `calm_costs_no_search` |
+| f0496ee4 | 407 | breakpoint | 24 | 61 | held |
+| b47ddd69 | 408 | last stretch and workers' faults, on proofs | 40 | 16 | held |
+| b47ddd69 | 409 | the same | 40 | 16 | held |
+| b47ddd69 | 410 | the same | 40 | 25 | held |
+
+The kinds of `proof_faults.py` foresee a proof's end from its pace, so they strike near it. For the exact moment, run 407 put a debugger's breakpoint where the dealer has made the last stretch final and builds its `safe`.
+It was hit 21 times, and the dealer, the others or all were then killed or paused. That code was not kept.
+
+## What failed
+
+- **A proof is searched again with no fault.** `cubes SIDE=12 BULGE=3500` went back in the calm minute of both 405 and 406. That it does so once it outgrows a worker is a known issue. But in 405 the dealer had first dealt again three times
+  because "a member has stalled", while nothing was harmed. That costs time only, and is open.
+- **A proof that moved to another worker began again**, in the calm minute of 406: `cursor-rewind WINDOW=2 MESSAGES=64 SLOTS=4`. 441bc468 is meant to mend that, but no calm minute was run on it.
+- **A trace replayed to a depth that nobody had been told.** An early trace of 84 steps replaced one of 85 between a reader's two calls, and the job was next seen when it had ended. The product was right. The check is unchanged, and the reader now asks for the job
+  again after each early trace.
+- **Recovery misses its targets under this load.** In runs 401, 403, 405 and 406, with three faults at once, 203 of 455 crashes took over 5 s, and 28 of 97 silences over 15 s. None of the 11 lone crashes did.
+
+## Early traces
+
+The documents let a shortest trace be deeper than an early one if it counts smaller steps, and `early_traces_are_never_lost` does not. No job of any run needed the exception, so the check stays the stricter. A variant that needs it would fail it wrongly.
+
+## The upgrade
+
+All five plans of `scripts/test-upgrade` passed from 0.4.0 to f0496ee4, at the first try: 1,412 jobs, 1,903 results with their variants, 1,062 traces, 60 nights and 120 tokens, half of them revoked.
+Nights, variants and tokens were not compared before. CI opens a store and traces of each of the four releases, and all but 0.2.0's store now hold a night.
