@@ -13,11 +13,12 @@ namespace {
 enum class TetherFlaw : uint8_t {
   kNone,
   kPipesStayOpen,
-  kRestartedWorkerVouches,
   kWorkersForgetEnds,
   kUntiesBeforeCatchingUp,
+  // These are too rare for the seeds, so each has a history of its own.
+  kRestartedWorkerVouches,
   kIgnoresRounds,
-  kPartnerForgetsEnds,  // Too rare for the seeds, so it has a history of its own.
+  kPartnerForgetsEnds,
 };
 
 class TetherWorld {
@@ -108,6 +109,23 @@ class TetherWorld {
     if (flaw_ != TetherFlaw::kRestartedWorkerVouches) workers_.at(worker).process = ++serial_;
   }
 
+  void run_round() {
+    for (auto& links : cut_) std::fill_n(links.begin(), 3, false);
+    const auto running = std::ranges::count_if(members_, &Member::running);
+    if (running == 3) return;
+    ++serial_;
+    for (int self = 0; self < 3; ++self) {
+      Member& member = members_.at(self);
+      if (running < 2 || !member.running) {
+        member.disk.notes.tether = {};
+        member.disk.notes.ended.at(self) = serial_;
+      }
+      member.disk.jobs = confirmed_;
+      member.disk.round = static_cast<int>(serial_);
+      member.running = true;
+    }
+  }
+
   bool serves() {
     const int before = confirmed_;
     pass_time(20, 100);
@@ -191,23 +209,6 @@ class TetherWorld {
     own.notes.tether.unproven = false;
   }
 
-  void run_round() {
-    for (auto& links : cut_) std::fill_n(links.begin(), 3, false);
-    const auto running = std::ranges::count_if(members_, &Member::running);
-    if (running == 3) return;
-    ++serial_;
-    for (int self = 0; self < 3; ++self) {
-      Member& member = members_.at(self);
-      if (running < 2 || !member.running) {
-        member.disk.notes.tether = {};
-        member.disk.notes.ended.at(self) = serial_;
-      }
-      member.disk.jobs = confirmed_;
-      member.disk.round = static_cast<int>(serial_);
-      member.running = true;
-    }
-  }
-
   std::mt19937 dice_;
   const TetherFlaw flaw_;
   std::vector<fleet::Testimony> workers_;
@@ -273,8 +274,42 @@ TEST(Tethers, LoseNothingToADiskThatWasChangingItsPanel) {
 }
 
 TEST(Tethers, NeedEachOfTheirRules) {
-  for (int flaw = 1; flaw <= static_cast<int>(TetherFlaw::kIgnoresRounds); ++flaw)
+  for (int flaw = 1; flaw <= static_cast<int>(TetherFlaw::kUntiesBeforeCatchingUp); ++flaw)
     EXPECT_NE(seed_that_loses(static_cast<TetherFlaw>(flaw)), std::nullopt) << flaw;
+}
+
+TEST(Tethers, NeedARestartedWorkerToVouchForNothing) {
+  for (const TetherFlaw flaw : {TetherFlaw::kNone, TetherFlaw::kRestartedWorkerVouches}) {
+    TetherWorld world(2, flaw);
+    world.isolate(2);
+    ASSERT_TRUE(world.serves());
+    world.take_image();
+    world.isolate(1);
+    ASSERT_TRUE(world.serves());
+    world.swap_disks();
+    world.isolate(2);
+    for (int worker = 0; worker < 3; ++worker) world.restart_worker(worker);
+    world.pass_time(20, 100);
+    EXPECT_EQ(world.has_lost(), flaw != TetherFlaw::kNone);
+  }
+}
+
+TEST(Tethers, NeedTheRoundToExposeAnImageWhoseTetherItEnded) {
+  for (const TetherFlaw flaw : {TetherFlaw::kNone, TetherFlaw::kIgnoresRounds}) {
+    TetherWorld world(2, flaw);
+    world.isolate(2);
+    ASSERT_TRUE(world.serves());
+    world.take_image();
+    world.crash(0);
+    world.run_round();
+    world.isolate(1);
+    world.hide_workers_from({0, 1, 2});
+    ASSERT_TRUE(world.serves());
+    world.swap_disks();
+    world.isolate(2);
+    world.pass_time(20, 100);
+    EXPECT_EQ(world.has_lost(), flaw != TetherFlaw::kNone);
+  }
 }
 
 TEST(Tethers, NeedThePartnerToRememberAnEndThatNoWorkerHeard) {
