@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/failed_check.h"
 #include "compiler/pull/spell_out.h"
 #include "job/loose_runs.h"
 #include "language/frontend.h"
@@ -253,6 +254,13 @@ Needs needs_of_hang(const Program& written, const Program& searched, const Trace
   return outlook() <= harmless ? Needs() : needs;
 }
 
+Replayed rejected_for(const std::exception& error) {
+  return {.cause = Cause::kRejected,
+          .obstacle = fmt::format(
+              "its trace does not replay on the reference checker, which is a bug in ringcheck: {}",
+              error.what())};
+}
+
 }  // namespace
 
 Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
@@ -283,10 +291,9 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
         violated_in(searched, trace, found.minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
     return {std::move(violation), std::move(file)};
   } catch (const ReplayError& error) {
-    return {.cause = Cause::kRejected,
-            .obstacle = fmt::format(
-                "its trace does not replay on the reference checker, which is a bug in ringcheck: {}",
-                error.what())};
+    return rejected_for(error);
+  } catch (const FailedCheck& error) {
+    return rejected_for(error);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/failed_check.h"
 #include "compiler/expander/rest_judge.h"
 #include "compiler/pull/outrun_values.h"
 #include "compiler/pull/pulled_expander.h"
@@ -64,7 +65,8 @@ class Speller {
       stepper_.forget(target.data());
     }
     std::vector<uint64_t> next = state;
-    bool goes_on = status != kTaken || target != state;
+    if (status == kTaken && target == state) return;
+    bool goes_on = true;
     for (uint32_t choice = 0; goes_on; ++choice) {
       const int64_t found = stepper_.take(actions.of(choice), choice, state.data(), next.data());
       if ((found & kStatusMask) == status && (status != kTaken || next == target)) {
@@ -73,6 +75,7 @@ class Speller {
       }
       goes_on = choice == 0 ? actions.later != kNone : stepper_.has_next_choice(actions.later, found);
     }
+    throw FailedCheck("no small step ends as a pulled one did");
   }
 
   // A pull forgets nothing on its way, so it can take a dead error completion, which among small steps is

@@ -14,7 +14,7 @@ namespace ringcheck {
 using SpeltSteps = std::function<void(std::span<const StepId> steps, bool close)>;
 
 // The path may mix pulled steps and small ones. If it cannot be followed, what is left of it is passed on as
-// it is. `model` must be one that compile() gave.
+// it is. `model` must be one that compile() gave. Throws FailedCheck if a pull did what no small step does.
 void spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take);
 
 // Likewise, but compiles the program if it must.
