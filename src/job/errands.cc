@@ -57,6 +57,10 @@ struct PilotRequest {
   Bounds raised;
 };
 
+struct WeighingRequest {
+  Recipe program;
+};
+
 struct SampleRequest {
   Variant variant;
   uint32_t depth = 0;
@@ -85,8 +89,9 @@ struct PassRequest {
   Profile sample;
 };
 
-using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
-                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest>;
+using ChildRequest =
+    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
+                 PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -112,6 +117,10 @@ bool reply_to(const EndlessRequest& request) {
 
 Piloted reply_to(const PilotRequest& request) {
   return fly_pilot(build_program(request.written), request.raised);
+}
+
+WeighedMarks reply_to(const WeighingRequest& request) {
+  return weigh_marks(request.program.build(), request.program.reductions);
 }
 
 std::vector<uint8_t> reply_to(const SampleRequest& request) {
@@ -210,6 +219,11 @@ bool Errands::is_endless(const Variant& written, const std::string& bound) const
 
 Piloted Errands::fly_pilot(const Variant& written, const Bounds& raised) const {
   return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
+}
+
+WeighedMarks Errands::weigh_marks(const Search& proof) const {
+  return wire::decode<WeighedMarks>(ask("preparing a proof", bytes_of(WeighingRequest{recipe_of(proof)})))
+      .value();
 }
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "compiler/marks/weighing.h"
 #include "job/child_process.h"
 #include "job/fair_cycles.h"
 #include "job/pilot.h"
@@ -27,6 +28,7 @@ class Errands {
   Replayed replay(const Search& search, const FoundViolation& found) const;
   bool is_endless(const Variant& written, const std::string& bound) const;
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
+  WeighedMarks weigh_marks(const Search& proof) const;
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These two take as long as a search.

@@ -212,6 +212,21 @@ JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands
   return concluded(after_search(found), errands);
 }
 
+// Once for each part or length, whatever its bounds become.
+void JobPlan::weigh_marks_of(NextSearch& search, const Errands& errands) const {
+  Progress next = progress_in(search.note, options_);
+  if (next.proofs.opening.states == 0 || next.proofs.due != Proofs::kBold) return;
+  next.proofs.marks = {};
+  const JobPlan then(job_, options_, next);
+  const Search& proof = then.due_;
+  const std::string name = then.round_->due().name;
+  if (!proof.is_proof() || next.proofs.weighed == name) return;
+  next.proofs.weighed = name;
+  if (Plan(*proof.program, proof.compile.reductions).reductions.applies(Reduction::kMarks))
+    next.proofs.marks = errands.weigh_marks(proof);
+  search.note = note_of(next);
+}
+
 // A proof or a part says nothing of the job's depth, and the job goes on if it is too large.
 void JobPlan::add_fallback(NextSearch& search, const Errands& errands) const {
   if (search.whole.states != 0 || progress_in(search.note, options_).proofs.opening.states == 0) return;
@@ -223,7 +238,10 @@ void JobPlan::add_fallback(NextSearch& search, const Errands& errands) const {
 }
 
 JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
-  if (auto* next = std::get_if<NextSearch>(&step)) add_fallback(*next, errands);
+  if (auto* next = std::get_if<NextSearch>(&step)) {
+    weigh_marks_of(*next, errands);
+    add_fallback(*next, errands);
+  }
   auto* verdict = std::get_if<JobVerdict>(&step);
   if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
     add_cycles(*verdict,

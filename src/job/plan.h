@@ -126,6 +126,7 @@ class JobPlan {
   // The one way out of the plan for a `safe`, by whatever method it was proved. All that next() gives has
   // passed here.
   Step concluded(Step step, const Errands& errands) const;
+  void weigh_marks_of(NextSearch& search, const Errands& errands) const;
   void add_fallback(NextSearch& search, const Errands& errands) const;
   Step after_search(SearchOutcome outcome, const Errands& errands) const;
   Step after_search(const ReferenceResult& found) const;

@@ -49,8 +49,9 @@ void Proofs::shape(Search& search, const ProofOptions& options) const {
   search.aim = Search::Aim::kProve;
   search.limits.any_order = true;
   Reductions& reductions = search.compile.reductions;
-  reductions = for_proof(due == kCareful ? careful(reductions) : reductions);
+  reductions = for_proof(due == kCareful || marks.lose ? careful(reductions) : reductions);
   reductions.switched_off |= options.switched_off;
+  reductions.unmarked = marks.unmarked;
 }
 
 bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job) {
@@ -60,7 +61,8 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_
     due = over_approximates(proof) ? kCareful : kLevels;
     return due == kCareful || outcome.unordered || !is_part;
   }
-  due = kLevels;  // Only they can say how deep the job has got within its limits.
+  // Marks can add states too. In the end, only levels can say how deep the job has got within its limits.
+  due = outcome.cause == Cause::kStateLimit && over_approximates(proof) ? kCareful : kLevels;
   const bool is_repeated =
       has_reached_stop(proof.limits, outcome) ||
       (outcome.cause == Cause::kMaybeStuck && may_hide_hangs(*proof.program, proof.compile.reductions));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/reach.h"
+#include "compiler/marks/weighing.h"
 #include "job/search.h"
 
 namespace ringcheck {
@@ -24,6 +25,8 @@ struct Proofs {
 
   Reach opening;  // Of the search by levels that showed the job to be large. It is empty before that.
   Try due = kBold;
+  WeighedMarks marks;
+  std::optional<std::string> weighed;  // The part or length that `marks` is of, as its round names it.
 
   // Makes the search the opening one, or the proof that is due.
   void shape(Search& search, const ProofOptions& options) const;

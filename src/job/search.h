@@ -31,7 +31,7 @@ struct Search {
   std::string name;  // As "MESSAGES=5 fabric.stores=8". It is empty for the variant as written.
 
   // Whether it needs no least depth, and so may take its states in any order.
-  bool is_proof() const { return (compile.reductions.waived & Preserved::kLeastDepth) != 0; }
+  bool is_proof() const { return compile.reductions.is_for_proof(); }
 };
 
 }  // namespace ringcheck

@@ -139,9 +139,8 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
   // In a form, a step that raises a count is a cut too, and may be taken for ever.
   if (!may_hide_hangs(program, asked) || !program.sequences.empty()) return Cuts::kJudged;
   // A run may shun an `abort` that only an old value leads to. And a thread's flow has no crashes.
-  const bool may_be_finite = (asked.waived & Preserved::kLeastDepth) != 0 &&
-                             !asked.is_off(Reduction::kFiniteRuns) && program.cpu != Cpu::kArm &&
-                             program.crashes == 0;
+  const bool may_be_finite = asked.is_for_proof() && !asked.is_off(Reduction::kFiniteRuns) &&
+                             program.cpu != Cpu::kArm && program.crashes == 0;
   if (may_be_finite && runs_are_finite(plan)) return Cuts::kWaysOut;
   return (asked.waived & Preserved::kCutRuns) != 0 ? Cuts::kDoubted : Cuts::kJudged;
 }
@@ -161,7 +160,7 @@ Plan::Plan(const Program& checked, Reductions asked)
     directions.push_back(plan_direction(*this, end));
   }
   reductions = ChosenReductions(*this, asked);
-  readers = Readers(*this);
+  readers = Readers(*this, asked);
   const bool keeps_every_step = !reductions.applies(Reduction::kEagerSteps);
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     eager.push_back(keeps_every_step ? std::vector<bool>(program.threads[thread].code.size())

@@ -123,12 +123,13 @@ std::vector<uint32_t> choose_readers(const Plan& plan) {
   return readers;
 }
 
-Readers::Readers(const Plan& plan)
+Readers::Readers(const Plan& plan, Reductions asked)
     : shows_writes(arrays_that_show_writes(plan)), keeps_values(plan.program.arrays.size()) {
   const Program& program = plan.program;
   if (plan.reductions.applies(Reduction::kMarks)) threads = choose_readers(plan);
   for (const uint32_t reader : threads) {
-    for (const uint32_t array : arrays_to_mark(plan, shows_writes, reader)) keeps_values[array] = true;
+    for (const uint32_t array : arrays_to_mark(plan, shows_writes, reader))
+      keeps_values[array] = (asked.unmarked & Reductions::bit_of_array(array)) == 0;
   }
   for (EndId end = 0; end < program.ends(); ++end) {
     const ThreadSet posters = plan.usage.ends[end].posters();

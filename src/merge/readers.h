@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "language/program.h"
+#include "merge/reductions.h"
 
 namespace ringcheck {
 
@@ -17,7 +17,7 @@ struct Readers {
   static constexpr uint32_t kMost = 8;
 
   Readers() = default;
-  explicit Readers(const Plan& plan);  // Of which all up to the reductions must be made.
+  Readers(const Plan& plan, Reductions asked);  // Of which all up to the reductions must be made.
 
   bool has(uint32_t thread) const { return std::ranges::count(threads, thread) != 0; }
   // Whether the step must be explicit and follow no other, so that a run can leave it out.

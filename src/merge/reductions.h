@@ -52,8 +52,16 @@ struct Reductions {
   // What it does without, of Preserved. One that waives fair runs is *hasty*: beside an avoidable `abort` it
   // is undecided where a reduction could hide a hang. Only the fast engine can be. See docs/design/stuck.md.
   uint8_t waived = 0;
+  uint64_t unmarked = 0;  // The bit_of_array() each on which no load leaves a mark.
 
-  Reductions without(Reduction reduction) const { return {switched_off | bit_of(reduction), waived}; }
+  // Arrays may share a bit, since any choice of them is sound.
+  static constexpr uint64_t bit_of_array(uint32_t array) { return uint64_t{1} << array % 64; }
+
+  // Whether it needs no least depth, and so can only show `safe`.
+  bool is_for_proof() const { return (waived & Preserved::kLeastDepth) != 0; }
+  Reductions without(Reduction reduction) const {
+    return {switched_off | bit_of(reduction), waived, unmarked};
+  }
   bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
   bool operator==(const Reductions&) const = default;
 };

@@ -95,7 +95,7 @@ void add_counts(json& result, const JobVerdict& verdict) {
                  {"workers", outcome.workers},
                  {"recoveries", outcome.recoveries},
                  {"collision_probability", outcome.collision_probability}});
-  if ((verdict.reductions.waived & Preserved::kLeastDepth) != 0) result["method"] = "proof";
+  if (verdict.reductions.is_for_proof()) result["method"] = "proof";
   if (outcome.parts > 1) result["method"] = "parts";
   if (verdict.engine == Engine::kFast) result["fingerprint_bits"] = outcome.fingerprint_bits;
   if (!verdict.is_tallied) return;

@@ -31,11 +31,15 @@ const compiler::NativeModel& native(const Model& model) {
   return dynamic_cast<const compiler::NativeModel&>(model);
 }
 
-Reductions with_random_switches(const Program& program, Reductions reductions) {
+std::mt19937 random_for(const Program& program) {
   std::string key = program.variant.files[0].text;
   for (const auto& [name, value] : program.variant.defines) key += value;
   std::seed_seq seed(key.begin(), key.end());
-  std::mt19937 random(seed);
+  return std::mt19937(seed);
+}
+
+Reductions with_random_switches(const Program& program, Reductions reductions) {
+  std::mt19937 random = random_for(program);
   for (const Reduction reduction : kReductions) {
     // Those that others rest on are spared more often.
     if (random() % (reduction == Reduction::kEagerSteps || reduction == Reduction::kPulledSteps ? 8 : 3) ==
@@ -539,6 +543,9 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
 
 Comparison compare_first_proof(const Program& program, uint64_t max_states) {
   try {
+    Reductions partly = kHasty;
+    partly.unmarked = random_for(program)();
+    compare_proof(program, partly, max_states, true);
     return {.judged = true, .safe = compare_proof(program, kHasty, max_states, true)};
   } catch (const std::exception& error) {
     return {.disagreement = error.what()};

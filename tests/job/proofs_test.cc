@@ -61,6 +61,38 @@ TEST(Proofs, ALargeSafeJobEndsWithItsProof) {
   EXPECT_EQ(tries.result.at("verdict"), "safe");
 }
 
+// Its reader cannot tell most values apart, but a marked word keeps them all.
+JobPlan plan_of_free_values(const std::string& reader, PlanOptions options = {}) {
+  options.second_search = false;
+  options.proofs.states_before = kOpening;
+  std::string text = R"(
+      fabric { unplaced = 8; } host tx { } host rx { mem x: 0..3; } qp link: tx <-> rx;
+      process writer on tx { for (i in 1..7) { var v: 0..3 = any(0, 3); write(link, rx.x, v); poll(link); } }
+      service reader on rx )";
+  text += reader;
+  return {std::make_shared<const Program>(build_program({{{"a.ring", text}}, {}})), options};
+}
+
+TEST(Proofs, MarksKeepNoValuesThatMultiplyTheStates) {
+  for (const auto& [reader, has_race] : {std::pair("{ await (x == 3); await (x != 3); }", true),
+                                         std::pair("{ var n: 0..4 = 4; if (x == n) { n = 0; } }", false)}) {
+    const JobPlan plan = plan_of_free_values(reader);
+    EXPECT_EQ(at_first_proof(plan).due().compile.reductions.is_off(Reduction::kMarks), !has_race);
+    const Tries tries = tries_of(plan);
+    EXPECT_THAT(tries.kinds, ElementsAre("opening", "proof"));
+    EXPECT_LE(tries.result.at("states"),
+              tries_of(plan_of_free_values(reader, {.exhaustive = true})).result.at("states"));
+  }
+}
+
+TEST(Proofs, OneWithoutMarksFollowsOneThatHasTooManyStates) {
+  const JobPlan plan = at_first_proof(plan_of_one_round());
+  const JobPlan::Step step = plan.next(SearchOutcome{.cause = Cause::kStateLimit}, Errands());
+  const JobPlan next = plan.after(std::get<NextSearch>(step));
+  EXPECT_TRUE(next.due().is_proof());
+  EXPECT_TRUE(next.due().compile.reductions.is_off(Reduction::kMarks));
+}
+
 TEST(Pilot, ItFindsTheRoomThatARingNeeds) {
   const JobPlan plan = plan_of_ring({{"SLOTS", "40"}, {"WINDOW", "4"}, {"WORDS", "1"}, {"MESSAGES", "100"}});
   const Piloted piloted = fly_pilot(*plan.due().written, {});

@@ -40,7 +40,7 @@ class SlicedExpander : public Expander {
         judge_(model.plan, model.layout, model.table) {
     // Neither a proof nor a search that was asked for small steps is followed by one for a shorter hang.
     const Reductions asked = model.options.reductions;
-    if ((asked.waived & Preserved::kLeastDepth) != 0 || asked == kSmallSteps) judge_.ignore_busy_states();
+    if (asked.is_for_proof() || asked == kSmallSteps) judge_.ignore_busy_states();
     std::ranges::copy(model.initial_coverage(), stepper_.coverage().begin());
   }
 

@@ -1,5 +1,6 @@
 #include "compiler/marks/marked_model.h"
 
+#include "compiler/expander/record_by_record.h"
 #include "compiler/marks/marker.h"
 #include "compiler/marks/scouting.h"
 #include "compiler/pull/pulled_expander.h"
@@ -7,7 +8,7 @@
 namespace ringcheck::compiler {
 namespace {
 
-class MarkedExpander final : public Expander {
+class MarkedExpander final : public RecordByRecord<Expander> {
  public:
   MarkedExpander(const MarkTable& table, size_t words)
       : table_(table),
@@ -16,12 +17,6 @@ class MarkedExpander final : public Expander {
         marker_(std::make_unique<Marker>(table)),
         inner_(table.model.expander()),
         coverage_(table.model.program.points.count) {}
-
-  Expansion expand(std::span<const uint64_t> records) override { return begin(records, Task::kExpand); }
-  Expansion take_steps(std::span<const uint64_t> records) override {
-    return begin(records, Task::kTakeSteps);
-  }
-  Expansion check_states(std::span<const uint64_t> records) override { return begin(records, Task::kCheck); }
 
   Expansion resume() override {
     constexpr size_t kMostWordsOfACall = 32 << 10;
@@ -48,15 +43,7 @@ class MarkedExpander final : public Expander {
   }
 
  private:
-  enum class Task : uint8_t { kExpand, kTakeSteps, kCheck };
-
-  Expansion begin(std::span<const uint64_t> records, Task task) {
-    records_ = records;
-    task_ = task;
-    record_ = 0;
-    is_inside_ = false;
-    return resume();
-  }
+  void leave_record() override { is_inside_ = false; }
 
   void open_record() {
     // One that was thrown out of, for want of memory, may have been left in any state.
@@ -119,10 +106,7 @@ class MarkedExpander final : public Expander {
   std::unique_ptr<Expander> inner_;
   mutable std::vector<uint8_t> coverage_;
 
-  // The batch, and where to go on with it.
-  std::span<const uint64_t> records_;
-  Task task_ = Task::kExpand;
-  uint32_t record_ = 0;
+  // Of the current record.
   Marks marks_;
   bool is_inside_ = false;  // The inner expander has more of the record to give.
 
@@ -165,6 +149,11 @@ class MarkedModel final : public Model {
 std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native) {
   if (!native->plan.reductions.applies(Reduction::kMarks) || native->initial_violation()) return native;
   std::optional<Scouted> scouted = scout_marks(*native);
+  return with_marks(std::move(native), std::move(scouted));
+}
+
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native,
+                                        std::optional<Scouted> scouted) {
   if (!scouted || (native->state_words() + 1 + scouted->most_marks) * sizeof(uint64_t) > kMaxStateBytes)
     return native;
   return std::make_shared<MarkedModel>(std::move(native), std::move(*scouted));

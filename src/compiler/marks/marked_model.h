@@ -2,11 +2,14 @@
 // is a finding, so it can only prove `safe`. docs/design/marks.md has the argument.
 #pragma once
 
-#include "compiler/native_model.h"
+#include "compiler/marks/scouting.h"
 
 namespace ringcheck::compiler {
 
 // Gives `native` itself where marks would not pay.
 std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native);
+// For one who has already scouted it.
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native,
+                                        std::optional<Scouted> scouted);
 
 }  // namespace ringcheck::compiler

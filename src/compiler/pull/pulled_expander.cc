@@ -1,5 +1,6 @@
 #include "compiler/pull/pulled_expander.h"
 
+#include "compiler/expander/record_by_record.h"
 #include "compiler/expander/sliced_expander.h"
 #include "compiler/pull/outrun_values.h"
 #include "compiler/pull/puller.h"
@@ -9,31 +10,17 @@ namespace {
 
 constexpr size_t kMostPulledWords = 32 << 10;  // A call stops at the first state that passes this.
 
-class PulledExpander final : public SlicedExpander {
+class PulledExpander final : public RecordByRecord<SlicedExpander> {
  public:
   explicit PulledExpander(const NativeModel& model)
-      : SlicedExpander(model),
+      : RecordByRecord(model),
         words_(model.state_words()),
         puller_(std::make_unique<Puller>(model.pulls, stepper_, false, &judge_)),
         outrun_(model.pulls),
         next_(words_) {}
 
-  Expansion expand(std::span<const uint64_t> records) override { return begin(records, Task::kExpand); }
-  Expansion take_steps(std::span<const uint64_t> records) override {
-    return begin(records, Task::kTakeSteps);
-  }
-  Expansion check_states(std::span<const uint64_t> records) override { return begin(records, Task::kCheck); }
-
  private:
-  enum class Task : uint8_t { kExpand, kTakeSteps, kCheck };
-
-  Expansion begin(std::span<const uint64_t> records, Task task) {
-    records_ = records;
-    task_ = task;
-    record_ = 0;
-    at_ = {};
-    return resume();
-  }
+  void leave_record() override { at_ = {}; }
 
   bool run_slice() override {
     for (; record_ * words_ < records_.size(); ++record_, at_ = {}) {
@@ -152,9 +139,6 @@ class PulledExpander final : public SlicedExpander {
   OutrunValues outrun_;
 
   // The batch, and where to go on with it.
-  std::span<const uint64_t> records_;
-  Task task_ = Task::kExpand;
-  uint32_t record_ = 0;
   int64_t flags_ = 0;
   struct {
     bool pulled = false;

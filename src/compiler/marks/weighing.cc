@@ -1,0 +1,81 @@
+#include "compiler/marks/weighing.h"
+
+#include <xxhash.h>
+
+#include <unordered_set>
+
+#include "base/error.h"
+#include "base/reach.h"
+#include "compiler/marks/marked_model.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kMostWeighedStates = 8000;
+constexpr uint64_t kMostWeighingWork = 100'000'000;
+// Marks gain most once a ring has filled, which the first levels may not show.
+constexpr uint64_t kLeastLossOfMarks = 2;
+
+constexpr uint32_t kAllLevels = UINT32_MAX;
+
+// The levels that are complete within the budget.
+Reach first_levels_of(const Model& model, uint64_t most_states) {
+  const std::unique_ptr<Expander> expander = model.expander();
+  const size_t words = model.state_words();
+  std::vector<uint64_t> level(model.initial_state().begin(), model.initial_state().end());
+  std::unordered_set<uint64_t> seen;
+  Reach reach;
+  for (uint64_t work = 0; !level.empty(); reach = {seen.size(), reach.depth + 1}) {
+    std::vector<uint64_t> next;
+    for (Expansion part = expander->take_steps(level);; part = expander->resume()) {
+      for (size_t at = 0; at < part.records.size(); at += words) {
+        const std::span<const uint64_t> state = part.records.subspan(at, words);
+        if (seen.insert(XXH3_64bits(state.data(), state.size_bytes())).second)
+          next.insert(next.end(), state.begin(), state.end());
+      }
+      work += part.work + part.records.size_bytes();
+      if (work > kMostWeighingWork || seen.size() > most_states) return reach;
+      if (!part.unfinished) break;
+    }
+    level.swap(next);
+  }
+  return {reach.states, kAllLevels};
+}
+
+uint64_t kept_in_vain(const Plan& plan, const std::optional<compiler::Scouted>& scouted) {
+  uint64_t kept = 0;
+  uint64_t marked = 0;
+  for (uint32_t array = 0; array < plan.program.arrays.size(); ++array) {
+    const auto marks_it = [&](const std::vector<bool>& loads) -> bool { return loads[array]; };
+    kept |= plan.readers.keeps_values[array] ? Reductions::bit_of_array(array) : 0;
+    if (scouted && std::ranges::any_of(scouted->trust.loads, marks_it))
+      marked |= Reductions::bit_of_array(array);
+  }
+  return kept & ~marked;
+}
+
+WeighedMarks weigh_within_limits(const Program& program, Reductions proof) {
+  const auto native =
+      std::make_shared<const compiler::NativeModel>(program, CompileOptions{proof}, CodeSource());
+  if (native->initial_violation()) return {};
+  const std::optional<compiler::Scouted> scouted = compiler::scout_marks(*native);
+  proof.unmarked = kept_in_vain(native->plan, scouted);
+  const std::shared_ptr<const Model> marked =
+      proof.unmarked == 0 ? compiler::with_marks(native, scouted) : compile(program, {proof});
+  const Reach with = first_levels_of(*marked, kMostWeighedStates);
+  if (with.depth == 0 || with.depth == kAllLevels) return {proof.unmarked};
+  const Reach without = first_levels_of(*compile(program, {careful(proof)}), with.states / kLeastLossOfMarks);
+  return {proof.unmarked, without.depth >= with.depth};
+}
+
+}  // namespace
+
+WeighedMarks weigh_marks(const Program& program, Reductions proof) {
+  try {
+    return weigh_within_limits(program, proof);
+  } catch (const InputError&) {
+    return {};  // The proof will meet that limit of the language too.
+  }
+}
+
+}  // namespace ringcheck
