@@ -61,8 +61,7 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_
     due = over_approximates(proof) ? kCareful : kLevels;
     return due == kCareful || outcome.unordered || !is_part;
   }
-  // Marks can add states too. In the end, only levels can say how deep the job has got within its limits.
-  due = outcome.cause == Cause::kStateLimit && over_approximates(proof) ? kCareful : kLevels;
+  due = kLevels;  // Only they can say how deep the job has got within its limits.
   const bool is_repeated =
       has_reached_stop(proof.limits, outcome) ||
       (outcome.cause == Cause::kMaybeStuck && may_hide_hangs(*proof.program, proof.compile.reductions));

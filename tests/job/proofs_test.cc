@@ -67,7 +67,10 @@ JobPlan plan_of_free_values(const std::string& reader, PlanOptions options = {})
   options.proofs.states_before = kOpening;
   std::string text = R"(
       fabric { unplaced = 8; } host tx { } host rx { mem x: 0..3; } qp link: tx <-> rx;
-      process writer on tx { for (i in 1..7) { var v: 0..3 = any(0, 3); write(link, rx.x, v); poll(link); } }
+      process writer on tx {
+        for (i in 1..7) { var v: 0..3 = any(0, 3); write(link, rx.x, v); poll(link); }
+        var sum: 0..9; for (i in 1..3) { var v: 0..3 = any(0, 3); sum += v; }
+      }
       service reader on rx )";
   text += reader;
   return {std::make_shared<const Program>(build_program({{{"a.ring", text}}, {}})), options};
@@ -83,14 +86,6 @@ TEST(Proofs, MarksKeepNoValuesThatMultiplyTheStates) {
     EXPECT_LE(tries.result.at("states"),
               tries_of(plan_of_free_values(reader, {.exhaustive = true})).result.at("states"));
   }
-}
-
-TEST(Proofs, OneWithoutMarksFollowsOneThatHasTooManyStates) {
-  const JobPlan plan = at_first_proof(plan_of_one_round());
-  const JobPlan::Step step = plan.next(SearchOutcome{.cause = Cause::kStateLimit}, Errands());
-  const JobPlan next = plan.after(std::get<NextSearch>(step));
-  EXPECT_TRUE(next.due().is_proof());
-  EXPECT_TRUE(next.due().compile.reductions.is_off(Reduction::kMarks));
 }
 
 TEST(Pilot, ItFindsTheRoomThatARingNeeds) {
