@@ -49,12 +49,26 @@ We had expected marks to follow from the rest of a state. The first row shows th
 | Find the words written early by comparing memory, as the prototype did. | It misses a write of the value that is there. |
 | Raise an alarm at any race. | Several protocols race harmlessly on one array. Seeded runs give up just that one. |
 
+## Where marks lost
+
+A writer posts nine free values of 0 to 3, and its reader cannot tell 1 from 2. The proof had 1,279,197 states, and the search by levels 117,280.
+We guessed that old marks stayed in the state. But the word raced, so it had no marks at all. It had lost its dead values when the plan was made, before the seeded runs gave it up, and 3^n states had become 4^n.
+
+| option | result |
+|---|---|
+| Give an array that is never marked its dead values back. | Chosen: 117,280 states. The plan must decide it, since workers share their code. |
+| Count the first levels with and without marks. | Chosen too, for a word that is marked and has values that are alike. It drops marks from no job of the two nights (`rendezvous` was not tried). |
+| Follow a proof that passes the state limit with one without marks. | Built and taken out. It adds a whole search to each job that is too large anyway. |
+
+Weighing takes 0.1 to 0.7 s for a job with marks: 2.1 s in the coupled night and 3.3 s in the wide one. Three of the wide jobs get an array back.
+It misses a marked word whose free values begin only after the first 8,000 states.
+
 ## Tests
 
 The first random variants drew each feature by itself, and 14 of 24 planted bugs survived 300 seeds. With a theme for each condition, and a cover for each outcome, each of 28 was caught within 700.
 They also show a hole that we had found by reading: a credit that still waited in the store buffer passed for a later one.
 
-No planted bug stands for an early write whose adapter can die: none was caught, probably because the death's own histories lose that write too. Nor has each condition on buffered posts, `drained`, atomics that pass, or denied packets one.
+[A few conditions](planted-bugs.md) still have no planted bug.
 
 ## Left
 

@@ -3,8 +3,7 @@
 Not yet read by a second reader.
 
 - `check_expected_results` in `test_searches.py` has six submissions under way at a time. It made over 700 one after another, and was the last test to end. Its cases and assertions are the same.
-- `test_no_budget_ends_a_variant_whose_waiting_ends` ran out of time, since its proof grows fourfold with each write and has 20.5 million states at 11. It now searches 12 writes by levels (3.2 million states) and proves 9 (1.3 million). Both must pass the budget of a million, as before.
-  On this variant a proof is a loss: at 10 writes it has 5,123,933 states, where the search before proofs had 353,449.
+- `test_no_budget_ends_a_variant_whose_waiting_ends` was weakened for a while, since [marks multiplied its states](../marks.md#where-marks-lost). It proves 12 writes again, as at first.
 
 No fault test needed a larger job. Most use `--exhaustive`, or a variant that is still far too large to end.
 The proof in `test_length_jobs.py` has 298,628 states, where it had 300,814. The one in `test_long_proofs.py` takes 17 s of one core.

@@ -176,6 +176,7 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--quitters"    ? ringcheck::random_quitters
                           : arguments.back() == "--last-writes" ? ringcheck::random_last_writes
                           : arguments.back() == "--races"       ? ringcheck::random_races
+                          : arguments.back() == "--mark-edges"  ? ringcheck::random_marked_edges
                           : arguments.back() == "--loops"       ? ringcheck::loops_file
                           : arguments.back() == "--timed"       ? ringcheck::timed_file
                           : arguments.back() == "--litmus"      ? ringcheck::litmus_test

@@ -156,6 +156,16 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
   EXPECT_FALSE(compare_with_whole(program).proved);
 }
 
+// Unlike a `close`, this mistake does not show in the coverage of its own part.
+TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMissesAReceive) {
+  const Program program = two_links("loss = 1", R"(
+    qp spare: a <-> b { reliable = true; rnr = fail; notices = 1; }
+    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
+    process flooder on a { send(spare, 0); send(spare, 0); })");
+  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
+  EXPECT_FALSE(compare_with_whole(program).proved);
+}
+
 TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartPostsOnWhatItClosed) {
   constexpr auto kThreads = R"(
     qp spare: a <-> b;

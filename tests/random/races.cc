@@ -362,4 +362,39 @@ Variant random_races(uint64_t seed) {
   return {{{"random.ring", text}}, {}};
 }
 
+Variant random_marked_edges(uint64_t seed) {
+  Dice dice(seed);
+  int covers = 0;
+  const std::string load = noted_load("x", covers);
+  const std::string value = dice.one_of({"0", "1", "2", "3"});
+  const std::string wait = dice.one_of({"", "k = head;", "await (head != 0);"});
+  const Rivals rivals = dice.one_of<Rivals>({
+      {.writer = "write(p, b.x, 0); poll(p); $2 write(p, b.x, 0);"
+                 "if (poll(p) != OK) { settle(r); if (head == 0) { cover(\"silent\"); } }",
+       .reader = "$3 write(r, a.head, 1);",
+       .other = "cover \"early\": crashed(b) && a.head == 0;",
+       .faults = "crashes = 1;"},
+      {.writer = "write(p, b.y, 1); await (quiet()); if (head == 0) { write(p, b.x, $1); cover(\"late\"); }",
+       .reader = "await (y != 0); write(r, a.head, 1); $3"},
+      {.writer = "$2 fetch_add(p, b.x, 1, old);",
+       .reader = "x = 1; mfence; write(r, a.head, 1); if (x < 2) { k = 1; } else { cover(\"added\"); } x = "
+                 "$1; mfence;"},
+      {.writer = "$2 write(p, b.x, $1, key = 0);", .reader = "$3"},
+      {.writer = "write(p, b.x, 1); poll(p); $2 send(r, 0); recv(r); write(r, b.x, $1);"
+                 "write(r, b.y, 1);",
+       .reader = "await (x != 0); write(p, a.head, 1); await (y != 0); $3",
+       .other = "service other on b { await (has_notice(r)); recv(r); send(r, 0); settle(p); }"},
+  });
+  const bool has_key = rivals.writer.find("key") != std::string::npos;
+  const std::string text = fill(
+      "fabric { cpu = $1; $2 }\nhost a { mem head: 0..3; mem old: mod 1; }\n"
+      "host b $7 { mem x: mod 4; mem y: 0..1; } $6\n"
+      "qp p: a <-> b; qp r: a <-> b; stream s: 1;\nservice writer on a { var k: 0..3; $3 }\n"
+      "service reader on b { var k: 0..3; var was: 0..3; deliver(s, 1); $4 }\n$5\n",
+      {dice.one_of({"tso", "sc"}), rivals.faults, fill(rivals.writer, {value, wait}),
+       fill(rivals.reader, {value, wait, load}), rivals.other, has_key ? "region keyed on b { x }" : "",
+       rivals.faults.empty() ? "" : "crashes"});
+  return {{{"random.ring", text}}, {}};
+}
+
 }  // namespace ringcheck

@@ -8,4 +8,7 @@ namespace ringcheck {
 
 Variant random_races(uint64_t seed);
 
+// Smaller ones, in which a crash, a timer, a key, a `settle` or an add under a store limits the marks.
+Variant random_marked_edges(uint64_t seed);
+
 }  // namespace ringcheck
