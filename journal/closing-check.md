@@ -36,6 +36,9 @@ Each cluster had three coordinators and six workers. The machine's 32 cores had 
 | b47ddd69 | 408 | last stretch and workers' faults, on proofs | 40 | 16 | held |
 | b47ddd69 | 409 | the same | 40 | 16 | held |
 | b47ddd69 | 410 | the same | 40 | 25 | held |
+| f0496ee4 | 411 | kills, to try the mended reader | 3 | 133 | held |
+
+The two small campaigns of `test_campaign.py` also ran once on f0496ee4, and passed.
 
 The kinds of `proof_faults.py` foresee a proof's end from its pace, so they strike near it. For the exact moment, run 407 put a debugger's breakpoint where the dealer has made the last stretch final and builds its `safe`.
 It was hit 21 times, and the dealer, the others or all were then killed or paused. That code was not kept.
