@@ -1,6 +1,6 @@
 # The planted bugs, run for 0.5.0
 
-The table had 442 bugs, and 400 were caught. Those are all that this page does not name.
+The table had 442 bugs, and 407 were caught. Those are all that this page does not name.
 
 A whole `scripts/plant-bugs` did not fit the time: some tests take over a second a seed. So a throwaway driver planted the same edits in a build with little optimisation, and ran the same programs.
 It tried the likeliest litmus files first, and stopped a test after 100 s, or 420 s in a second try. Most ran on the code before the last fixes of sequence numbers, aborts, stretches and overflowing counts, and bugs that were added afterwards were not run.
@@ -19,18 +19,11 @@ For the first 115 or so it did not check that the seed passes without the bug.
 
 ## Stopped before a catch or the last seed
 
-- `pull-store-passes-reads`
-- `defer-queue-is-shared`
 - `defer-any-path`
-- `outrun-no-landed-result`
-- `pull-revoke-cuts-no-accept`
 - `pulled-accept-shows-doorbell`
 - `pull-close-serves-no-result`
-- `pull-polled-time-out-cuts-no-result`
 - `second-close-shows-doorbell`
-- `pieces-options-are-owed`
 - `buffered-post-keeps-no-place`
-- `reset-keeps-stale-packets`
 - `stale-packets-all-vanish`
 - `load-fence-does-nothing`
 - `answer-keeps-the-fence`
