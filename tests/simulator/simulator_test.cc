@@ -78,9 +78,21 @@ TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
   // In these, a checkpoint is replaced while it is being loaded.
   for (const uint64_t seed : {2666, 3458}) EXPECT_EQ(simulate_night(seed, {.proofs = true}).failure, "");
   for (const char* what : {"proofs by stretches", "alarms of stretches", "stretches dealt again",
-                           "stretches dealt from a checkpoint", "proofs that went on by levels"}) {
+                           "proofs that went on by levels"}) {
     EXPECT_GT(summary.total.counts[what], 0) << what;
   }
+}
+
+// A dealer first asks its members what they hold. So only one that comes back late can bring a later
+// checkpoint.
+TEST(Simulator, AProofTakesUpALaterCheckpointThatComesBackAfterABlackout) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 150,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.proofs = true, .blackouts = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  EXPECT_GT(summary.total.counts["stretches dealt from a checkpoint"], 0);
 }
 
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {

@@ -1,10 +1,14 @@
 // When faults strike, and whom. faults.cc says what each one does.
 #include "simulator/storm.h"
 
+#include <algorithm>
+
 namespace ringcheck::simulator {
 
 // A night leaves out about half of the kinds, so that rare mixtures come up often.
 Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_(world_.dice) {
+  if (world_.options.blackouts)
+    faults_.push_back(&*std::ranges::find(all_faults(), &Storm::cut_all_power, &Fault::strike));
   while (faults_.empty()) {
     for (const Fault& fault : all_faults())
       faults_.insert(faults_.end(), dice_.chance(50) ? fault.weight : 0, &fault);

@@ -33,6 +33,7 @@ struct Options {
   bool walks = false;
   bool time_limits = false;  // Jobs have limits on time that they may well reach.
   bool proofs = false;       // Jobs try a proof, which goes by stretches.
+  bool blackouts = false;    // Every strike cuts all power, and the machines come back one by one.
 };
 
 struct Record {

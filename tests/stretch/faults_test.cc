@@ -63,6 +63,18 @@ TEST_F(Faults, TheCheckpointOutlastsAPowerCut) {
   finish();
 }
 
+TEST_F(Faults, ACheckpointThatComesBackLateIsTakenUp) {
+  std::vector<std::shared_ptr<MemoryDisk>> disks;
+  while (!members.empty()) disks.push_back(group.kill(members[0]));
+  group.add_members(2);
+  group.assign();
+  group.run_to_level(2);
+  ASSERT_LT(group.leader().status().level, kMostLost);
+  for (const std::shared_ptr<MemoryDisk>& disk : disks) group.assignment.leaving.push_back(group.start(disk));
+  EXPECT_GE(line_after_regrouping(), kMiddle - kMostLost);
+  finish();
+}
+
 TEST_F(Faults, DisksThatGarbleOrAreFullCostOnlyTheirCheckpoints) {
   for (const MemberId member : members) group.disk(member).garbles = group.disk(member).full = true;
   group.kill(members[0]);

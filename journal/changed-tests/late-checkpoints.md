@@ -1,0 +1,7 @@
+# Nights in which a later checkpoint turns up
+
+The 250 simulated nights of proofs had to meet the event "stretches dealt from a checkpoint". It counts only a dealer that has begun, and then hears of a later checkpoint.
+Once dealers first asked their members what they hold, none of those nights met it, and the test failed with every answer right.
+
+Those nights keep their seeds and their other demands. That demand has moved to 150 more nights, whose every fault is a blackout. Only one of them meets it, so a change of timing can lose it again.
+`Faults.ACheckpointThatComesBackLateIsTakenUp` scripts the case, and needs no luck.
