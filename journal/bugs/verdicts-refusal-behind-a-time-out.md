@@ -1,6 +1,6 @@
-# Under `srd`, a routine refusal behind a time-out took an `abort`'s excuse away
+# Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away
 
-State: partly fixed
+State: open
 
 Foreseen by the author of [the rule](../named-aborts.md), before any release had it. It is a false violation.
 
@@ -16,18 +16,12 @@ A sender has two requests out, retries refusals, and aborts on a time-out. One r
 | The same, but before the time-out was polled. | A second sender, or the peer with its credits, still takes the excuse away. Polls would write shared state. |
 | A refusal counts once it is polled. | A false `safe`: a retry is refused, nobody polls, and a timer gives up. |
 | No refusal counts against a name. | A false `safe` for a sender that retries the time-out and gives up on the refusal. |
-| No refusal counts against an `abort` that the code shows to answer the time-out. | Chosen. |
+| No refusal counts against an `abort` that the code shows to answer the time-out. | Built, and taken out again. |
 
-**Fix.** `passes/time_out_aborts.cc` states the rule. Where it cannot show that the `abort` answers the failure, refusals count as before.
-It adds nothing to a state and changes no step of the fabric, so it needs no pulled event. Both engines take the pass's answer, so only litmus tests check the pass itself.
+**The attempt.** 5b9ddcc3 added a pass that found the aborts to which only the time-out leads. It mended the plain case, but not one whose news comes by a packet, or that has a second sender.
+Both engines took the pass's answer, so 2,000 random variants agreed. A tester (a model) then read it, and had four false `safe`s within ten minutes: among them a sender that asks its peer what arrived, a flush that a `close` caused, and an `abort` that names another lane.
+Each needed a further special case, and nobody could say that they were the last. So the pass was reverted. No release had it.
 
-**What is left.** Refusals still count where the pass cannot follow the news of the time-out:
+Ending the run with `assume(status != RETRY_EXC);` avoids the bug.
 
-- it comes by a packet, through two flags, or in a word that is no `bool`;
-- a thread reads `failed` or the flag only after other waits, while some thread goes on;
-- the thread fails over, and another thread also sends on the failed queue pair, or the failover picks from an array;
-- another thread has a `close` of it that does not answer the failure.
-
-Ending the run with `assume(status != RETRY_EXC);` avoids those.
-
-**Tests.** In tests/litmus: `abort-on-a-time-out-ahead-of-a-refusal`, `abort-answers-an-srd-time-out` and `abort-answers-a-failed-srd-lane`. `scripts/compare --refusals` aims at it.
+**Tests.** tests/known_issues/test_other_answers.py expects the failure. The next attempt must pass tests/litmus/abort-answers-a-refusal-behind-a-time-out.ring, which has the tester's cases.

@@ -69,7 +69,6 @@ Program analysed(const Variant& variant) {
   exempt_endless_processes(program);
   find_avoidable_ends(program);
   find_excuses(program);
-  find_time_out_aborts(program);
   find_strays(program);
   find_excused_streams(program);
   if (has_late_loads) {

@@ -302,7 +302,6 @@ struct Instruction {
   std::vector<uint32_t> own_streams;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
-  std::vector<uint32_t> answered;   // The `srd` queue pairs whose refusals have no part in a kAbort.
   // Set, and unique in its thread but for copies, if this post, poll or `failed` is bound for a `progress`.
   uint32_t attempt = kNone;
   bool is_fair = false;  // A kProgress whose goal must recur in every fair run.
@@ -323,11 +322,6 @@ struct Instruction {
   Post post;
   std::string text;
 };
-
-// Whether a mistake there can take the excuse from that `abort`. See passes/time_out_aborts.cc.
-inline bool heeds_mistakes(const Instruction& abort, EndId end) {
-  return std::ranges::count(abort.answered, end / 2) == 0;
-}
 
 inline bool polls_shared_queue(const Instruction& at) {
   return at.code == Code::kPoll && at.pick.completion_queue != kNone;

@@ -80,7 +80,6 @@ Variant loops_file(uint64_t seed) { return {{{"random.ring", random_event_loop(s
 Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}}, {}}; }
 Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
 Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
-Variant refusals_file(uint64_t seed) { return {{{"random.ring", random_refusals(seed)}}, {}}; }
 Variant excuses_file(uint64_t seed) { return {{{"random.ring", random_excuses(seed)}}, {}}; }
 Variant reorderings_file(uint64_t seed) {
   const std::string text = seed % 3 == 0   ? random_relaxed_atomics(seed)
@@ -158,7 +157,6 @@ int main(int argc, char** argv) try {
                           : arguments.back() == "--tickets"     ? ringcheck::tickets_file
                           : arguments.back() == "--triggers"    ? ringcheck::mutant_of_trigger
                           : arguments.back() == "--excuses"     ? ringcheck::excuses_file
-                          : arguments.back() == "--refusals"    ? ringcheck::refusals_file
                           : arguments.back() == "--rests"       ? ringcheck::rests_file
                           : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
                           : arguments.back() == "--dates"       ? ringcheck::dates_file

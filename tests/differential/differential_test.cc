@@ -103,13 +103,6 @@ TEST_P(RandomVariants, EnginesAgreeOnExcusesAndGoals) {
   }
 }
 
-TEST_P(RandomVariants, EnginesAgreeOnRefusalsBehindTimeOuts) {
-  const std::string text = random_refusals(GetParam());
-  EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
-            "")
-      << text;
-}
-
 TEST_P(RandomVariants, EnginesAgreeOnReorderings) {
   constexpr int kSeeds = 8;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {

@@ -1,7 +1,7 @@
 // Under `srd` the sender retries refusals, and gives up on a time-out. With two requests out, the other can be refused
-// behind that time-out. It is then the latest error, but has no part in the `abort`.
-// expect: safe
-// expect with ENDS=PLAINLY: safe
+// behind that time-out. It is then the latest error, though nobody has polled it, and no name helps.
+// expect: violation abort
+// expect with ENDS=PLAINLY: violation abort
 // expect with ENDS=BY_ASSUMPTION: safe
 // expect with OUT=1: safe
 // expect with POSTED=2: safe

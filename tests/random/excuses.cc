@@ -240,38 +240,6 @@ std::string event_loop(Dice& dice) {
 
 }  // namespace
 
-std::string random_refusals(uint64_t seed) {
-  Dice dice(seed);
-  const std::string give_up = dice.one_of({"abort;", "abort(q);", "abort(q);"});
-  const auto reaction = [&] {
-    return fill(dice.one_of({"$1", "$1", "$1", "dead = true; return;", "close(q); await (drained(q)); $1",
-                             "send(q, 0); $1", "return;", "", "if (failed(q)) { $1 }",
-                             "send(q, 0); if (poll(q) != OK) { $1 }",
-                             "send(r, 0); if (poll(r) != OK) { abort(q, r); } return;"}),
-                {give_up});
-  };
-  return fill(
-             "fabric { $1 $2 transport = srd; depth = 4; unplaced = 2; }\n"
-             "host a { mem dead: bool; mem done: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
-             "qp q: a <-> b { receives = pool; }\nqp r: a <-> b { $4 }\n",
-             {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 1;",
-                           "nic_failures = 1; dead_adapter = flushes;"}),
-              dice.one_of({"cpu = sc;", "cpu = sc;", "", "cpu = arm;"}), dice.one_of({"0", "1"}),
-              dice.maybe(50, "path = 1;")}) +
-         fill(
-             "process sender on a {\n  send(q, 0); $1\n  for (n in 1..2) {\n    var status: 0..4 = poll(q);\n"
-             "    if (status == RNR_EXC) { $2 } else if (status != OK) { $3 }\n  }\n  done = true;\n}\n"
-             "service watchdog on a { $4 }\nservice peer on b { $5 }\n",
-             {dice.chance(70) ? "send(q, 0);" : "mfence; send(q, 1);",
-              dice.chance(15) ? reaction() : dice.maybe(60, "send(q, 0);"), reaction(),
-              fill(dice.one_of({"", "", "await (dead); $1", "await (dead || done); if (dead) { $1 }",
-                                "choose { when (done) { } when (failed(q)) { $1 } }", "send(q, 0);",
-                                "await (quiet() && !done && failed(q)); $1"}),
-                   {give_up}),
-              dice.one_of({"", "post_recv(pool);", "post_recv(pool);", "recv(q); close(q);",
-                           "await (failed(q)); close(q);", "send(q, 0); poll(q);"})});
-}
-
 std::string random_excuses(uint64_t seed) {
   Dice dice(seed);
   if (seed % 6 == 3) return event_loop(dice);

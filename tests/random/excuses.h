@@ -9,7 +9,4 @@ namespace ringcheck {
 // which of several goals stay within reach.
 std::string random_excuses(uint64_t seed);
 
-// One that aborts beside the refusals and time-outs of an `srd` queue pair.
-std::string random_refusals(uint64_t seed);
-
 }  // namespace ringcheck

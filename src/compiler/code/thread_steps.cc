@@ -248,22 +248,19 @@ void ThreadWriter::write_any(const Instruction& at) const {
 }
 
 Value ThreadWriter::is_excused(const Instruction& abort) const {
-  const auto has_erred = [&](EndId end) {
-    return heeds_mistakes(abort, end) ? directions_[end].has_erred() : Value(0);
-  };
   Value excused = codegen_.layout.fault_fired.get(code_);
   for (const Pick& name : abort.named) {
     const Value index = value(name.index);
     for (size_t i = 0; i < name.ids.size(); ++i) {
-      const EndId end = name.ids[i];
-      excused = excused && (index != i || (directions_[end].is_struck() && !has_erred(end)));
+      const DirectionCode& direction = directions_[name.ids[i]];
+      excused = excused && (index != i || (direction.is_struck() && !direction.has_erred()));
     }
   }
   if (!abort.named.empty()) return excused;
   Value in_error = 0;
-  for (EndId end = 0; end < directions_.size(); ++end) {
-    in_error = in_error || directions_[end].has_failed();
-    excused = excused && !has_erred(end);
+  for (const DirectionCode& direction : directions_) {
+    in_error = in_error || direction.has_failed();
+    excused = excused && !direction.has_erred();
   }
   return excused && in_error;
 }

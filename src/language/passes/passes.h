@@ -46,9 +46,6 @@ void find_avoidable_ends(Program& program);
 // Sets QueuePair::notes_strikes and notes_mistakes, and Instruction::reuses. The flow must be simplified.
 void find_excuses(Program& program);
 
-// Sets Instruction::answered. It follows find_excuses().
-void find_time_out_aborts(Program& program);
-
 // Whether that step on the queue pair can make it fail with no fault.
 bool may_break(const Instruction& at, const QueuePair& pair);
 

@@ -56,7 +56,6 @@ void note_call(const Move& move, const Instruction& at, EndId end) {
 EndId end_to_blame(const Fabric& fabric, const State& state, uint32_t thread) {
   const std::vector<EndId> named = named_ends(fabric, state, thread);
   for (EndId end = 0; end < state.ends.size(); ++end) {
-    if (!heeds_mistakes(fabric.instruction(state, thread), end)) continue;
     if (state.ends[end].erred && (named.empty() || std::ranges::count(named, end) != 0)) return end;
   }
   return kNone;

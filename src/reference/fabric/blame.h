@@ -10,9 +10,6 @@
 //
 // `abort(q, ...)` is excused if each named end is struck and has not erred. A plain one is excused if a fault
 // has fired, some end has failed, and no queue pair has erred.
-//
-// An `srd` queue pair can refuse behind a strike. That does not count against an `abort` which answers its
-// failure (Instruction::answered).
 #pragma once
 
 #include <optional>
