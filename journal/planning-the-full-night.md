@@ -24,6 +24,18 @@ Short, wide jobs of 1e9 states are missing: a sample of seconds cannot size one.
 I first meant to predict each count from small lengths. But the analysis of dead values gives up as lengths grow, so a short job's slope need not be a long one's, and a search in the right range costs minutes for each shape and build.
 Instead the night holds its own check: three lengths, two laps apart, must be exactly on a line. In 14 trials on 13 protocols, at up to 1,208 messages, they were. That needs no calibration, but makes the jobs less varied than 300 separate sizes.
 
+A rehearsal then failed that check: `cursor-rewind` with `ADAPTER_FAILURES=1` at 32, 48 and 64 messages. I suspected quadratic growth, and then stretches, which also start at 64. It was neither: the count moves to another line when the range `0..MESSAGES` passes 64 values. With two slots and a window of two:
+
+| ranges | 62 messages, by levels | 63, by levels | 64, by stretches | a message adds |
+|---|---|---|---|---|
+| `0..MESSAGES` | 292,929 | 297,740 | 326,395 | 4,811, and 5,195 from 64 on |
+| `0..64` | 316,005 | 321,200 | 326,395 | 5,195 |
+
+The analysis of dead values passes its budget at these lengths, though I did not find which of its limits makes this step. The check stays exact, and that sweep is now 32, 40 and 48. A longer sweep could cross another such step.
+Each of the 25 shapes was also sampled at its longest length, over its first 25 to 1,250 messages. None showed steep growth, but such samples cannot rule out a slow one.
+
+One short sweep still fails the check in local searches, for a cause that I did not find. `faa-revoke` with `SLOTS=6 WINDOW=1 FAULTS=2` has 7,606,030 states at 36 messages, 22,197,644 at 48 and 28,351,352 at 60. At 54 it has 25,271,030, which is 3,468 below the line through its neighbours.
+
 ## Sampling the time on one thread
 
 A first sampler timed one second from each job's 60,000th state, and put the night at 1,780,000 s. That would have tripled the efficiency. It had timed compilation, and a search by levels that `cursor-rewind` gives up after up to 17 s.
