@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 382 entries: 348 fixed, 23 partly fixed, 11 open.
+Of 386 entries: 352 fixed, 22 partly fixed, 12 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -427,7 +427,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-probe-with-the-text-of-an-attempt.md) | A probe with the text of an attempt hid a dead lane | fixed |
 | [verdicts](verdicts-new-shared-queue-makes-a-probe-an-attempt.md) | A shared completion queue made an attempt of a probe | fixed |
 | [verdicts](verdicts-new-trace-names-another-datagram.md) | A trace names another datagram than the search did | fixed |
-| [verdicts](verdicts-stale-packets-in-any-order.md) | Stale packets came in orders that no RC responder takes | partly fixed |
+| [verdicts](verdicts-stale-packets-in-any-order.md) | Stale packets came in orders that no RC responder takes | fixed | yes |
 | [cancel](cancel-waits-for-a-saved-trace.md) | A cancel waited for a trace that was already saved | fixed |
 | [jobs](jobs-new-early-late-receives-lose-violation.md) | A job that skipped its first round lost a violation at its limit | fixed |
 | [jobs](jobs-new-pause-costs-a-proof-its-stretches.md) | A pause of 5 s cost a proof all its open stretches | fixed |
@@ -438,3 +438,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [store](store-new-disk-returns-after-an-older-image.md) | Workers vouched for a disk after an older image had served in its place | fixed |
 | [verdicts](verdicts-unread-race-breaks-a-trace.md) | An unread race breaks a trace | fixed |
 | [verdicts](verdicts-waking-puts-off-a-failing-event.md) | A waking puts off a failing event | fixed |
+| [cluster](cluster-new-flipped-totals-give-false-safe.md) | A flipped bit in a proof's totals could give a false `safe` | fixed |
+| [jobs](jobs-new-move-restarts-a-young-proof.md) | A move to another worker began a young proof again | fixed |
+| [verdicts](verdicts-new-count-that-overflows-runs-out.md) | A count that overflows passed for one that runs out | fixed |
+| [verdicts](verdicts-refusal-behind-a-time-out.md) | Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away | open |
