@@ -1,6 +1,6 @@
 # The closing check of 0.5.0
 
-A model that wrote none of this round's last changes held the brief and `docs/promises.md` against `tests/campaign`, added what was missing, and ran it. **No run gave a wrong answer or lost anything.** Three failed a check, as told below.
+A model that wrote none of the release's last changes held `docs/promises.md` against `tests/campaign`, added what was missing, and ran it. **No run gave a wrong answer or lost anything.** Three failed a check, as told below.
 None ran on the release's last code.
 
 ## What holds each promise
