@@ -1,7 +1,7 @@
 # The closing check of 0.5.0
 
 A model that wrote none of the release's last changes held `docs/promises.md` against `tests/campaign`, added what was missing, and ran it. **No run gave a wrong answer or lost anything.** Three failed a check, as told below.
-None ran on the release's last code.
+None ran on the release's last code. [The last campaign](#the-last-campaign) came later, and had three more failures.
 
 ## What holds each promise
 
@@ -60,3 +60,21 @@ The documents let a shortest trace be deeper than an early one if it counts smal
 
 All five plans of `scripts/test-upgrade` passed from 0.4.0 to f0496ee4, at the first try: 1,412 jobs, 1,903 results with their variants, 1,062 traces, 60 nights and 120 tokens, half of them revoked.
 Nights, variants and tokens were not compared before. CI opens a store and traces of each of the four releases, and all but 0.2.0's store now hold a night.
+
+## The last campaign
+
+Six clusters ran side by side on a49497d2, with three faults at once and no gap. The only later change of the product is the revert of a pass for aborts. There were 925 faults and 4,663 results, and no wrong answer. **Three clusters failed, and none was run again.**
+
+| seed | faults | results | outcome |
+|---|---|---|---|
+| 7 | 167 | 886 | held |
+| 8 | 167 | 844 | held |
+| 9 | 167 | 770 | **failed** `jobs_get_on_under_faults`: a search by levels recovered 16 times without passing depth 19 |
+| 10 | 167 | 976 | held |
+| 11 | 91 | 382 | **failed**, and broke off |
+| 12 | 166 | 805 | **failed** the same check as seed 9 |
+
+In seed 11 the whole cluster was killed, and one coordinator again just as all came back. The other two refused jobs for 120 s and asked for `rejoin`, which is a [known issue](bugs/cluster-10-two-coordinators-wait-for-an-operator.md).
+The campaign gave up with the third still down, so it could read no job at the end, and its checks for lost jobs and traces failed.
+
+251 of 636 recoveries from a crash took over 5 s, and 31 of 141 from a silence over 15 s.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 386 entries: 352 fixed, 22 partly fixed, 12 open.
+Of 389 entries: 353 fixed, 22 partly fixed, 14 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -442,3 +442,6 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [jobs](jobs-new-move-restarts-a-young-proof.md) | A move to another worker began a young proof again | fixed |
 | [verdicts](verdicts-new-count-that-overflows-runs-out.md) | A count that overflows passed for one that runs out | fixed |
 | [verdicts](verdicts-refusal-behind-a-time-out.md) | Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away | open |
+| [jobs](jobs-new-member-stalls-with-no-fault.md) | A dealer reports a stalled member with no fault | open |
+| [jobs](jobs-new-proof-needs-the-workers-it-filled.md) | A proof came to need the workers whose memory it happened to fill | fixed |
+| [jobs](jobs-new-proofs-that-do-not-spread.md) | Some long proofs gain nothing from more workers, and still take them | open |

@@ -27,3 +27,5 @@ It leaves out `restore`, the quota and most times, and had no group of over five
 | 0c00bd4, which has the cluster's last code | 985 | 2,667 | 6 | 1 |
 
 This is a gap in testing that one machine cannot close, so no test is expected to fail.
+
+For 0.5.0, [261 of the night's 300 jobs](../the-full-night.md) ended on 1,000 workers, and a share of it ran under faults on 128.
