@@ -47,7 +47,7 @@ def check_count(done: Finished, finished: list[Finished]) -> tuple[str, str | No
                             "--workers=1", f"--max-states={5 * MOST_STATES_COUNTED_AGAIN}").result
         given, due = local.answer(done.result), local.answer(again)
         return "a local search", None if given == due else f"gives {given}, but a local search {due}"
-    if job.exact and job.exhaustive:
+    if job.exact and (job.exhaustive or states > job.states):  # A proof may have fewer.
         return "the table", f"has {states} states, not {job.states}"
     points = sorted((other.job.length, other.result["states"]) for other in finished
                     if job.sweep and other.job.sweep == job.sweep and other.result["verdict"] == "safe")

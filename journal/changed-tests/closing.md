@@ -23,3 +23,5 @@ A second reader (a model) read each change since f0496ee4, and ran none of these
 | `differential/comparison.cc` | It also compares searches with sequence numbers, and proofs with arrays unmarked. | Stricter. |
 | `abort-on-a-time-out-ahead-of-a-refusal.ring` | Two cases were `safe`, until [that fix was reverted](../bugs/verdicts-refusal-behind-a-time-out.md). | Yes. It is as it was. |
 | `test_sequence_numbers.py`, and two expected failures | [They demand verdicts](sequence-numbers.md#when-searches-got-them). | Stricter. |
+
+After this reading, the judge got back its upper limit for large counts, `test_night.py` a case for the local search, and `test_first_wait.py` its case with `--exhaustive`.

@@ -198,8 +198,9 @@ GROWS = """param WRITES = 9; fabric { } host tx { } host rx { mem x: 0..3; } qp 
     }"""
 
 
-def test_no_budget_ends_a_variant_whose_waiting_ends(tmp_path):
-    result = check(tmp_path, GROWS, "-DWRITES=12", "--workers=2", status=0)
+@pytest.mark.parametrize("options", [["--exhaustive"], []], ids=["levels", "proof"])
+def test_no_budget_ends_a_variant_whose_waiting_ends(tmp_path, options):
+    result = check(tmp_path, GROWS, "-DWRITES=12", *options, "--workers=2", status=0)
     assert result["states"] > 1_000_000 and result["bounds"]["waited"] == []
 
 

@@ -61,6 +61,12 @@ def test_wrong_answers_are_noticed(change, complaint):
     assert complaint in wrong[0] if complaint else wrong == []
 
 
+@pytest.mark.parametrize("states, complaint", [(7, "a local search"), (80_000_001, "not 80000000")])
+def test_a_proof_with_a_wrong_count_is_noticed(states, complaint):
+    job = plan.Job("lanes", {"LANES": 3, "STATES": 3}, "safe", 80_000_000, exact=True)
+    assert complaint in judge([Finished(job, {**RIGHT, "states": states})], []).wrong[0]
+
+
 @pytest.mark.parametrize("lost", [0, 1])
 def test_one_lost_state_takes_a_sweep_off_its_line(lost):
     sweep = [Finished(plan.Job("credit-ring", {"MESSAGES": length}, "safe", 0, exact=False, sweep=1),
