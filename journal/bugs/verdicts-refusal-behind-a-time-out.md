@@ -1,6 +1,6 @@
 # Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away
 
-State: open
+State: fixed
 
 Foreseen by the author of [the rule](../named-aborts.md), before any release had it. It is a false violation.
 
@@ -24,4 +24,4 @@ Each needed a further special case, and nobody could say that they were the last
 
 Ending the run with `assume(status != RETRY_EXC);` avoids the bug.
 
-**Tests.** tests/known_issues/test_other_answers.py expects the failure. The next attempt must pass tests/litmus/abort-answers-a-refusal-behind-a-time-out.ring, which has the tester's cases.
+**Tests.** tests/cli/test_late_refusals.py, and tests/litmus/abort-answers-a-refusal-behind-a-time-out.ring, which has the tester's cases.

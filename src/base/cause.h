@@ -25,7 +25,8 @@ enum class Cause : uint8_t {
   kMaxTime,       // These three are as in base/time_limits.h.
   kFinishBy,
   kFirstTrace,
-  kNotReached,  // It is a rung of a ladder, and the one below is not safe.
+  kNotReached,    // It is a rung of a ladder, and the one below is not safe.
+  kMaybeExcused,  // An `abort` may answer a fault, or a refusal behind it.
 };
 
 inline bool is_time_limit(Cause cause) { return cause == Cause::kMaxTime || cause == Cause::kFinishBy; }

@@ -369,6 +369,10 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
   if (replayed.cause == Cause::kLeftOutRuns) return after_misnumbered(std::move(next), errands);
+  if (replayed.cause == Cause::kMaybeExcused && next.kept) {
+    next.kept->outcome.violation.value().minimal = false;
+    return replay_kept(*next.kept, errands);
+  }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
@@ -580,9 +584,12 @@ JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
 
 JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const {
   const FoundViolation& found = outcome.violation.value();
-  std::string reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
-                                   name_of(found.kind), found.depth, obstacle);
-  if (cause == Cause::kLeftOutRuns) outcome.violation.reset();  // It has replayed, and is none.
+  std::string reason = cause == Cause::kMaybeExcused
+                           ? obstacle
+                           : fmt::format("the search found a violation ({}) at depth {}, but {}",
+                                         name_of(found.kind), found.depth, obstacle);
+  // It has replayed, and does not stand.
+  if (cause == Cause::kLeftOutRuns || cause == Cause::kMaybeExcused) outcome.violation.reset();
   JobVerdict verdict = cut_short(std::move(outcome));
   verdict.withhold(cause, std::move(reason));
   return verdict;

@@ -13,6 +13,7 @@
 #include "job/loose_runs.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
+#include "reference/checker/refusals.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/merged_closure.h"
@@ -283,6 +284,8 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
       return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
     if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
       return {.needs = std::move(needs)};
+    if (std::string why = why_abort_is_in_doubt(searched, trace); !why.empty())
+      return {.cause = Cause::kMaybeExcused, .obstacle = std::move(why)};
     std::string file = write_trace(trace);
     if (file.size() > kMaxTraceBytes)
       return {.cause = Cause::kNoTrace,

@@ -28,8 +28,9 @@ constexpr std::array kCauseNames = {"",
                                     "max_time",
                                     "finish_by",
                                     "first_trace",
-                                    "not_reached"};
-static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kNotReached) + 1);
+                                    "not_reached",
+                                    "maybe_excused"};
+static_assert(kCauseNames.size() == static_cast<size_t>(Cause::kMaybeExcused) + 1);
 
 // Results before 0.5.0 have only a sentence.
 Cause cause_in_old(const json& result) {

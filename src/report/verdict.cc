@@ -8,7 +8,8 @@ namespace ringcheck {
 bool is_of_the_variant(Cause cause) {
   using enum Cause;
   return cause == kStateLimit || cause == kDepthLimit || cause == kBadVariant || cause == kMaybeStuck ||
-         cause == kLeftOutRuns || cause == kDefaultBound || cause == kNoProof || cause == kMaxTime;
+         cause == kLeftOutRuns || cause == kDefaultBound || cause == kNoProof || cause == kMaxTime ||
+         cause == kMaybeExcused;
 }
 
 std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>& reached) {

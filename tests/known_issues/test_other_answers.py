@@ -24,18 +24,6 @@ def test_a_probe_that_goes_on_over_a_failed_path_gets_a_verdict(tmp_path):
     expect(check(tmp_path, text % "", "--max-states=1500")["verdict"], right="safe", known="incomplete")
 
 
-@known_bug("verdicts-refusal-behind-a-time-out")
-def test_a_refusal_leaves_the_excuse_of_an_abort_that_a_remote_word_asks_for(tmp_path):
-    text = """fabric { loss = 1; } host tx { } host rx { mem dead: bool; } receives pool on rx: 2 = %d;
-        qp data: tx <-> rx { transport = srd; receives = pool; } qp side: tx <-> rx { reliable = true; }
-        process sender on tx {
-          send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, rx.dead, true); }
-        }
-        service listener on rx { await (dead); abort(data); }"""
-    assert check(tmp_path, text % 2)["verdict"] == "safe"
-    expect(check(tmp_path, text % 0)["verdict"], right="safe", known="violation")
-
-
 @known_bug("verdicts-new-many-late-loads-are-undecided")
 def test_nine_loads_before_a_store_get_a_verdict_on_arm(tmp_path):
     text = """fabric { cpu = arm; } host h { mem slot[10]: bool; mem head: bool; }

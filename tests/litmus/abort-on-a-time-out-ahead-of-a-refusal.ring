@@ -1,7 +1,5 @@
 // Under `srd` the sender retries refusals, and gives up on a time-out. With two requests out, the other can be refused
-// behind that time-out. It is then the latest error, though nobody has polled it, and no name helps.
-// expect: violation abort
-// expect with ENDS=PLAINLY: violation abort
+// behind that time-out.
 // expect with ENDS=BY_ASSUMPTION: safe
 // expect with OUT=1: safe
 // expect with POSTED=2: safe

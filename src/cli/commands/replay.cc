@@ -12,6 +12,7 @@
 #include "job/replay.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
+#include "reference/checker/refusals.h"
 #include "reference/checker/search_on.h"
 #include "reference/trace/numbering.h"
 #include "report/result.h"
@@ -77,7 +78,8 @@ TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Pr
     Needs needs;
     if (const std::optional<Trace>& broken = attempt.tried.trace) {
       needs = needs_of_trace(changed, other, *broken);
-      attempt.decided = needs.empty() && why_misnumbered(other, *broken).empty();
+      attempt.decided = needs.empty() && why_misnumbered(other, *broken).empty() &&
+                        why_abort_is_in_doubt(other, *broken).empty();
       if (attempt.decided) return attempt;
       attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
     } else if (found.saw_all) {

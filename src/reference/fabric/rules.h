@@ -196,6 +196,8 @@ void make_pieces(EndState& end);
 uint32_t first_piece(const EndState& end, uint32_t piece);
 Wait piece_wait(const Fabric& fabric, const State& state, Step step);
 void move_piece(Move& move, Step step);
+// No step does this: the notice of a refused request arrives after all, and takes no receive.
+void accept_refused_notice(Move& move, EndId id, uint32_t index);
 // The first piece of an `srd` end's request.
 uint32_t first_piece_of(const EndState& end, uint32_t request);
 // Whether it cannot time out yet, because `unplaced` requests that have done so are still in flight.

@@ -67,17 +67,20 @@ Wait responder_wait(const Fabric& fabric, const State& state, EndId id, uint32_t
                  (piece.stage == kRead ? piece.last : piece.stage == kUnsampled && piece.ahead == 0));
 }
 
+// `address` and `words` are those of its write.
+void append_notice(Move& move, EndId id, int64_t value, uint32_t address, uint32_t words) {
+  if (move.program.queue_pair_of(id).early_notice) words = 0;
+  move.state.ends[peer_of(id)].placement.push_back(
+      {.kind = Pending::kNotice, .address = words == 0 ? 0 : address, .value = value, .words = words});
+}
+
 // It is dropped if it would have to wait.
 void accept_notice(Move& move, EndId id, uint32_t index, Wait wait) {
   EndState& end = move.state.ends[id];
   const uint32_t first = first_piece(end, index);
   if (wait == Wait::kNot) {
-    const uint32_t words = move.program.queue_pair_of(id).early_notice ? 0 : index - first;
     take_receive(move, peer_of(id));
-    move.state.ends[peer_of(id)].placement.push_back({.kind = Pending::kNotice,
-                                                      .address = words == 0 ? 0 : end.pieces[first].remote,
-                                                      .value = end.pieces[index].value,
-                                                      .words = words});
+    append_notice(move, id, end.pieces[index].value, end.pieces[first].remote, index - first);
   } else {
     note_missed_receive(move, id, wait);
   }
@@ -90,10 +93,15 @@ void accept_notice(Move& move, EndId id, uint32_t index, Wait wait) {
   }
 }
 
+std::vector<Request>::iterator owner_of(EndState& end, uint32_t piece) {
+  const uint32_t owners = end.error ? end.with_pieces : end.requests.size();
+  return end.requests.begin() + (owners - requests_from(end, piece));
+}
+
 void complete_request(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
-  const uint32_t owners = end.error ? end.with_pieces-- : end.requests.size();
-  const auto request = end.requests.begin() + (owners - requests_from(end, index));
+  const auto request = owner_of(end, index);
+  if (end.error) --end.with_pieces;
   if (end.pieces[index].stage == kRefused) note_mistake(move, id);
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
@@ -208,6 +216,14 @@ void move_piece(Move& move, Step step) {
     case kRefused:
       break;
   }
+}
+
+void accept_refused_notice(Move& move, EndId id, uint32_t index) {
+  EndState& end = move.state.ends[id];
+  const uint32_t first = first_piece(end, index);
+  const Request& request = *owner_of(end, index);
+  append_notice(move, id, request.notice.value(), request.remote, index - first);
+  for (uint32_t each = first; each <= index; ++each) end.pieces[each].stage = kDone;
 }
 
 uint32_t first_piece_of(const EndState& end, uint32_t request) {
