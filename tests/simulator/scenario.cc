@@ -133,6 +133,28 @@ Scenario draw_proofs(uint64_t seed, Dice& dice) {
   return scenario;
 }
 
+// Messages and syncs take less than a step, so a worker is heard long before a proof can catch up with it.
+Scenario draw_late_holder(Dice& dice) {
+  Scenario scenario{.workers = 2, .memory_percent = {100, 100}};
+  scenario.step_us = spread(dice, 16 * kMs, 32 * kMs);
+  for (int* time_us : {&scenario.latency_us, &scenario.jitter_us, &scenario.sync_us, &scenario.store_us})
+    *time_us = spread(dice, kMs, 4 * kMs);
+  scenario.storm_us = 90 * kSecond;
+  scenario.worker.memory_bytes = 256 << 20;
+  scenario.worker.disk_bytes = 1 << 30;
+  scenario.worker.tuning = {.large_states = 4,
+                            .slice_states = 8,
+                            .most_lost_us = kSecond,
+                            .long_progress = kLongProgress,
+                            .stretch_us = 1};
+  const Specimen& safe_ring = specimen(Shelf::kProofs, 0);
+  JobSpec spec = safe_ring.spec;
+  spec.id = 1;
+  spec.workers = scenario.workers;
+  scenario.jobs.push_back({&safe_ring, std::move(spec), 2 * kSecond, safe_ring.searches.size()});
+  return scenario;
+}
+
 Scenario draw_walk(Dice& dice) {
   Scenario scenario;
   do {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kUsage =
     "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] "
-    "[--time-limits] [--proofs] [--log]\n";
+    "[--time-limits] [--proofs] [--late-holder] [--log]\n";
 
 Campaign parse_campaign(const std::vector<std::string>& arguments) {
   Campaign campaign{.first_seed = std::stoull(arguments.at(0)),
@@ -28,6 +28,8 @@ Campaign parse_campaign(const std::vector<std::string>& arguments) {
       campaign.options.time_limits = true;
     } else if (argument == "--proofs") {
       campaign.options.proofs = true;
+    } else if (argument == "--late-holder") {
+      campaign.options.late_holder = true;
     } else if (argument == "--log") {
       campaign.options.print_log = true;
     } else if (index == 1) {

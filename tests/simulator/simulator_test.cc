@@ -83,16 +83,23 @@ TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
   }
 }
 
-// A dealer first asks its members what they hold. So only one that comes back late can bring a later
-// checkpoint.
-TEST(Simulator, AProofTakesUpALaterCheckpointThatComesBackAfterABlackout) {
+TEST(Simulator, ProofsKeepEveryPromiseThroughBlackouts) {
   Summary summary = simulate_nights({.first_seed = 1,
                                      .seeds = 150,
                                      .threads = kThreads,
                                      .keep_going = true,
                                      .options = {.proofs = true, .blackouts = true}});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
-  EXPECT_GT(summary.total.counts["stretches dealt from a checkpoint"], 0);
+}
+
+// A dealer first asks its members what they hold. So only one that comes back late can bring a later
+// checkpoint.
+TEST(Simulator, AProofTakesUpALaterCheckpointThatComesBack) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    Record night = simulate_night(seed, {.late_holder = true});
+    EXPECT_EQ(night.failure, "") << seed;
+    EXPECT_GT(night.counts["stretches dealt from a checkpoint"], 0) << seed;
+  }
 }
 
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {

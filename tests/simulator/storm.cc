@@ -22,6 +22,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_
   cluster.judge.on_moment = [this](Moment moment, Node node, JobId job) {
     spring(moment, node, job);
     crash_large_group(moment, job);
+    hold_back_holder(moment, node, job);
   };
   strike_later(cluster.scenario.strikes);
 }
@@ -66,6 +67,29 @@ void Storm::crash_large_group(Moment moment, JobId job) {
     cluster_.judge.note_fault();
     crash({cluster_.machines[member_of(job)], job});
   });
+}
+
+// See Options::late_holder. The leader's first checkpoint shows that it has begun again.
+void Storm::hold_back_holder(Moment moment, Node node, JobId job) {
+  constexpr uint32_t kHeadStart = 8;  // Checkpoints.
+  if (!world_.options.late_holder || moment != Moment::kCheckpoint) return;
+  Machine& machine = cluster_.machines[node];
+  Machine& leader = cluster_.machines[cluster_.judge.rosters.at(job).front()];
+  if (Machine* holder = std::exchange(late_holder_, nullptr)) {
+    world_.after(0, [&leader, holder] {
+      leader.pause(kSecond, true);  // While the other starts and compiles.
+      holder->boot();
+    });
+  } else if (&machine != &leader && ++held_checkpoints_ == kHeadStart) {
+    world_.after(0, [this, &leader, &machine] {
+      cluster_.judge.note_fault();
+      machine.crash();
+      late_holder_ = &machine;
+      leader.crash();
+      leader.disk.wipe();
+      leader.boot();
+    });
+  }
 }
 
 void Storm::strike(Node node, JobId job) {

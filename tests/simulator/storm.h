@@ -31,6 +31,7 @@ class Storm {
   void strike_later(int left);
   void spring(Moment moment, Node node, JobId job);
   void crash_large_group(Moment moment, JobId job);
+  void hold_back_holder(Moment moment, Node node, JobId job);
   void strike(Node node, JobId job);
   Node member_of(JobId job);
   int duration_us();
@@ -78,6 +79,8 @@ class Storm {
   std::vector<const Fault*> faults_;  // Those of this night, each as often as its weight.
   std::vector<Ambush> ambushes_;
   uint32_t surveyed_ = 0;
+  uint32_t held_checkpoints_ = 0;
+  Machine* late_holder_ = nullptr;  // While it is down.
   std::set<Node> destroyed_;
   size_t given_up_ = 0;
   uint32_t blamed_crashes_ = 0;
