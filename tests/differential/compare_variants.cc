@@ -1,30 +1,19 @@
-// compare_variants FIRST COUNT [SOURCE]: compares the engines on the variants of those seeds, and counts the
-// variants that reach each rule for dead values. They are random ones, unless SOURCE is --leftovers, for only
-// those aimed at dead values; --pending, for those aimed at pulled steps; --loops, at deferred polls;
-// --tickets, at outrun values; --rests, at quiet states and the edges of ranges; --timed, for those with
-// timers, datagrams, assumptions and atomic blocks;
-// --reorderings, for those with relaxed atomics or late loads; --protocols, for mutants of the coupled night;
-// --aftermaths, for what outlasts a revocation, an error or a reset;
-// --strays, for copies and old answers that outlive a reset;
-// --pieces, for the events of `srd` and `ud`; --rails, for what a rail leaves behind;
-// --crashes, for hosts that crash and words that persist;
-// --handshakes, for resets that name their connections;
-// --doorbells, for news of a receive that can outrun it;
-// --calls, for polls, receives and posts behind buffered stores;
-// --dates, for dependent loads and locks under `arm`;
-// --failures, for the completions and the words of failed requests;
-// --consumers, for deliveries that only seem due;
-// --quitters, for loops beside an `abort`;
-// --last-writes, for ways out that depend on a race;
-// --idlers, for hangs in which threads go on moving;
-// --races, for readers that a proof lets run ahead;
-// --triggers, for mutants of variants that once lost a run; or
-// --litmus, for `expect` lines. With --pulled before SOURCE, it compares only pulled steps with small ones,
-// which is much quicker; with --proof, only a proof with pulled steps. compare_variants SEED [SOURCE]: prints
-// that variant. compare_variants FILE.ring [NAME=VALUE]...: compares them on a file.
+// compare_variants FIRST COUNT [SOURCE] [--pulled | --proof] [--texts=FOLDER]: compares the engines on the
+// variants of those seeds, and counts the variants that reach each rule for dead values. With --pulled it
+// compares only pulled steps with small ones, which is much quicker; with --proof, only a proof with pulled
+// steps. To draw a variant can take twice as long as to compare it, so FOLDER keeps the texts for later runs.
+// compare_variants SEED [SOURCE]: prints that variant.
+// compare_variants FILE.ring [NAME=VALUE]...: compares the engines on a file.
+// compare_variants --sources: lists the sources.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <iterator>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
@@ -73,27 +62,75 @@ int compare_file(const std::vector<std::string>& arguments) {
   return result.disagreement.empty() ? 0 : 1;
 }
 
-Variant random_file(uint64_t seed) { return {{{"random.ring", random_variant(seed)}}, {}}; }
+template <std::string (*text_of)(uint64_t)>
+Variant file_of(uint64_t seed) {
+  return {{{"random.ring", text_of(seed)}}, {}};
+}
 
-Variant pending_file(uint64_t seed) { return {{{"random.ring", random_pending(seed)}}, {}}; }
-Variant loops_file(uint64_t seed) { return {{{"random.ring", random_event_loop(seed)}}, {}}; }
-Variant timed_file(uint64_t seed) { return {{{"random.ring", random_timed(seed)}}, {}}; }
-Variant tickets_file(uint64_t seed) { return {{{"random.ring", random_ticket_draws(seed)}}, {}}; }
-Variant rests_file(uint64_t seed) { return {{{"random.ring", random_rests(seed)}}, {}}; }
-Variant excuses_file(uint64_t seed) { return {{{"random.ring", random_excuses(seed)}}, {}}; }
-Variant reorderings_file(uint64_t seed) {
-  const std::string text = seed % 3 == 0   ? random_relaxed_atomics(seed)
-                           : seed % 3 == 1 ? random_late_loads(seed)
-                                           : random_early_tests(seed);
-  return {{{"random.ring", text}}, {}};
+std::string random_reordering(uint64_t seed) {
+  return seed % 3 == 0   ? random_relaxed_atomics(seed)
+         : seed % 3 == 1 ? random_late_loads(seed)
+                         : random_early_tests(seed);
 }
-Variant dates_file(uint64_t seed) {
-  return {{{"random.ring", seed % 4 == 3   ? small::variant_of(small::random_threads(seed), 2)
-                           : seed % 8 == 2 ? random_dependent_tests(seed)
-                                           : random_dated_loads(seed)}},
-          {}};
+
+std::string random_dates(uint64_t seed) {
+  return seed % 4 == 3   ? small::variant_of(small::random_threads(seed), 2)
+         : seed % 8 == 2 ? random_dependent_tests(seed)
+                         : random_dated_loads(seed);
 }
-Variant leftovers_file(uint64_t seed) { return {{{"random.ring", random_leftovers(seed)}}, {}}; }
+
+struct VariantSource {
+  std::string_view option;
+  Variant (*variant_of)(uint64_t seed);
+  std::string_view aim;
+};
+
+const std::vector<VariantSource> kVariantSources = {
+    {"--random", file_of<random_variant>, "anything; the default"},
+    {"--leftovers", file_of<random_leftovers>, "dead values"},
+    {"--pending", file_of<random_pending>, "pulled steps"},
+    {"--loops", file_of<random_event_loop>, "deferred polls"},
+    {"--tickets", file_of<random_ticket_draws>, "outrun values"},
+    {"--rests", file_of<random_rests>, "quiet states and the edges of ranges"},
+    {"--timed", file_of<random_timed>, "timers, datagrams, assumptions and atomic blocks"},
+    {"--excuses", file_of<random_excuses>, "aborts after errors of several causes, and several goals"},
+    {"--reorderings", file_of<random_reordering>, "relaxed atomics, and stores or tests that pass loads"},
+    {"--dates", file_of<random_dates>, "dependent loads and locks under `arm`"},
+    {"--calls", random_buffered_calls, "polls, receives and posts behind buffered stores"},
+    {"--aftermaths", random_aftermath, "what outlasts a revocation, an error or a reset"},
+    {"--crashes", random_crashes, "hosts that crash and words that persist"},
+    {"--pieces", random_pieces, "the events of `srd` and `ud`"},
+    {"--rails", random_rails, "what a dead rail leaves behind"},
+    {"--strays", random_strays, "copies and old answers that outlive a reset"},
+    {"--handshakes", random_handshakes, "resets that name their connections"},
+    {"--doorbells", random_doorbells, "news of a receive that can outrun it"},
+    {"--failures", random_failure, "the completions and the words of failed requests"},
+    {"--consumers", random_consumers, "deliveries that only seem due"},
+    {"--idlers", random_idlers, "hangs in which threads go on moving"},
+    {"--quitters", random_quitters, "loops that may or may not put off an `abort`"},
+    {"--last-writes", random_last_writes, "ways out that depend on the order of racing writes"},
+    {"--races", random_races, "readers that a proof lets run ahead"},
+    {"--mark-edges", random_marked_edges, "the rarer conditions of marks"},
+    {"--protocols", mutant_of_protocol, "mutants of the coupled night"},
+    {"--triggers", mutant_of_trigger, "mutants of the variants on which a reduction once lost a run"},
+    {"--litmus", litmus_test, "the `expect` lines of the litmus tests"},
+};
+
+// A variant with imports or defines is cheap to draw, and is not kept.
+Variant kept_variant(const VariantSource& source, uint64_t seed, const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / fmt::format("{}-{}.ring", source.option.substr(2), seed);
+  if (std::ifstream kept(path); kept) {
+    return {{{"random.ring", std::string(std::istreambuf_iterator<char>(kept), {})}}, {}};
+  }
+  Variant variant = source.variant_of(seed);
+  if (variant.files.size() == 1 && variant.defines.empty()) {
+    const std::string draft = fmt::format("{}.{}", path.string(), getpid());
+    if (!(std::ofstream(draft) << variant.files[0].text << std::flush))
+      throw std::runtime_error("cannot write " + draft);
+    std::filesystem::rename(draft, path);
+  }
+  return variant;
+}
 
 int print_variant(const Variant& variant) {
   for (const auto& [name, value] : variant.defines) {
@@ -103,7 +140,8 @@ int print_variant(const Variant& variant) {
   return 0;
 }
 
-int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t count, std::string_view judge) {
+int compare_seeds(const std::function<Variant(uint64_t)>& variant_of, uint64_t first, uint64_t count,
+                  std::string_view judge) {
   const bool only_pulled = judge != "literal";
   std::map<std::string_view, uint64_t> rules;
   uint64_t judged = 0;
@@ -143,49 +181,40 @@ int compare_seeds(Variant (*variant_of)(uint64_t), uint64_t first, uint64_t coun
   return failed == 0 ? 0 : 1;
 }
 
+int run_comparison(const std::vector<std::string>& arguments) {
+  if (arguments.at(0).ends_with(".ring")) return compare_file(arguments);
+  if (arguments[0] == "--sources") {
+    for (const VariantSource& source : kVariantSources) fmt::print("{:14} {}\n", source.option, source.aim);
+    return 0;
+  }
+  auto source = kVariantSources.begin();
+  std::string_view judge = "literal";
+  std::filesystem::path folder;
+  std::vector<uint64_t> numbers;
+  for (const std::string& argument : arguments) {
+    if (!argument.starts_with("--")) {
+      numbers.push_back(std::stoull(argument));
+    } else if (argument == "--proof" || argument == "--pulled") {
+      judge = argument == "--proof" ? "pulled" : "small";
+    } else if (argument.starts_with("--texts=")) {
+      folder = argument.substr(argument.find('=') + 1);
+    } else {
+      source = std::ranges::find(kVariantSources, argument, &VariantSource::option);
+      if (source == kVariantSources.end()) throw std::invalid_argument("no source is called " + argument);
+    }
+  }
+  const auto variant_of = [&](uint64_t seed) {
+    return folder.empty() ? source->variant_of(seed) : kept_variant(*source, seed, folder);
+  };
+  return numbers.size() == 1 ? print_variant(variant_of(numbers[0]))
+                             : compare_seeds(variant_of, numbers.at(0), numbers.at(1), judge);
+}
+
 }  // namespace
 }  // namespace ringcheck
 
 int main(int argc, char** argv) try {
-  const std::vector<std::string> arguments(argv + 1, argv + argc);
-  if (arguments.at(0).ends_with(".ring")) {
-    return ringcheck::compare_file(arguments);
-  }
-  const auto variant_of = arguments.back() == "--protocols"     ? ringcheck::mutant_of_protocol
-                          : arguments.back() == "--leftovers"   ? ringcheck::leftovers_file
-                          : arguments.back() == "--pending"     ? ringcheck::pending_file
-                          : arguments.back() == "--tickets"     ? ringcheck::tickets_file
-                          : arguments.back() == "--triggers"    ? ringcheck::mutant_of_trigger
-                          : arguments.back() == "--excuses"     ? ringcheck::excuses_file
-                          : arguments.back() == "--rests"       ? ringcheck::rests_file
-                          : arguments.back() == "--reorderings" ? ringcheck::reorderings_file
-                          : arguments.back() == "--dates"       ? ringcheck::dates_file
-                          : arguments.back() == "--calls"       ? ringcheck::random_buffered_calls
-                          : arguments.back() == "--aftermaths"  ? ringcheck::random_aftermath
-                          : arguments.back() == "--crashes"     ? ringcheck::random_crashes
-                          : arguments.back() == "--pieces"      ? ringcheck::random_pieces
-                          : arguments.back() == "--rails"       ? ringcheck::random_rails
-                          : arguments.back() == "--strays"      ? ringcheck::random_strays
-                          : arguments.back() == "--handshakes"  ? ringcheck::random_handshakes
-                          : arguments.back() == "--doorbells"   ? ringcheck::random_doorbells
-                          : arguments.back() == "--failures"    ? ringcheck::random_failure
-                          : arguments.back() == "--consumers"   ? ringcheck::random_consumers
-                          : arguments.back() == "--idlers"      ? ringcheck::random_idlers
-                          : arguments.back() == "--quitters"    ? ringcheck::random_quitters
-                          : arguments.back() == "--last-writes" ? ringcheck::random_last_writes
-                          : arguments.back() == "--races"       ? ringcheck::random_races
-                          : arguments.back() == "--mark-edges"  ? ringcheck::random_marked_edges
-                          : arguments.back() == "--loops"       ? ringcheck::loops_file
-                          : arguments.back() == "--timed"       ? ringcheck::timed_file
-                          : arguments.back() == "--litmus"      ? ringcheck::litmus_test
-                                                                : ringcheck::random_file;
-  const uint64_t first = std::stoull(arguments[0]);
-  return arguments.size() == 1 || arguments[1].starts_with("--")
-             ? ringcheck::print_variant(variant_of(first))
-             : ringcheck::compare_seeds(variant_of, first, std::stoull(arguments[1]),
-                                        std::ranges::count(arguments, "--proof") != 0    ? "pulled"
-                                        : std::ranges::count(arguments, "--pulled") != 0 ? "small"
-                                                                                         : "literal");
+  return ringcheck::run_comparison({argv + 1, argv + argc});
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);
   return 2;
