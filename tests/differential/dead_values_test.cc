@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <mutex>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
+#include "merge/dead/thread_flow.h"
+#include "merge/plan.h"
 #include "random/dice.h"
 #include "random/generator.h"
 #include "reference/checker/checker.h"
@@ -31,6 +34,23 @@ TEST(DeadValues, AFailureLeavesNothingBehind) {
     };
     EXPECT_EQ(states(12) - states(8), states(16) - states(12)) << name;
   }
+}
+
+TEST(DeadValues, NarrowVariablesAreFollowedThoughAWantedOneIsTooWide) {
+  const Program program = build_program(load_variant(
+      RINGCHECK_SOURCE_DIR "/bench/coupled-night/faa-revoke.ring", {{"SLOTS", "6"}, {"MESSAGES", "2000"}}));
+  const Plan plan(program, Reductions());
+  std::vector<ExprId> signals;  // They depend on the count of messages.
+  for (const Instruction& at : program.threads[0].code) signals.push_back(at.post.signaled);
+  const ThreadFlow flow(program, plan.liveness, 0, std::span(&signals, 1), {});
+  EXPECT_TRUE(flow.passed_budget());
+  std::set<std::string> followed;
+  for (const ThreadFlow::Point& point : flow.points()) {
+    for (const Digit& digit : flow.digits(point.pc))
+      followed.insert(program.threads[0].variables[digit.variable].name);
+  }
+  EXPECT_FALSE(followed.contains("sent"));
+  EXPECT_TRUE(followed.contains("open"));
 }
 
 // `take` is how the consumer finds its next message.

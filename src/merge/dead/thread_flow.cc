@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "language/crashes.h"
@@ -20,6 +21,7 @@ constexpr uint64_t kValuationsAnEdge = 16;
 // After the wanted variables, it tries to follow all those that have at most so many values.
 constexpr std::array<uint64_t, 4> kSpans = {0, 2, 8, 256};
 constexpr uint64_t kMostSpan = 1 << 12;
+constexpr uint64_t kMostNarrowSpan = 8;
 
 uint64_t span_of(const Variable& variable) {
   const uint64_t spread = static_cast<uint64_t>(variable.type.high) - variable.type.low;
@@ -65,6 +67,17 @@ ThreadFlow::ThreadFlow(const Program& program, const Liveness& liveness, uint32_
   }
   const std::vector<Variables> by_size(tries.end() - kSpans.size(), tries.end());
   tries.pop_back();
+  // A wide variable that passes the budget must not take the narrow ones with it.
+  for (size_t kept = wanted.size(); kept-- > 0;) {
+    for (Variables variables : by_size | std::views::reverse) {
+      for (uint32_t variable = 0; variable < variables.size(); ++variable) {
+        variables[variable] =
+            tries[kept][variable] ||
+            (variables[variable] && span_of(thread_.variables[variable]) <= kMostNarrowSpan);
+      }
+      tries.insert(tries.begin() + static_cast<ptrdiff_t>(kept) + 1, std::move(variables));
+    }
+  }
   for (Variables variables : by_size) {
     std::ranges::for_each(welcome, [&](ExprId expr) { add_inputs(expr, variables); });
     std::erase(tries, variables);
