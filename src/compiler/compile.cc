@@ -26,10 +26,11 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSour
       current_(&quick_),
       initial_state_(layout.blank_state(program)),
       pulls(plan, layout, table, start()) {
-  for (const StreamLayout& stream : layout.streams) {
-    if (stream.delivered.total_bits() != 0) {
-      progress_fields_.push_back(stream.delivered.bit_field());
-    }
+  for (size_t stream = 0; stream < layout.streams.size(); ++stream) {
+    const Column& delivered = layout.streams[stream].delivered;
+    if (delivered.total_bits() == 0) continue;
+    progress_fields_.push_back(delivered.bit_field());
+    most_progress_.push_back(program.streams[stream].messages);
   }
   for (const Column& budget : {layout.loss, layout.link_failures, layout.nic_failures, layout.crashes}) {
     if (budget.total_bits() != 0) fault_fields_.push_back(budget.bit_field());

@@ -139,6 +139,10 @@ class Model {
   // Counters that no step lowers: the messages delivered on each stream. Their sum is a state's progress.
   // Once every state of a frontier has more progress than some visited state, that state is never met again.
   virtual std::span<const BitField> progress_fields() const = 0;
+  // The most that one of them can come to. Only guesses rest on it.
+  virtual uint64_t most_progress(size_t field) const {
+    return ~uint64_t{0} >> (64 - progress_fields()[field].bits);
+  }
   // The budgets of faults, as what is left of each. Only guesses rest on them.
   virtual std::span<const BitField> fault_fields() const { return {}; }
 

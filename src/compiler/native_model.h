@@ -18,6 +18,7 @@ class NativeModel final : public Model {
   std::span<const uint64_t> initial_state() const override { return initial_state_; }
   std::optional<ViolationKind> initial_violation() const override { return initial_violation_; }
   std::span<const BitField> progress_fields() const override { return progress_fields_; }
+  uint64_t most_progress(size_t field) const override { return most_progress_[field]; }
   std::span<const BitField> fault_fields() const override { return fault_fields_; }
   void optimise() const override;
   std::unique_ptr<Expander> expander() const override;
@@ -46,6 +47,7 @@ class NativeModel final : public Model {
   std::optional<ViolationKind> initial_violation_;
   std::vector<uint8_t> initial_coverage_;
   std::vector<BitField> progress_fields_;
+  std::vector<uint64_t> most_progress_;
   std::vector<BitField> fault_fields_;
 
  public:

@@ -14,6 +14,7 @@ class WrappedModel : public Model {
   std::span<const uint64_t> initial_state() const override { return native.initial_state(); }
   std::optional<ViolationKind> initial_violation() const override { return native.initial_violation(); }
   std::span<const BitField> progress_fields() const override { return native.progress_fields(); }
+  uint64_t most_progress(size_t field) const override { return native.most_progress(field); }
   std::span<const BitField> fault_fields() const override { return native.fault_fields(); }
   void optimise() const override { native.optimise(); }
 

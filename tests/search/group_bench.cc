@@ -20,6 +20,7 @@
 #include "language/frontend.h"
 #include "search/memory_disk.h"
 #include "stretch/make_member.h"
+#include "support/proof_reductions.h"
 
 namespace ringcheck {
 namespace {
@@ -210,8 +211,9 @@ class TimedGroup {
     if (passed_us < options_.sample_s * 1e6) return;
     const MemberStatus status = leader.member->status();
     const double busy_us = busy_us_ - std::exchange(sampled_busy_us_, busy_us_);
-    fmt::print("{:.3f} s: at {}, with {} states; busy {:.0f}%\n", leader.clock_us / 1e6, status.level,
-               status.states, 100 * busy_us / passed_us / options_.members);
+    fmt::print("{:.3f} s: at {}, with {} states; busy {:.0f}%; {} members useful\n", leader.clock_us / 1e6,
+               status.level, status.states, 100 * busy_us / passed_us / options_.members,
+               status.useful_members);
     sampled_us_ = leader.clock_us;
   }
 
@@ -288,11 +290,13 @@ int bench(int argc, char** argv) {
                "With a proof's reductions, and by stretches if long");
   app.add_option("--long-progress", tuning.long_progress);
   app.add_option("--stretch-us", tuning.stretch_us);
+  bool is_careful = false;
+  app.add_flag("--careful", is_careful, "As after a false alarm");
   CLI11_PARSE(app, argc, argv);
   const Program program = build_program(load_variant(file, defines));
   options.config.final_progress = final_progress(program);
   CompileOptions compiling;
-  if (options.config.limits.any_order) compiling.reductions.waived |= Preserved::kLeastDepth;
+  if (options.config.limits.any_order) compiling.reductions = proof_reductions(program, is_careful);
   const std::shared_ptr<const Model> model = compile(program, compiling);
   model->optimise();
   TimedGroup(model, options).run();

@@ -107,6 +107,7 @@ class TestGroup {
       if (now_us >= node->asleep_until_us) {
         const uint64_t reads = scratch ? scratch->reads.load() : 0;
         const uint64_t sent = sent_bytes;
+        working_ = node.get();
         const bool worked = node->member->work();
         most_reads_in_a_step = std::max<uint64_t>(most_reads_in_a_step, scratch ? scratch->reads - reads : 0);
         most_bytes_in_a_step = std::max(most_bytes_in_a_step, sent_bytes - sent);
@@ -140,6 +141,7 @@ class TestGroup {
   MemoryDisk& disk(MemberId id) { return *nodes_.at(id)->disk; }
   MemberId any_member() { return assignment.members[random() % assignment.members.size()]; }
   void pause(MemberId id, uint64_t time_us) { nodes_.at(id)->asleep_until_us = now_us + time_us; }
+  void spend(uint64_t time_us) { working_->clock_us += time_us; }  // Within a member's work().
   void slow_down(MemberId id, uint32_t times) { nodes_.at(id)->slowness = times; }
 
   std::mt19937_64 random;
@@ -198,6 +200,7 @@ class TestGroup {
   }
 
   std::shared_ptr<const Model> model_;
+  Node* working_ = nullptr;
   std::map<MemberId, std::unique_ptr<Node>> nodes_;
   std::multimap<uint64_t, std::pair<MemberId, std::function<void(SearchMember&)>>> events_;
 };

@@ -1,6 +1,7 @@
 // Losses, pauses and changes of the group cost a proof by stretches little time, and never its answer.
 #include <cstdlib>
 
+#include "shard/encoding/fingerprint.h"
 #include "stretch/proofs.h"
 #include "support/meddled_model.h"
 
@@ -142,6 +143,28 @@ TEST(Pauses, OneInTheMiddleOfAStepMakesNoMemberSlow) {
   pause = [&] { group.now_us += short_absence_us(config.tuning); };
   group.run_until([&] { return !group.leader().status().slow.empty(); });
   EXPECT_TRUE(group.leader().outcome());
+}
+
+TEST(Pauses, AValueWithDearStatesMakesNoMemberSlow) {
+  constexpr uint64_t kDearValue = 20;
+  constexpr uint64_t kStateUs = 2'000;
+  const std::shared_ptr<const Model> lanes = lanes_model(long_lanes());
+  const shard::Fingerprinter fingerprinter(lanes->state_words(), lanes->progress_fields());
+  uint64_t* now_us = nullptr;
+  const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
+    Expansion expansion = real.expand(records);
+    if (fingerprinter.progress(records.data()) != kDearValue) return expansion;
+    const uint64_t took_us = kStateUs * records.size() / lanes->state_words();
+    *now_us += took_us;
+    expansion.work += 1'000 * took_us;
+    return expansion;
+  };
+  TestGroup group(std::make_shared<MeddledModel>(lanes, expand), proof_config());
+  now_us = &group.now_us;
+  begin_with(group, 4);
+  group.run_until([&] { return !group.leader().status().slow.empty(); });
+  ASSERT_TRUE(group.leader().outcome());
+  EXPECT_EQ(group.finish().recoveries, 0);
 }
 
 TEST(Losses, AProofGetsOnThoughTheyComeMoreOftenThanCheckpoints) {

@@ -132,6 +132,7 @@ class LanesModel final : public Model {
   std::span<const uint64_t> initial_state() const override { return initial_; }
   std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
   std::span<const BitField> progress_fields() const override { return progress_; }
+  uint64_t most_progress(size_t /*field*/) const override { return options_.length - 1; }
   void optimise() const override {}
   std::unique_ptr<Expander> expander() const override { return std::make_unique<LanesExpander>(options_); }
 

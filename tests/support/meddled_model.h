@@ -21,6 +21,7 @@ class MeddledModel : public Model {
   std::span<const uint64_t> initial_state() const override { return real_->initial_state(); }
   std::optional<ViolationKind> initial_violation() const override { return initial; }
   std::span<const BitField> progress_fields() const override { return real_->progress_fields(); }
+  uint64_t most_progress(size_t field) const override { return real_->most_progress(field); }
   void optimise() const override { real_->optimise(); }
   std::unique_ptr<Expander> expander() const override {
     return std::make_unique<Steps>(real_->expander(), expand_);

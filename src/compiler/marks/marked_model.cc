@@ -131,6 +131,7 @@ class MarkedModel final : public Model {
   std::span<const uint64_t> initial_state() const override { return initial_; }
   std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
   std::span<const BitField> progress_fields() const override { return native_->progress_fields(); }
+  uint64_t most_progress(size_t field) const override { return native_->most_progress(field); }
   std::span<const BitField> fault_fields() const override { return native_->fault_fields(); }
   void optimise() const override { native_->optimise(); }
   std::unique_ptr<Expander> expander() const override {

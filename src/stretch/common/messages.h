@@ -74,10 +74,16 @@ struct States {
   Tally tally;
 };
 
-// The first state with so much progress on a run without faults. Scouts go on from each other's.
+// Where one of a scout's runs has come to.
+struct Run {
+  States state;
+  uint64_t barren = 0;  // A bit for each stream on which it last failed to deliver.
+};
+
+// The first state of each run that has at least so much progress. Scouts go on from each other's.
 struct Milestone {
   uint64_t progress = 0;
-  States state;
+  std::vector<Run> runs;
 };
 
 // Begins an epoch. The member answers with its Stock.
@@ -168,7 +174,8 @@ struct Report {
   std::optional<Standing> standing;  // First in an epoch, and whenever it has changed.
   uint64_t grants = 0;               // Taken in this epoch.
   bool is_idle = false;
-  uint64_t expanded = 0;  // These two are since the last report.
+  uint64_t expanded = 0;  // These three are since the last report.
+  uint64_t work = 0;      // As Expansion::work.
   uint64_t busy_us = 0;
   uint64_t memory_bytes = 0;
   std::vector<Account> accounts;       // Of the open stretches that have changed.

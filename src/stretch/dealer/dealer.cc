@@ -87,6 +87,7 @@ void Dealer::begin() {
   safekeeping_ =
       std::make_unique<Safekeeping>(tuning_, setup_.now_us(), !is_fleet_calm_ || history_.recoveries > 0);
   milestone_.reset();
+  spread_.discard();
   has_news_ = true;
 }
 
@@ -102,7 +103,7 @@ void Dealer::start_sweep() {
       *std::ranges::max_element(hands_, {}, [](const auto& entry) { return entry.second.base.line; });
   if (hand.base.line >= std::max<uint64_t>(sweep_.totals().line, 1)) sweep_ = Sweep(hand.base, member);
   course_ = Course::kDealing;
-  standstill_us_ = 0;
+  standstill_us_ = crawled_us_ = 0;
 }
 
 bool Dealer::needs(MemberId member) const {
@@ -183,13 +184,16 @@ void Dealer::take(MemberId from, const Report& report) {
   const auto busy_us = static_cast<double>(report.busy_us);
   const double kept = 1 / (1 + busy_us / static_cast<double>(tuning_.stretch_us));
   hand.expanded = hand.expanded * kept + static_cast<double>(report.expanded);
+  hand.work = hand.work * kept + static_cast<double>(report.work);
   hand.busy_us = hand.busy_us * kept + busy_us;
   expanded_ += report.expanded;
   history_.worked_us += report.busy_us;
   if (report.setback) return suffer(*report.setback);
   if (course_ == Course::kTakingStock) return;
   try {
+    const uint64_t before = sweep_.found();
     sweep_.take(from, report);
+    found_ += sweep_.found() - before;
   } catch (const Setback& setback) {
     return suffer(setback);
   }
@@ -222,11 +226,15 @@ void Dealer::watch(uint64_t now_us) {
     hand.may_have_stock = false;
     is_stalled = is_stalled || sweep_.needs(member);
   }
+  measure_spread(passed_us);
   if (course_ == Course::kTakingStock) return;
-  if (standstill_us_ >= tuning_.suspect_after_us << stalls_ && are_most_idle() &&
-      !sweep_.stretches().empty()) {
+  if (!sweep_.stretches().empty()) {
+    // It must be slow for most of the time, since a healthy member seems so after its table has grown.
     Hand& first = hands_.at(sweep_.stretches().front().owner);
-    if (is_slow(first) && !first.is_benched) is_stalled = first.is_benched = true;
+    crawled_us_ += is_slow(first) ? passed_us : 0;
+    if (standstill_us_ >= tuning_.suspect_after_us << stalls_ && 2 * crawled_us_ > standstill_us_ &&
+        are_most_idle() && !first.is_benched)
+      is_stalled = first.is_benched = true;
   }
   if (!is_stalled) return;
   ++stalls_;
@@ -244,7 +252,7 @@ void Dealer::advance(uint64_t now_us) {
     Hand& hand = hands_.at(last->owner);
     hand.orders.emplace_back(Finalise{sweep_.totals()});
     hand.base_line = last->values.high;
-    standstill_us_ = 0;
+    standstill_us_ = crawled_us_ = 0;
   }
   if (const uint64_t line = sweep_.totals().line; sweep_.feeder() != 0 && line < kEndless) {
     Hand& feeder = hands_.at(sweep_.feeder());

@@ -14,6 +14,7 @@
 #include "search/links/links.h"
 #include "stretch/dealer/portions.h"
 #include "stretch/dealer/safekeeping.h"
+#include "stretch/dealer/spread.h"
 
 namespace ringcheck::stretch {
 
@@ -65,6 +66,7 @@ class Dealer {
   bool is_large() const;
   bool is_slow(const Hand& hand) const;
   bool is_suspended() const;
+  void measure_spread(uint64_t passed_us);
   void forecast(MemberStatus& status) const;
 
   const search::MemberSetup& setup_;
@@ -88,8 +90,11 @@ class Dealer {
   uint64_t watched_us_;
   uint64_t elapsed_us_ = 0;
   uint64_t standstill_us_ = 0;  // Since a stretch last became final.
+  uint64_t crawled_us_ = 0;     // Of that, while the first one's owner was slow.
   uint32_t stalls_ = 0;         // Since the furthest line was reached.
   uint64_t expanded_ = 0;       // Since `watched_us_`.
+  uint64_t found_ = 0;          // Likewise.
+  Spread spread_;
   double states_per_second_ = 0;
   uint64_t furthest_line_ = 0;
   search::History history_;

@@ -1,5 +1,6 @@
 // What the dealer tells the scheduler.
 #include <algorithm>
+#include <utility>
 
 #include "search/plan/forecast.h"
 #include "stretch/dealer/dealer.h"
@@ -11,6 +12,7 @@ constexpr double kSlowShare = 1.0 / 3;
 constexpr double kValuesPerMember = 3;  // With fewer, most members wait for the last ones.
 constexpr uint64_t kLeastLineToForecast = 16;
 constexpr double kForecastMargin = 1.25;
+constexpr double kStretchTimesToJudge = 10;
 
 }  // namespace
 
@@ -18,14 +20,31 @@ bool Dealer::is_large() const {
   return sweep_.found() >= tuning_.large_states || history_.worked_us >= tuning_.large_us;
 }
 
+// Few states a second are not enough, since its states may be dear.
 bool Dealer::is_slow(const Hand& hand) const {
   return 2 * hand.busy_us >= static_cast<double>(tuning_.stretch_us) &&
-         hand.speed() < kSlowShare * portions_.usual_speed();
+         hand.speed() < kSlowShare * portions_.usual_speed() &&
+         hand.power() < kSlowShare * portions_.usual_power();
 }
 
 bool Dealer::is_suspended() const {
   return suspends_ && sweep_.stretches().empty() && safekeeping_->is_at_rest(setup_.now_us()) &&
          std::ranges::all_of(hands_, [](const auto& entry) { return entry.second.has_answered; });
+}
+
+void Dealer::measure_spread(uint64_t passed_us) {
+  const auto found = static_cast<double>(std::exchange(found_, 0));
+  const double speed = portions_.usual_speed();
+  double members = 0;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.is_silent && sweep_.needs(member)) return spread_.discard();
+    members += hand.stays && hand.is_present() ? 1 : 0;
+  }
+  if (course_ != Course::kDealing || suspends_ || speed == 0) return spread_.discard();
+  const auto us = static_cast<double>(passed_us);
+  const double stretch_us =
+      std::max(static_cast<double>(tuning_.stretch_us), portions_.mean_states() / speed);
+  spread_.add({us, members * us, found / speed}, kStretchTimesToJudge * stretch_us);
 }
 
 void Dealer::forecast(MemberStatus& status) const {
@@ -87,6 +106,7 @@ void Dealer::describe(MemberStatus& status) const {
   // Near the end no newcomer would pay, but those that are at work still do.
   if (sweep_.totals().line >= kLeastLineToForecast)
     status.useful_members = std::max(status.useful_members, busy);
+  status.useful_members = std::min(status.useful_members, spread_.most_members());
 }
 
 }  // namespace ringcheck::stretch

@@ -24,11 +24,13 @@ struct Hand {
   Totals base;                // As it was when the member answered,
   uint64_t base_line = 0;     // and as it is now.
   double expanded = 0;        // Lately,
+  double work = 0;            // with so much counted work,
   double busy_us = 0;         // in so much time.
   std::vector<Order> orders;  // They leave together, at the end of the dealer's turn.
 
   bool is_present() const { return has_answered && !is_silent; }
   double speed() const { return busy_us > 0 ? expanded / busy_us : 0; }  // States a microsecond.
+  double power() const { return busy_us > 0 ? work / busy_us : 0; }
 };
 
 using Hands = std::map<MemberId, Hand>;

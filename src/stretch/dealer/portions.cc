@@ -19,6 +19,18 @@ constexpr double kScoutShare = 0.02;
 constexpr double kLeastScoutStates = 500;
 constexpr double kMostScoutStates = 200'000;
 
+// Among those that have worked.
+std::optional<double> median(const Hands& hands, double (Hand::*rate)() const) {
+  std::vector<double> rates;
+  for (const auto& [member, hand] : hands) {
+    if ((hand.*rate)() > 0) rates.push_back((hand.*rate)());
+  }
+  if (rates.empty()) return std::nullopt;
+  const auto middle = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, middle);
+  return *middle;
+}
+
 }  // namespace
 
 Portions::Portions(const MemberConfig& config, size_t state_words)
@@ -58,14 +70,8 @@ void Portions::measure(const Sweep& sweep, const Hands& hands) {
   // The first values are small, since the ring is not yet full.
   if (closed_values_ < 2 * kRecentStretches) sizes_.least = sizes_.mean;
 
-  std::vector<double> speeds;
-  for (const auto& [member, hand] : hands) {
-    if (hand.speed() > 0) speeds.push_back(hand.speed());
-  }
-  if (speeds.empty()) return;
-  const auto middle = speeds.begin() + std::ssize(speeds) / 2;
-  std::ranges::nth_element(speeds, middle);
-  usual_speed_ = *middle;
+  usual_speed_ = median(hands, &Hand::speed).value_or(usual_speed_);
+  usual_power_ = median(hands, &Hand::power).value_or(usual_power_);
 }
 
 std::vector<MemberId> Portions::takers(const Hands& hands) const {

@@ -38,6 +38,7 @@ class Portions {
   double mean_states() const { return sizes_.mean; }  // Of a value.
   double most_states() const { return sizes_.most; }
   double usual_speed() const { return usual_speed_; }  // As Hand::speed().
+  double usual_power() const { return usual_power_; }
   uint64_t values_from(uint64_t line) const { return values_ - std::min(line, values_); }
 
  private:
@@ -68,6 +69,7 @@ class Portions {
   uint64_t closed_values_ = 0;
   Sizes sizes_;
   double usual_speed_ = 0;
+  double usual_power_ = 0;
   bool is_frugal_ = false;
   size_t most_open_ = SIZE_MAX;  // In the whole group.
 };

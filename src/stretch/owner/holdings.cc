@@ -236,6 +236,7 @@ void Holdings::report(Report& report) {
   report.grants = grants_;
   report.is_idle = is_idle();
   report.expanded = std::exchange(steps_.expanded, 0);
+  report.work = std::exchange(steps_.work, 0);
   report.busy_us = std::exchange(busy_us_, 0);
   report.memory_bytes = memory_bytes();
   for (auto& [low, open] : open_) {

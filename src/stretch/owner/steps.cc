@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/failed_check.h"
+#include "shard/store/level_states.h"
 #include "stretch/common/messages.h"
 
 namespace ringcheck::stretch {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kStatesPerBatch = 256;
 constexpr size_t kWordsPerBatch = 16 << 10;
 constexpr uint64_t kWorkPerSuccessorWord = 8;
+constexpr uint64_t kWorkPerProbe = 64;  // Of a table, for each successor.
 
 }  // namespace
 
@@ -40,7 +42,8 @@ std::span<const uint64_t> Steps::successors_of(std::span<const uint64_t> records
     throw Setback{Setback::kAlarm, "it reached a point to stop at"};
   }
   expanded += is_midway() ? 0 : records.size() / words;
-  work += last_.work + kWorkPerSuccessorWord * last_.records.size();
+  work += last_.work + kWorkPerSuccessorWord * last_.records.size() +
+          kWorkPerProbe * last_.records.size() / words;
   return last_.records;
 }
 
@@ -50,6 +53,20 @@ void Steps::abandon_batch() {
 
 void Steps::check_successors() const {
   check_own_work(sum_of(last_.records) == last_.sum, "a successor changed in memory");
+}
+
+void Steps::check(std::span<const uint64_t> records, const Tally& tally) const {
+  check_own_work(fingerprinter.tally(records) == tally, shard::kChangedState);
+}
+
+uint64_t Steps::faults_of(const uint64_t* state) const {
+  uint64_t sum = 0;
+  uint32_t mix = 0;
+  for (const BitField& field : model_.fault_fields()) {
+    sum += read_field(field, state);
+    mix = mix << 8 ^ read_field(field, state);
+  }
+  return sum << 32 | mix;
 }
 
 }  // namespace ringcheck::stretch

@@ -12,6 +12,10 @@
 
 namespace ringcheck::stretch {
 
+inline uint64_t read_field(const BitField& field, const uint64_t* state) {
+  return state[field.word] >> field.shift & ~uint64_t{0} >> (64 - field.bits);
+}
+
 class Steps {
  public:
   explicit Steps(const search::MemberSetup& setup);
@@ -22,6 +26,10 @@ class Steps {
   void abandon_batch();
   // Call it once they have been used.
   void check_successors() const;
+  // Throws FailedCheck unless the states still have the tally with which they were made.
+  void check(std::span<const uint64_t> records, const Tally& tally) const;
+  // The faults that a state has left: their sum in the top half, and their mix in the other.
+  uint64_t faults_of(const uint64_t* state) const;
 
   const std::vector<uint8_t>& coverage() const { return coverage_; }
 
