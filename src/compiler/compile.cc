@@ -56,10 +56,7 @@ std::string NativeModel::code(CodeEffort effort) const {
   return source_ ? source_(effort) : write_kernel(plan, layout, table, effort);
 }
 
-std::unique_ptr<Expander> NativeModel::expander() const {
-  return plan.reductions.applies(Reduction::kPulledSteps) && pulls.has_events() ? pulled_expander(*this)
-                                                                                : small_expander();
-}
+std::unique_ptr<Expander> NativeModel::expander() const { return pulled_expander(*this, false); }
 
 void NativeModel::optimise() const {
   std::call_once(optimising_, [&] {

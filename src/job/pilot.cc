@@ -141,8 +141,9 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
       room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
   }
   if (written.cpu == Cpu::kArm && families.contains("stores")) room["stores"] = old_values;
+  // A proof with marks, and the search by levels, need room for credits.
   const std::shared_ptr<const Model> model =
-      compile(with_bounds(written, room), {careful(for_proof(kHasty))});
+      compile(with_bounds(written, room), {careful(for_proof(kHasty)).without(Reduction::kEarlyCredits)});
   if (model->initial_violation()) return {};
   PilotRuns runs(*model);
   Bounds needed;

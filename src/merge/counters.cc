@@ -250,6 +250,19 @@ bool raises_for_good(const Program& program, const Thread& thread, Pc pc) {
          program.exprs[sum.b].value > 0;
 }
 
+bool has_only_counters(const Program& program, const Usage& usage, uint32_t array) {
+  const auto is_fine = [&](const Instruction& at) {
+    if ((writes_word(at.code) && at.word.array == array) ||
+        (has_result(at.post.verb) && at.post.local.array == array)) {
+      return false;
+    }
+    return !has_target(at.post.verb) || at.post.remote.array != array ||
+           only_grows(program, usage, at.post.remote);
+  };
+  return std::ranges::all_of(program.threads,
+                             [&](const Thread& thread) { return std::ranges::all_of(thread.code, is_fine); });
+}
+
 bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
                        Pc pc) {
   const std::vector<Instruction>& code = program.threads[thread].code;

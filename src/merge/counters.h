@@ -16,6 +16,9 @@ Drift drift_of(const Program& program, const Instruction& at);
 bool waits_for_counter(const Program& program, const Usage& usage, const Liveness& liveness, uint32_t thread,
                        Pc pc);
 
+// Whether each word of the array that anything writes only grows, by the writes of one post.
+bool has_only_counters(const Program& program, const Usage& usage, uint32_t array);
+
 // For each pc: a scalar whose value there is no greater than any that is read from this one later, or kNone.
 // It is mostly this one itself, and its value never falls along a run.
 std::vector<uint32_t> floors_of(const Program& program, const Thread& thread, uint32_t variable);

@@ -146,4 +146,8 @@ Gaps of_marks(const Plan& plan) {
                                       : of_pauses(plan);
 }
 
+Gaps of_early_credits(const Plan& plan) {
+  return plan.program.crashes > 0 ? Gaps{{"a crash can come before any step"}} : Gaps();
+}
+
 }  // namespace ringcheck::gaps

@@ -54,19 +54,6 @@ bool is_plain_connection(const Plan& plan, EndId end) {
          plan.reductions.applies(Reduction::kPulledSteps, end / 2);
 }
 
-bool is_sure_to_place(const Plan& plan, EndId end) {
-  const QueuePair& pair = plan.program.queue_pair_of(end);
-  const Direction& direction = plan.directions[end];
-  const auto sees_packets = [&](EndId at) {
-    return !plan.usage.ends[at].threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
-  };
-  const bool is_ordered = pair.placement != Placement::kAny && direction.word_places == 0;
-  const bool can_be_lost = plan.program.nic_failures > 0 && !pair.reliable;
-  return is_ordered && !can_be_lost && !direction.uses_device && !direction.flushes_ranges &&
-         !direction.atomics_pass && !plan.usage.ends[end].posts_revocations() && !sees_packets(end) &&
-         !sees_packets(peer_of(end));
-}
-
 bool tests_for_notices(const Plan& plan, uint32_t thread, EndId end) {
   return plan.usage.ends[end].threads(&EndUse::tests, of(Condition::kNotice)).contains(thread);
 }
@@ -104,6 +91,19 @@ std::set<uint32_t> arrays_to_mark(const Plan& plan, const std::vector<bool>& sho
 }
 
 }  // namespace
+
+bool is_sure_to_place(const Plan& plan, EndId end) {
+  const QueuePair& pair = plan.program.queue_pair_of(end);
+  const Direction& direction = plan.directions[end];
+  const auto sees_packets = [&](EndId at) {
+    return !plan.usage.ends[at].threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
+  };
+  const bool is_ordered = pair.placement != Placement::kAny && direction.word_places == 0;
+  const bool can_be_lost = plan.program.nic_failures > 0 && !pair.reliable;
+  return is_plain_connection(plan, end) && is_ordered && !can_be_lost && !direction.uses_device &&
+         !direction.flushes_ranges && !direction.atomics_pass && !plan.usage.ends[end].posts_revocations() &&
+         !sees_packets(end) && !sees_packets(peer_of(end));
+}
 
 // Any choice would be sound. But only steps that are not taken at once end a mark, so a ring's two sides
 // cannot both be readers.

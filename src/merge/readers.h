@@ -33,4 +33,7 @@ struct Readers {
   std::vector<bool> tells_by_notices;  // Likewise, and no notice is received without an explicit step for it.
 };
 
+// Whether the end's accepted words are all placed, in order, and nothing but their readers can tell when.
+bool is_sure_to_place(const Plan& plan, EndId end);
+
 }  // namespace ringcheck

@@ -26,6 +26,8 @@ enum class Reduction : uint8_t {
   kFiniteRuns,
   kSureSteps,
   kMarks,
+  kSubsumedSteps,
+  kEarlyCredits,
 };
 
 constexpr uint32_t bit_of(Reduction reduction) { return 1U << static_cast<uint32_t>(reduction); }
@@ -111,6 +113,7 @@ Gaps of_outrun_values(const Plan& plan);
 Gaps of_due_deliveries(const Plan& plan);
 Gaps of_sure_steps(const Plan& plan);
 Gaps of_marks(const Plan& plan);  // By thread.
+Gaps of_early_credits(const Plan& plan);
 bool has_contested_queue(const Program& program);
 
 }  // namespace gaps
@@ -131,6 +134,8 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kFiniteRuns: return {"finite-runs", Preserved::kSafety | Preserved::kHangs, bit_of(kEagerSteps), gaps::of_finite_runs};
     case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
     case kMarks: return {.name = "marks", .preserves = Preserved::kSafety | Preserved::kHangs, .rests_on = bit_of(kSureSteps), .why_not = gaps::of_marks, .over_approximates = true};
+    case kSubsumedSteps: return {"subsumed-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kSureSteps)};
+    case kEarlyCredits: return {"early-credits", Preserved::kSafety | Preserved::kHangs, bit_of(kSureSteps), gaps::of_early_credits};
   }
   return {};
 }

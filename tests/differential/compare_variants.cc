@@ -22,6 +22,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
+#include "random/bystanders.h"
 #include "random/consumers.h"
 #include "random/crashes.h"
 #include "random/doorbells.h"
@@ -98,6 +99,8 @@ const std::vector<VariantSource> kVariantSources = {
     {"--dates", file_of<random_dates>, "dependent loads and locks under `arm`"},
     {"--calls", random_buffered_calls, "polls, receives and posts behind buffered stores"},
     {"--aftermaths", random_aftermath, "what outlasts a revocation, an error or a reset"},
+    {"--bystanders", random_bystanders, "events that a step need not pull"},
+    {"--credits", random_credits, "words that a proof places early"},
     {"--crashes", random_crashes, "hosts that crash and words that persist"},
     {"--pieces", random_pieces, "the events of `srd` and `ud`"},
     {"--rails", random_rails, "what a dead rail leaves behind"},

@@ -347,7 +347,9 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   if (careful != reductions && !only_first) compare_proof(program, careful, max_states);
   const std::shared_ptr<const Model> usual = compile(program, {reductions});
   const std::shared_ptr<const Model> model = compile(program, {waiving});
-  const bool keeps_steps = own_rows == bit_of(Reduction::kSureSteps);
+  const bool keeps_steps = (own_rows & ~bit_of(Reduction::kSubsumedSteps) &
+                            ~bit_of(Reduction::kEarlyCredits)) == bit_of(Reduction::kSureSteps);
+  const bool keeps_waits = keeps_steps && !native(*model).pulls.credits;
   if (keeps_steps) compare_futures(*model, max_states);
   const NativeSearch levels(*usual, usual->expander(), true);
   const NativeSearch proof(*model, model->expander(), true);
@@ -357,7 +359,7 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   if (proof.kind) return false;
   const std::vector<bool> reached(levels.coverage().begin(), levels.coverage().end());
   expect_same_points(program, reached, proof.coverage(), "a proof's");
-  if (keeps_steps) expect_all_points(program, levels.coverage(), proof.coverage());
+  if (keeps_waits) expect_all_points(program, levels.coverage(), proof.coverage());
   if (std::ranges::equal(levels.coverage(), proof.coverage())) return true;
   const std::shared_ptr<const Model> roomier =
       compile(with_more_room(program, proof.coverage()), {reductions});

@@ -7,6 +7,7 @@
 #include "language/frontend.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
+#include "random/bystanders.h"
 #include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/excuses.h"
@@ -168,6 +169,13 @@ TEST_P(RandomVariants, EnginesAgreeOnAftermaths) {
   constexpr int kSeeds = 6;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const Variant variant = random_aftermath(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnBystanders) {
+  for (const Variant& variant : {random_bystanders(GetParam()), random_credits(GetParam())}) {
     EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
         << variant.files[0].text;
   }

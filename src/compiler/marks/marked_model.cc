@@ -15,7 +15,7 @@ class MarkedExpander final : public RecordByRecord<Expander> {
         native_words_(table.model.state_words()),
         words_(words),
         marker_(std::make_unique<Marker>(table)),
-        inner_(table.model.expander()),
+        inner_(pulled_expander(table.model, true)),
         coverage_(table.model.program.points.count) {}
 
   Expansion resume() override {

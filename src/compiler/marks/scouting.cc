@@ -4,6 +4,7 @@
 
 #include "compiler/marks/marker.h"
 #include "compiler/profile/fullness.h"
+#include "compiler/pull/pulled_expander.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -30,7 +31,7 @@ class Scout {
   explicit Scout(const MarkTable& table)
       : marker(table),
         model_(table.model),
-        expander_(model_.expander()),
+        expander_(pulled_expander(model_, true)),
         length_(256 + 16 * likely_marks(table)) {}
 
   std::optional<Race> run_all() {

@@ -144,9 +144,10 @@ void Backlog::note_explicit(uint32_t queue_pair) {
   }
   explicit_queue_pairs_.push_back(queue_pair);
   const PullTable::OfQueuePair& facts = table_.queue_pairs[queue_pair];
-  for (const uint32_t array : facts.arrays) {
-    hot_arrays_[array] = 1;
-  }
+  // A step that a word could enable, as a resend, is a candidate whatever that word holds.
+  for_each_action(candidates_, facts.actions, [&](uint32_t action) {
+    for (const uint32_t array : table_.touched_by[action]) hot_arrays_[array] = 1;
+  });
   list_explicit_actions(facts.actions);
   for (const EndId end : {2 * queue_pair, 2 * queue_pair + 1}) {
     busy_ = busy_ || table_.layout.directions[end].placing.read(state_) != 0;

@@ -27,6 +27,19 @@ std::vector<uint32_t> words_of(const Plan& plan, const AddressSpace& space) {
   return words;
 }
 
+std::vector<uint32_t> arrays_in_roles(const DirectionLayout& state, Access words) {
+  std::vector<uint32_t> arrays;
+  const auto add = [&](uint8_t roles, const AddressSpace& space) {
+    if (((words.reads | words.writes) & roles) != 0)
+      std::ranges::copy(space.arrays(), std::back_inserter(arrays));
+  };
+  add(Access::kTarget | Access::kUpdated, state.targets);
+  add(Access::kSource, state.sources);
+  add(Access::kSampled, state.sampled);
+  add(Access::kResult, state.results);
+  return arrays;
+}
+
 template <typename Kind>
 std::vector<Kind> kinds_by_code(const KindCodes<Kind>& codes) {
   std::vector<Kind> kinds(codes.range().high + 1);
@@ -173,17 +186,14 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
         directions.back().rivals.push_back(other);
       }
     }
-    OfQueuePair& queue_pair = queue_pairs[end / 2];
-    queue_pair.has_atomics |= plan.usage.ends[end].posts_any(is_atomic);
-    for (const AddressSpace* space : {&state.targets, &state.sources, &state.sampled, &state.results}) {
-      queue_pair.arrays.insert(queue_pair.arrays.end(), space->arrays().begin(), space->arrays().end());
-    }
+    queue_pairs[end / 2].has_atomics |= plan.usage.ends[end].posts_any(is_atomic);
   }
 
   describe_threads();
   sort_actions();
   note_deaths();
   describe_arrays(coverage);
+  if (reductions.applies(Reduction::kEarlyCredits) && credits.emplace(plan).ends.empty()) credits.reset();
   std::ranges::copy_if(used_ends, std::back_inserter(used_parts),
                        [&](EndId end) { return !queue_pairs[end / 2].never_lazy; });
   if (!layout.devices.empty()) {
@@ -194,6 +204,10 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
 }
 
 void PullTable::describe_threads() {
+  for (const ThreadLayout& thread : layout.threads) {
+    thread_bits.add(thread.position.bit_field());
+    for (const Column& scalar : thread.scalars) thread_bits.add(scalar.bit_field());
+  }
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
     threads.push_back(describe_thread(plan, layout.threads[thread], thread));
     buffered.add(layout.threads[thread].stores.size_field());
@@ -214,6 +228,7 @@ void PullTable::describe_threads() {
 
 void PullTable::sort_actions() {
   actions.resize(table.actions.size());
+  touched_by.resize(table.actions.size());
   for (uint32_t index = 0; index < table.actions.size(); ++index) {
     const Action& action = table.actions[index];
     const auto name = [&](Choices& choices) { (action.choice == 0 ? choices.first : choices.later) = index; };
@@ -244,6 +259,7 @@ void PullTable::sort_actions() {
         directions[action.actor].actions[static_cast<size_t>(action.kind)].later = index;
       }
       add_to(queue_pairs[action.actor / 2].actions);
+      touched_by[index] = arrays_in_roles(layout.directions[action.actor], kSteps[action.kind].words);
     } else if (is_of_death) {
       add_to(deaths);
       killed[index] = action.kind == ActionKind::kKillAdapter

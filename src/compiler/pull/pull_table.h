@@ -8,6 +8,7 @@
 #include "compiler/pull/bit_set.h"
 #include "compiler/pull/event.h"
 #include "merge/alike_atomics.h"
+#include "merge/credits.h"
 
 namespace ringcheck::compiler {
 
@@ -106,7 +107,6 @@ struct PullTable {
   struct OfQueuePair {
     bool never_lazy = false;  // It uses something that the events do not describe.
     ActionSet actions;
-    std::vector<uint32_t> arrays;  // That its steps can read or write.
     bool has_atomics = false;
   };
 
@@ -161,6 +161,8 @@ struct PullTable {
   std::vector<uint32_t> storers;           // Those with a store buffer.
   std::vector<uint32_t> used_parts;        // That can have events.
   std::vector<OfAction> actions;
+  std::vector<std::vector<uint32_t>>
+      touched_by;  // For each action of an end: the arrays that it can read or write.
   ActionSet of_threads;
   ActionSet deaths;
   ActionSet of_fabric;  // All others.
@@ -172,7 +174,9 @@ struct PullTable {
   std::vector<uint8_t> is_watched;      // For each array: each event on it is visible.
   bool watches = false;                 // Some array.
 
-  BitSet buffered;  // The sizes of all store buffers.
+  BitSet buffered;                 // The sizes of all store buffers.
+  BitSet thread_bits;              // The positions and scalars of all threads.
+  std::optional<Credits> credits;  // If any may be placed early.
 
  private:
   void describe_threads();

@@ -2,8 +2,10 @@
 
 #include "compiler/expander/record_by_record.h"
 #include "compiler/expander/sliced_expander.h"
+#include "compiler/pull/early_credits.h"
 #include "compiler/pull/outrun_values.h"
 #include "compiler/pull/puller.h"
+#include "compiler/pull/subsumed_steps.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -12,12 +14,15 @@ constexpr size_t kMostPulledWords = 32 << 10;  // A call stops at the first stat
 
 class PulledExpander final : public RecordByRecord<SlicedExpander> {
  public:
-  explicit PulledExpander(const NativeModel& model)
+  PulledExpander(const NativeModel& model, bool is_marked)
       : RecordByRecord(model),
         words_(model.state_words()),
         puller_(std::make_unique<Puller>(model.pulls, stepper_, false, &judge_)),
         outrun_(model.pulls),
-        next_(words_) {}
+        next_(words_) {
+    if (model.plan.reductions.applies(Reduction::kSubsumedSteps)) subsumed_.emplace(model.pulls, stepper_);
+    if (model.pulls.credits && !is_marked) credits_.emplace(model.pulls, stepper_);
+  }
 
  private:
   void leave_record() override { at_ = {}; }
@@ -26,6 +31,9 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
     for (; record_ * words_ < records_.size(); ++record_, at_ = {}) {
       const size_t first = written_;
       const bool finished = expand_record();
+      for (size_t at = first; credits_ && at < written_; at += words_) {
+        credits_->place(&successors_[at]);
+      }
       for (size_t at = first; outrun_.can_apply() && at < written_; at += words_) {
         outrun_.blank(&successors_[at]);
       }
@@ -88,7 +96,9 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
     if (const std::span<const uint64_t> all = puller_->steps().records();
         task_ == Task::kExpand && puller_->steps().all_taken() && at_.run == 0 &&
         all.size() < kMostPulledWords) {
-      std::copy(all.begin(), all.end(), room_for(all.size()));
+      const std::span<uint64_t> given(room_for(all.size()), all.size());
+      std::ranges::copy(all, given.begin());
+      if (subsumed_) written_ -= given.size() - subsumed_->keep_others(state, given);
       at_.run = puller_->steps().size();
     }
     for (; at_.run < puller_->steps().size(); ++at_.run) {
@@ -137,6 +147,8 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
   std::unique_ptr<Puller> puller_;
   bool pulling_ = false;
   OutrunValues outrun_;
+  std::optional<SubsumedSteps> subsumed_;
+  std::optional<EarlyCredits> credits_;
 
   // The batch, and where to go on with it.
   int64_t flags_ = 0;
@@ -154,8 +166,10 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
 
 }  // namespace
 
-std::unique_ptr<Expander> pulled_expander(const NativeModel& model) {
-  return std::make_unique<PulledExpander>(model);
+std::unique_ptr<Expander> pulled_expander(const NativeModel& model, bool is_marked) {
+  if (!model.plan.reductions.applies(Reduction::kPulledSteps) || !model.pulls.has_events())
+    return model.small_expander();
+  return std::make_unique<PulledExpander>(model, is_marked);
 }
 
 }  // namespace ringcheck::compiler

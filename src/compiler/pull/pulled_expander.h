@@ -9,6 +9,8 @@ namespace ringcheck::compiler {
 constexpr StepId pulled_step_id(size_t run) { return StepId{0xFF} << 56U | run; }
 constexpr bool is_pulled(StepId step) { return step >= pulled_step_id(0); }
 
-std::unique_ptr<Expander> pulled_expander(const NativeModel& model);
+// It takes small steps if nothing can be pulled. For states with marks it places no credit early, since
+// only one that a thread has pulled may end a mark.
+std::unique_ptr<Expander> pulled_expander(const NativeModel& model, bool is_marked);
 
 }  // namespace ringcheck::compiler

@@ -79,8 +79,7 @@ class Puller final : private Histories::Listener {
   bool follows(uint32_t thread, const PullTable::OfPosition& rest, const Tape::Taken& step, State state);
 
   // Steps (pulls.cc).
-  template <typename Keep>
-  Try try_action(const Move& move, State state, const Keep& keep);
+  Try try_action(const Move& move, State state, Callback<bool, const Try&> keep);
   void pull_for_action(const Move& move, bool has_events, State state);
   void tell_sureness(const Move& move, const Try& first);
   void pull_for_step(const Move& move, const Try& first, State state);
@@ -113,6 +112,12 @@ class Puller final : private Histories::Listener {
   void list_for_crash(EndId end);
   void list_mistakes();
   void list_commits(uint32_t thread);
+
+  // `revoke` (revocations.cc).
+  void list_keyed_service(EndId end, uint32_t region);
+  bool find_awaited_words(EndId end, uint32_t region, std::vector<EventId>& awaited);
+  void take_in_turn(std::span<const EventId> ids, State state, Histories::Then then);
+  void pull_awaited_words(const Move& move, uint32_t region);
 
   // Due deliveries (due_deliveries.cc). The first two are no part of a pull.
   void note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state);

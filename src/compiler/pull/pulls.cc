@@ -36,8 +36,7 @@ void Puller::thread_woke(State state) {
 }
 
 // `keep` is asked whether what an enabled action gives is a step.
-template <typename Keep>
-Puller::Try Puller::try_action(const Move& move, State state, const Keep& keep) {
+Puller::Try Puller::try_action(const Move& move, State state, Callback<bool, const Try&> keep) {
   const Try outcome = tape_.take(move.step, state);
   if (state != State::kFirst) {
     is_doubtful_ = is_doubtful_ || outcome.status != kTaken;
@@ -296,6 +295,9 @@ void Puller::pull_for_step(const Move& move, const Try& first, State state) {
   const bool is_ready = is_test(at.code) ? first.holds : is_enabled(first.status);
   if (overflows_its_pool(at, first.status)) {
     return offer(kNone, state);
+  }
+  if (at.code == Code::kFinishRevoke && !is_ready) {
+    return pull_awaited_words(move, at.number);
   }
 
   const auto pull = [&](uint32_t operand) {

@@ -144,20 +144,13 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
       list_time_out(peer_of(operand));
       return Pull::kEachChoice;
     case Code::kBeginRevoke:
-      for (const EndId end : table_.used_ends) {
-        if (table_.layout.directions[end].items.range(Part::kRegion).high != 0) {
-          events_.list_pending(events_.lanes(end).accepts, list);
-          events_.list_pending(events_.lanes(end).samples, list);
-        }
-      }
+      for (const EndId end : table_.used_ends) list_keyed_service(end, at.number);
       return Pull::kEachChoice;
     case Code::kAbort:
       list_mistakes();
       return Pull::kUntilReady;
     case Code::kDrained:
       return is_ready ? Pull::kNothing : list_for_drained(operand, state);
-    case Code::kFinishRevoke:
-      return is_ready ? Pull::kNothing : Pull::kOffer;
     case Code::kBeginSettle:
     case Code::kPostRecv:
     case Code::kDeliver:

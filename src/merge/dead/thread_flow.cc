@@ -49,8 +49,13 @@ std::vector<bool> find_statuses(const Program& program, const Thread& thread) {
 }  // namespace
 
 ThreadFlow::ThreadFlow(const Program& program, const Liveness& liveness, uint32_t thread,
-                       std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome)
-    : program_(program), liveness_(liveness), id_(thread), thread_(program.threads[thread]) {
+                       std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome,
+                       const std::vector<bool>* can_fail)
+    : program_(program),
+      liveness_(liveness),
+      id_(thread),
+      thread_(program.threads[thread]),
+      can_fail_(can_fail) {
   const size_t budget = std::max(kLeastEdges, kEdgesOfAllThreads / program.threads.size());
   std::vector<Variables> tries = {Variables(thread_.variables.size())};
   for (const std::vector<ExprId>& exprs : wanted) {
@@ -164,6 +169,10 @@ void ThreadFlow::go_on(uint32_t point) {
   if (at.code == Code::kAssign || at.code == Code::kAny) {
     result = {value(point, at.value).value_or(result.low),
               value(point, at.code == Code::kAny ? at.last : at.value).value_or(result.high)};
+  }
+  if (at.code == Code::kPoll && can_fail_ != nullptr &&
+      std::ranges::none_of(picked(point), [&](EndId end) -> bool { return (*can_fail_)[end]; })) {
+    result = {0, 0};
   }
   offsets_.assign(thread_.variables.size(), 0);
   uint32_t rest = points_[point].valuation;

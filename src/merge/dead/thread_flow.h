@@ -32,9 +32,11 @@ class ThreadFlow {
   };
 
   // The variables that `wanted` expressions depend on are the last that it gives up, those of the first list
-  // last of all. It prefers those of `welcome` to all others.
+  // last of all. It prefers those of `welcome` to all others. With `can_fail`, a `poll` of any other end
+  // gives `OK`.
   ThreadFlow(const Program& program, const Liveness& liveness, uint32_t thread,
-             std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome);
+             std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome,
+             const std::vector<bool>* can_fail = nullptr);
 
   bool passed_budget() const { return passed_budget_; }         // So it has given up some variables.
   const std::vector<Point>& points() const { return points_; }  // The thread starts at the first.
@@ -71,6 +73,7 @@ class ThreadFlow {
   const Liveness& liveness_;
   uint32_t id_;
   const Thread& thread_;
+  const std::vector<bool>* can_fail_;
 
   std::vector<std::vector<Digit>> digits_;
   std::vector<Point> points_;
