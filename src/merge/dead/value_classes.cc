@@ -18,7 +18,7 @@ constexpr size_t kMostRunsOfWord = 40'000;
 constexpr size_t kMostRunsOfNotices = 1'000'000;
 constexpr size_t kMostPartitions = 2048;
 
-using Partition = std::vector<uint16_t>;
+using Partition = std::vector<uint16_t>;  // By value: the least value of its class.
 using Known = std::vector<std::optional<int64_t>>;
 
 // The variables that are read between the step and the next, but for those that are only set there.
@@ -84,20 +84,22 @@ class Classifier {
   template <typename Key>
   Partition partition_by(const Key& key_of) const {
     std::map<decltype(key_of(0)), uint16_t> firsts;
-    Partition leaders;
+    decltype(key_of(0)) last;
+    Partition leaders(span_);
     for (uint16_t value = 0; value < span_; ++value) {
       auto key = key_of(value);
-      if (source_.end == kNone && !firsts.contains(key)) {
-        firsts.clear();
+      if (value != 0 && key == last) {
+        leaders[value] = leaders[value - 1];
+      } else {
+        leaders[value] = source_.end == kNone ? value : firsts.try_emplace(key, value).first->second;
+        last = std::move(key);
       }
-      leaders.push_back(firsts.try_emplace(std::move(key), value).first->second);
     }
     return leaders;
   }
 
-  uint16_t number(const Partition& any) {
-    const auto [found, is_new] =
-        numbers_.try_emplace(partition_by([&](uint16_t value) { return any[value]; }), partitions_.size());
+  uint16_t number(Partition partition) {
+    const auto [found, is_new] = numbers_.try_emplace(std::move(partition), partitions_.size());
     if (is_new) {
       partitions_.push_back(found->first);
     }
@@ -105,6 +107,7 @@ class Classifier {
   }
 
   uint16_t finer(uint16_t a, uint16_t b) {
+    if (a == b) return a;
     const auto [found, is_new] = finer_.try_emplace(std::minmax(a, b));
     if (is_new) {
       found->second = number(partition_by(
