@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "language/crashes.h"
 #include "language/length/length.h"
@@ -180,13 +181,15 @@ void Fabric::list(const State& state, StepKind kind, uint32_t actor, std::vector
 }
 
 void Fabric::list_all(const State& state, std::vector<Step>& steps) const {
+  boost::container::small_vector<EndId, 16> busy;
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    if (!is_idle(state.ends[end])) busy.push_back(end);
+  }
   for (const StepKind kind : kSteps) {
-    const bool of_end = is_of_end(kind);
-    const uint32_t count = actors(kind);
-    for (uint32_t actor = 0; actor < count; ++actor) {
-      if (!of_end || !is_idle(state.ends[actor])) {
-        list(state, kind, actor, steps);
-      }
+    if (is_literal(kind) && is_of_end(kind)) {
+      for (const EndId end : busy) list(state, kind, end, steps);
+    } else {
+      for (uint32_t actor = 0, count = actors(kind); actor < count; ++actor) list(state, kind, actor, steps);
     }
   }
 }
