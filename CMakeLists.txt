@@ -13,7 +13,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2")
 
 option(RINGCHECK_TESTS "Build the tests" ON)
 # Gains checks of memory, undefined behaviour or races. Off, since the program is then much slower.
-# scripts/test turns it on in builds of their own; journal/ci-time.md has their cost.
+# scripts/test turns it on in builds with clang; journal/ci-time.md has their cost.
 set(RINGCHECK_SANITIZE "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 # 19 gains a build where 14 is not packaged. It is not the default, since the examples took 5.3 s with it and
 # 4.4 s with 14. Choose it only there. See journal/one-file.md.
@@ -25,13 +25,8 @@ endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 if(RINGCHECK_SANITIZE)
   add_compile_options(-fsanitize=${RINGCHECK_SANITIZE} -fno-sanitize-recover=all -O1 -g1)
-  # Instrumented code gives false warnings in <regex>, and Asio has fences that ThreadSanitizer cannot follow.
-  add_compile_options(-Wno-maybe-uninitialized $<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  add_compile_definitions(RINGCHECK_SANITIZED)
   add_link_options(-fsanitize=${RINGCHECK_SANITIZE})
-endif()
-if(CMAKE_UNITY_BUILD)
-  # g++ takes an included .cc file for a header, and warns of its anonymous namespace.
-  add_compile_options(-Wno-subobject-linkage)
 endif()
 
 find_package(Threads REQUIRED)

@@ -113,7 +113,7 @@ class JoinedSteps final : public Semantics {
 
 // The figure comes from a separate implementation of the fabric model, which was made along with it.
 TEST(Checker, TheBenchmarkHasAsManyStatesAsAnIndependentCountGave) {
-#ifdef __SANITIZE_ADDRESS__
+#ifdef RINGCHECK_SANITIZED
   GTEST_SKIP() << "Only the count matters here, and the optimised build checks it.";
 #endif
   Program program = program_in("bench/failover-ring.ring");

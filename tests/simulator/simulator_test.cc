@@ -134,7 +134,7 @@ TEST(Simulator, AFullDiskExcusesAMissingWaypointOnlyIfThereIsNoOverflow) {
 }
 
 TEST(Simulator, AThousandWorkersKeepEveryPromise) {
-#ifdef __SANITIZE_ADDRESS__
+#ifdef RINGCHECK_SANITIZED
   GTEST_SKIP() << "it takes minutes under the sanitizer, and smaller fleets run the same code";
 #endif
   Record record = simulate_night(0);
