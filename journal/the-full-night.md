@@ -36,3 +36,11 @@ The first sampler timed a pilot for one shape, and gave 197% on 32 workers.
 Of the 230 that ran on 32 and 128, all had the same counts, but 7 had other digests. Those were two builds, and for the two that I tried, `check` of each build gives its own run's digest.
 The judge held 39 of the night's 261 answers against a local search, and 222 only against their sweep's line. It calls five of those wrong, in two sweeps that [are on no line](planning-the-full-night.md). `check` gives the same counts.
 On 1,000 workers, the small jobs that had no twin were checked only for their verdicts.
+
+## The second try
+
+**The questions.** Seeds now reach all of a value of `duplex-credits` on one machine, but 32 busy cores cannot show what a group of 20 or 100 gains.
+
+1. On 128 workers, with a long job of every shape: does each shape spread, and what does one wide, short job keep of a thread's speed?
+2. On 128: what do destroyed machines cost, which never come back? The first try only cut their power.
+3. Only if every shape spreads, on 1,000: does the whole night end, and when?
