@@ -1,6 +1,4 @@
 // Losses, pauses and changes of the group cost a proof by stretches little time, and never its answer.
-#include <cstdlib>
-
 #include "shard/encoding/fingerprint.h"
 #include "stretch/proofs.h"
 #include "support/meddled_model.h"
@@ -307,8 +305,7 @@ void disturb(TestGroup& group) {
 }
 
 TEST(Chaos, NoMixOfFaultsChangesTheAnswerOrFailsACheck) {
-  const char* const asked = std::getenv("RINGCHECK_CHAOS_SEEDS");  // NOLINT(concurrency-mt-unsafe)
-  const uint64_t seeds = asked != nullptr ? std::stoull(asked) : 60;
+  const uint64_t seeds = chaos_seeds(60);
   const SearchOutcome by_levels = on_one_thread(long_lanes());
   for (uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
+
 #include "search/answers.h"
 #include "search/test_group.h"
 #include "stretch/dealer/dealer.h"
@@ -42,6 +44,11 @@ inline void expect_same_proof(const SearchOutcome& got, const SearchOutcome& by_
 
 inline void expect_alarm(const SearchOutcome& got) {
   EXPECT_EQ(search::encode(got), search::encode(stretch::alarm_outcome())) << got.reason;
+}
+
+inline uint64_t chaos_seeds(uint64_t usual) {
+  const char* const asked = std::getenv("RINGCHECK_CHAOS_SEEDS");  // NOLINT(concurrency-mt-unsafe)
+  return asked != nullptr ? std::stoull(asked) : usual;
 }
 
 inline void begin_with(TestGroup& group, size_t members) {

@@ -46,12 +46,16 @@ Account Holdings::Open::account() const {
   return account;
 }
 
+void Holdings::break_off(const Open& open) {
+  if (current_ == &open) steps_.abandon_batch();
+  if (scout_.is_aimed_at(open.stretch.values)) scout_.stand_down();
+}
+
 void Holdings::drop_leftovers(const auto& is_dropped) {
   std::erase_if(open_, [&](const auto& entry) {
     const Open& open = entry.second;
     if (open.stage != Stage::kLeftOver || !is_dropped(open.stretch.values)) return false;
-    if (current_ == &open) steps_.abandon_batch();
-    if (scout_.is_aimed_at(open.stretch.values)) scout_.stand_down();
+    break_off(open);
     return true;
   });
 }
@@ -74,6 +78,8 @@ Outlet& Holdings::outlet_at(uint64_t line) {
 
 void Holdings::obey(const Grant& grant) {
   Open& open = open_at(grant.values);
+  // The stretch must not go on with a batch that its scout has begun.
+  if (open.needs_seeds && grant.scout_states == 0 && scout_.is_aimed_at(grant.values)) break_off(open);
   // One that is left over has had its seeds, or is still finding them.
   open.needs_seeds = grant.scout_states > 0 && (open.needs_seeds || !open.grant);
   effort_.stretches += open.grant ? 0 : 1;

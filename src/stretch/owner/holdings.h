@@ -89,6 +89,7 @@ class Holdings {
     Account reported;
   };
 
+  void break_off(const Open& open);
   void drop_leftovers(const auto& is_dropped);
   Open& open_at(Values values);
   Outlet& outlet_at(uint64_t line);
