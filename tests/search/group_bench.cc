@@ -4,6 +4,9 @@
 // it really uses, plus a stated cost for each message; the member whose clock is earliest runs next. So the
 // result includes imbalance, barriers, logs and recovery, and hardly depends on what else the machine is
 // doing. Disks are in memory, and the scheduler replaces a lost worker after a fixed delay.
+//
+// With --state-ns, expanded states are counted in place of processor time, so that runs repeat exactly. A small
+// job can then stand for one with --scale times the states in each level.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -18,9 +21,11 @@
 #include "compiler/compile.h"
 #include "job/final_progress.h"
 #include "language/frontend.h"
+#include "search/links/frame.h"
 #include "search/memory_disk.h"
 #include "stretch/make_member.h"
 #include "support/proof_reductions.h"
+#include "support/meddled_model.h"
 
 namespace ringcheck {
 namespace {
@@ -28,6 +33,9 @@ namespace {
 constexpr double kLatencyUs = 1'000;
 constexpr double kSpellUs = 200'000;
 constexpr double kIdleUs = 20'000;
+constexpr double kCountedTurnUs = 10;
+constexpr size_t kFixedMessageBytes = 200;  // About a header and a report, which --scale leaves as they are.
+constexpr double kTrialUs = 1e6;
 
 struct BenchOptions {
   uint32_t members = 8;
@@ -46,7 +54,9 @@ struct BenchOptions {
   double slowness = 1;
   double spread = 1;
   double jitter = 1;
-  double dilation = 1;
+  double state_ns = 0;
+  uint32_t scale = 1;
+  double recruit_s = 0;
   uint64_t seed = 1;
 };
 
@@ -67,10 +77,18 @@ struct CountingDisk : MemoryDisk {
 class TimedGroup {
  public:
   TimedGroup(std::shared_ptr<const Model> model, const BenchOptions& options)
-      : model_(std::move(model)), options_(options), random_(options.seed) {}
+      : model_(std::move(model)), options_(options), random_(options.seed) {
+    if (options.state_ns == 0) return;
+    model_ = std::make_shared<MeddledModel>(
+        model_, [this, words = model_->state_words()](Expander& real, std::span<const uint64_t> records) {
+          const size_t states = records.size() / words * options_.scale;
+          counted_us_ += options_.state_ns / 1e3 * static_cast<double>(states);
+          return real.expand(records);
+        });
+  }
 
   void run() {
-    grow_to(options_.double_at_states > 0 ? options_.members / 2 : options_.members, 0);
+    grow_to(options_.recruit_s > 0 ? 1 : options_.members / (options_.double_at_states > 0 ? 2 : 1), 0);
     double next_loss_us = draw_loss_gap_us();
     while (!nodes_[assignment_.leader]->member->outcome()) {
       Node& node = *nodes_[agenda_.begin()->second];
@@ -78,9 +96,8 @@ class TimedGroup {
           node.member->status().states >= options_.loss_at_states) {
         next_loss_us = node.due_us;
       }
-      if (nodes_.size() < options_.members && node.id == assignment_.leader &&
-          node.member->status().states >= options_.double_at_states) {
-        grow_to(options_.members, node.due_us);
+      if (const uint32_t size = node.id == assignment_.leader ? due_size(node) : 0; size > nodes_.size()) {
+        grow_to(size, node.due_us);
       } else if (node.due_us >= next_loss_us) {
         replace_one(next_loss_us);
         next_loss_us += draw_loss_gap_us();
@@ -96,7 +113,7 @@ class TimedGroup {
     void send(MemberId to, Message message) override { group->carry(*this, to, std::move(message)); }
     uint64_t now_us() override { return static_cast<uint64_t>(settle()); }
     double settle() {
-      const double used_us = processor_us();
+      const double used_us = group->used_us();
       return clock_us += (used_us - std::exchange(counted_us, used_us)) * slowness * spell;
     }
 
@@ -112,6 +129,23 @@ class TimedGroup {
     CountingDisk disk;
     std::unique_ptr<SearchMember> member;
   };
+
+  double used_us() const { return options_.state_ns > 0 ? counted_us_ : processor_us(); }
+
+  // With --recruit-s, much as the scheduler would have it on an idle fleet.
+  uint32_t due_size(const Node& leader) {
+    if (nodes_.size() == options_.members) return 0;
+    const MemberStatus status = leader.member->status();
+    if (options_.recruit_s == 0) return status.states >= options_.double_at_states ? options_.members : 0;
+    if (leader.due_us < recruited_us_) return 0;
+    if (recruited_ > nodes_.size()) return recruited_;
+    const uint32_t useful = status.useful_members;
+    if (status.phase == MemberPhase::kSearching && status.term == assignment_.term && useful > nodes_.size()) {
+      recruited_ = useful + useful / 2 >= options_.members ? options_.members : useful;
+      recruited_us_ = leader.due_us + options_.recruit_s * 1e6;
+    }
+    return 0;
+  }
 
   double draw_loss_gap_us() {
     return options_.loss_gap_s == 0 ? std::numeric_limits<double>::infinity()
@@ -135,7 +169,7 @@ class TimedGroup {
     node.id = config.self;
     node.slowness = slowness;
     node.clock_us = at_us;
-    node.counted_us = processor_us();
+    node.counted_us = used_us();
     schedule(node, at_us);
     node.member =
         make_member(model_, config, MemberEnvironment{&node, options_.disks ? &node.disk : nullptr, &node});
@@ -166,13 +200,21 @@ class TimedGroup {
   }
 
   double end_us(const Message& message) const {
-    return (options_.message_us + options_.byte_ns / 1000 * static_cast<double>(message->size())) / 2;
+    return (options_.message_us + options_.byte_ns / 1000 * static_cast<double>(scaled_bytes(message))) / 2;
+  }
+
+  size_t scaled_bytes(const Message& message) const {
+    const size_t fixed_bytes = std::min(message->size(), kFixedMessageBytes);
+    return fixed_bytes + (message->size() - fixed_bytes) * options_.scale;
   }
 
   void carry(Node& from, MemberId to, Message message) {
     from.clock_us += end_us(message) * from.slowness;
     ++messages_;
-    wire_bytes_ += message->size();
+    wire_bytes_ += scaled_bytes(message);
+    const search::FrameHeader header = search::header_of(*message);
+    probes_ += header.kind == search::FrameKind::kProbe ? 1 : 0;
+    loan_messages_ += header.lane == search::Lane::kLoans ? 1 : 0;
     if (const auto found = nodes_.find(to); found != nodes_.end()) {
       Node& node = *found->second;
       const double arrival_us = from.settle() + kLatencyUs;
@@ -184,16 +226,17 @@ class TimedGroup {
   void step(Node& node) {
     const double start_us = node.clock_us = node.due_us;
     if (start_us >= node.spell_end_us) {
-      node.spell = options_.dilation * (random_() % 4 == 0 ? options_.jitter : 1);
+      node.spell = random_() % 4 == 0 ? options_.jitter : 1;
       node.spell_end_us = start_us + kSpellUs;
     }
-    node.counted_us = processor_us();
+    node.counted_us = used_us();
     while (!node.inbox.empty() && node.inbox.begin()->first <= start_us) {
       const auto [from, message] = std::move(node.inbox.extract(node.inbox.begin()).mapped());
       node.clock_us += end_us(message) * node.slowness;
       node.member->receive(from, message);
     }
     const bool more = node.member->work();
+    counted_us_ += kCountedTurnUs;
     if (node.id == assignment_.leader && !found_us_ && node.member->status().phase == MemberPhase::kTracing) {
       found_us_ = node.clock_us;
     }
@@ -220,14 +263,19 @@ class TimedGroup {
   void print() {
     const Node& leader = *nodes_[assignment_.leader];
     const SearchOutcome& outcome = *leader.member->outcome();
-    const auto states = static_cast<double>(outcome.states);
+    const auto states = static_cast<double>(outcome.states * options_.scale);
     fmt::print(
         "{:.3f} s; {} states, depth {}, digest {:016x}; {:.0f} ns and {:.1f} wire bytes a state; busy "
         "{:.0f}%; "
-        "{} messages; {} losses; {:.1f} bytes written a state\n",
+        "{} messages, with {} probes and {} about loans; {} losses; {:.1f} bytes written a state\n",
         leader.clock_us / 1e6, outcome.states, outcome.depth, outcome.digest, busy_us_ * 1e3 / states,
         static_cast<double>(wire_bytes_) / states, 100 * busy_us_ / leader.clock_us / options_.members,
-        messages_, losses_, static_cast<double>(written_bytes_) / states);
+        messages_, probes_, loan_messages_, losses_, static_cast<double>(written_bytes_) / states);
+    if (options_.state_ns > 0) {
+      double speed = 0;
+      for (const auto& [id, node] : nodes_) speed += (3 + 1 / options_.jitter) / 4 / node->slowness;
+      fmt::print("efficiency {:.1f}%\n", states * options_.state_ns / 10 / speed / leader.clock_us);
+    }
     for (const MemberId id : options_.verbose ? assignment_.members : std::vector<MemberId>()) {
       fmt::print("{}\n", nodes_[id]->member->time_summary());
     }
@@ -246,11 +294,22 @@ class TimedGroup {
   double sampled_us_ = 0;
   double sampled_busy_us_ = 0;
   std::optional<double> found_us_;
+  double counted_us_ = 0;
+  uint32_t recruited_ = 0;
+  double recruited_us_ = kTrialUs;  // When they are ready.
   uint64_t messages_ = 0;
+  uint64_t probes_ = 0;
+  uint64_t loan_messages_ = 0;
   uint64_t wire_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   uint32_t losses_ = 0;
 };
+
+void scale_down(MemberConfig& config, uint32_t scale) {
+  SearchTuning& tuning = config.tuning;
+  for (uint32_t* size : {&tuning.batch_bytes, &tuning.window_bytes, &tuning.direct_states, &tuning.claim_states, &tuning.slice_states}) *size /= scale;
+  tuning.checkpoint_us_per_byte *= scale;
+}
 
 int bench(int argc, char** argv) {
   BenchOptions options;
@@ -284,7 +343,9 @@ int bench(int argc, char** argv) {
   app.add_option("--direct-members", tuning.direct_members);
   app.add_flag("--verbose", options.verbose, "Tell of each epoch");
   app.add_option("--sample-s", options.sample_s, "Tell so often how busy the group is");
-  app.add_option("--dilation", options.dilation, "Each state stands for so many");
+  auto* counted = app.add_option("--state-ns", options.state_ns, "Count so much for a state, and time nothing");
+  app.add_option("--scale", options.scale, "Each state stands for so many")->needs(counted);
+  app.add_option("--recruit-s", options.recruit_s, "Start on one member; others join so long after it wants them");
   app.add_option("--seed", options.seed);
   app.add_flag("--proof", options.config.limits.any_order,
                "With a proof's reductions, and by stretches if long");
@@ -293,6 +354,7 @@ int bench(int argc, char** argv) {
   bool is_careful = false;
   app.add_flag("--careful", is_careful, "As after a false alarm");
   CLI11_PARSE(app, argc, argv);
+  scale_down(options.config, options.scale);
   const Program program = build_program(load_variant(file, defines));
   options.config.final_progress = final_progress(program);
   CompileOptions compiling;
