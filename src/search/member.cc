@@ -286,9 +286,10 @@ MemberStatus Member::Parts::status() const {
   }
   status.needed_members = std::max(search::needed_members(setup, statistics.progress, partitions),
                                    leader_ ? leader_->wanted_members() : 0);
+  const double widening = search::widening_ahead(knowledge.ledger, setup.config.final_progress);
   status.useful_members =
       std::max(status.needed_members,
-               search::useful_members(status.level_work_s,
+               search::useful_members(status.level_work_s * widening,
                                       partitions > 0 ? partitions : search::partitions_for(setup, 1)));
   follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
   std::erase_if(status.suspects, [&](MemberId peer) { return !std::ranges::binary_search(listed_, peer); });

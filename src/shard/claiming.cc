@@ -26,11 +26,11 @@ bool Partitions::claim(std::span<const uint64_t> records, bool keep) {
       claims.prefetch(fingerprints[index]);
     }
     for (size_t index = 0; index < count; ++index, records = records.subspan(state_words_)) {
-      const uint32_t number = fingerprinter_.partition(all_sums[index]);
+      const uint32_t number = fingerprinter_.partition(fingerprints[index]);
       if (claims.repeats(fingerprints[index])) {
         ++probes_;
       } else if (keep || routes_[number] == kRouteHere) {
-        claims.add({fingerprints[index], fingerprinter_.progress(records.data()), number}, records.data());
+        claims.add({fingerprints[index], fingerprinter_.progress(records.data())}, records.data());
       } else {
         in_transit_ += digest_of(all_sums[index]);
         outbox.add(routes_[number], records.data());
@@ -48,7 +48,7 @@ std::optional<uint32_t> Partitions::take_claims(Route from, std::string_view byt
   std::vector<Claim> list;
   list.reserve(bytes.size() / kClaimBytes);
   for (ClaimReader reader(bytes); !reader.done();) {
-    if (!reader.read(list.emplace_back()) || list.back().partition >= routes_.size()) return std::nullopt;
+    if (!reader.read(list.emplace_back())) return std::nullopt;
   }
   if (!decide(list, answers_[from].emplace_back(), source)) return std::nullopt;
   return list.size();
@@ -73,14 +73,15 @@ bool Partitions::decide(std::span<const Claim> list, Answer& answer, Source sour
     for (; count < round.size() && place < list.size(); ++place) {
       const Claim& claim = list[place];
       in_transit_ -= is_peer(source) ? claim.digest() : 0;
-      if (Partition* partition = by_number_[claim.partition].get()) {
+      const uint32_t number = fingerprinter_.partition(claim.fingerprint);
+      if (Partition* partition = by_number_[number].get()) {
         if (claim.progress < retired_below_) return false;
         places[count] = place;
         round[count] = {claim.fingerprint, claim.progress, nullptr, partition, &places[count]};
         ++count;
-      } else if (may_stray(source) && routes_[claim.partition] != kRouteNowhere) {
+      } else if (may_stray(source) && routes_[number] != kRouteNowhere) {
         in_transit_ += claim.digest();
-        outbox.add(routes_[claim.partition], claim, answer, place);
+        outbox.add(routes_[number], claim, answer, place);
       } else {
         return false;
       }

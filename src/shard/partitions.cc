@@ -6,11 +6,18 @@
 #include "base/error.h"
 
 namespace ringcheck::shard {
+namespace {
+
+constexpr size_t kHeadStartWordsPerClaim = 4;  // So both follow the memory: 16 MiB on a usual worker.
+
+}  // namespace
+
 Partitions::Partitions(const Model& model, const PartitionLayout& layout, const ShardOptions& options)
     : arena(options.memory_budget_bytes, options.table_bytes),
       file(options.scratch),
       outbox(model.state_words(), options),
       claims(model.state_words(), options.open_claims),
+      head_start(model.state_words(), kHeadStartWordsPerClaim * options.open_claims),
       state_words_(model.state_words()),
       overflow_(arena, file),
       candidates_(file, state_words_, options.candidate_bytes),
@@ -71,7 +78,8 @@ bool Partitions::absorb(std::span<const uint64_t> records, Source source) {
     size_t count = 0;
     for (const WordSums& sums : round_sums) {
       const uint64_t* record = std::exchange(next, next + state_words_);
-      const uint32_t number = fingerprinter_.partition(sums);
+      const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
+      const uint32_t number = fingerprinter_.partition(fingerprint);
       Partition* partition = by_number_[number].get();
       in_transit_ -= is_peer(source) ? digest_of(sums) : 0;
       if (partition == nullptr) {
@@ -82,7 +90,6 @@ bool Partitions::absorb(std::span<const uint64_t> records, Source source) {
       }
       const Progress progress = fingerprinter_.progress(record);
       if (progress < retired_below_) return false;
-      const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
       recent_.prefetch(fingerprint);
       ++probes_;
       rounds[round][count++] = {fingerprint, progress, nullptr, partition, record};
@@ -161,9 +168,8 @@ bool Partitions::erase_found(size_t states) {
       ++erased_partitions_;
     }
     for (; !records.empty(); records = records.subspan(state_words_), ++erased) {
-      const WordSums sums = fingerprinter_.sums_of(records.data());
-      const Fingerprint fingerprint = Fingerprinter::fingerprint(sums);
-      Partition* partition = by_number_[fingerprinter_.partition(sums)].get();
+      const Fingerprint fingerprint = fingerprinter_.fingerprint(records.data());
+      Partition* partition = by_number_[fingerprinter_.partition(fingerprint)].get();
       check_own_work(partition != nullptr, kChangedState);
       Slice* slice = partition->visited.slice_for(fingerprinter_.progress(records.data()), fingerprint);
       check_own_work(slice != nullptr && slice->erase(fingerprint), kChangedState);

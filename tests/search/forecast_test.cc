@@ -56,6 +56,14 @@ TEST(Forecast, SaysNothingWithoutAPaceOrAnEnd) {
   EXPECT_FALSE(expected_states(first_levels(101, steady), 25));
 }
 
+TEST(Forecast, LevelsGoOnWideningOnlyWhileMostMessagesAreAhead) {
+  const Ledger widening = first_levels(41, [](uint64_t level) { return 1 + level * level; });
+  EXPECT_NEAR(widening_ahead(widening, 100), 4, 0.1);
+  EXPECT_EQ(widening_ahead(widening, 20), 1);
+  EXPECT_EQ(widening_ahead(widening, 0), 1);
+  EXPECT_EQ(widening_ahead(first_levels(41, steady), 100), 1);
+}
+
 TEST(Forecast, SaysNothingWhileLevelsGrowFast) {
   EXPECT_FALSE(expected_states(first_levels(41, [](uint64_t level) { return 1 + level * level; }), 100));
 }

@@ -5,8 +5,8 @@
 // result includes imbalance, barriers, logs and recovery, and hardly depends on what else the machine is
 // doing. Disks are in memory, and the scheduler replaces a lost worker after a fixed delay.
 //
-// With --state-ns, expanded states are counted in place of processor time, so that runs repeat exactly. A small
-// job can then stand for one with --scale times the states in each level.
+// With --state-ns, expanded states are counted in place of processor time, so that runs repeat exactly. A
+// small job can then stand for one with --scale times the states in each level.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -34,7 +34,7 @@ constexpr double kLatencyUs = 1'000;
 constexpr double kSpellUs = 200'000;
 constexpr double kIdleUs = 20'000;
 constexpr double kCountedTurnUs = 10;
-constexpr size_t kFixedMessageBytes = 200;  // About a header and a report, which --scale leaves as they are.
+constexpr size_t kFixedMessageBytes = 90;  // Its mean header and report, which --scale leaves as they are.
 constexpr double kTrialUs = 1e6;
 
 struct BenchOptions {
@@ -140,7 +140,8 @@ class TimedGroup {
     if (leader.due_us < recruited_us_) return 0;
     if (recruited_ > nodes_.size()) return recruited_;
     const uint32_t useful = status.useful_members;
-    if (status.phase == MemberPhase::kSearching && status.term == assignment_.term && useful > nodes_.size()) {
+    if (status.phase == MemberPhase::kSearching && status.term == assignment_.term &&
+        useful > nodes_.size()) {
       recruited_ = useful + useful / 2 >= options_.members ? options_.members : useful;
       recruited_us_ = leader.due_us + options_.recruit_s * 1e6;
     }
@@ -307,7 +308,9 @@ class TimedGroup {
 
 void scale_down(MemberConfig& config, uint32_t scale) {
   SearchTuning& tuning = config.tuning;
-  for (uint32_t* size : {&tuning.batch_bytes, &tuning.window_bytes, &tuning.direct_states, &tuning.claim_states, &tuning.slice_states}) *size /= scale;
+  for (uint32_t* size : {&tuning.batch_bytes, &tuning.window_bytes, &tuning.direct_states,
+                         &tuning.claim_states, &tuning.slice_states})
+    *size /= scale;
   tuning.checkpoint_us_per_byte *= scale;
 }
 
@@ -343,9 +346,11 @@ int bench(int argc, char** argv) {
   app.add_option("--direct-members", tuning.direct_members);
   app.add_flag("--verbose", options.verbose, "Tell of each epoch");
   app.add_option("--sample-s", options.sample_s, "Tell so often how busy the group is");
-  auto* counted = app.add_option("--state-ns", options.state_ns, "Count so much for a state, and time nothing");
+  auto* counted =
+      app.add_option("--state-ns", options.state_ns, "Count so much for a state, and time nothing");
   app.add_option("--scale", options.scale, "Each state stands for so many")->needs(counted);
-  app.add_option("--recruit-s", options.recruit_s, "Start on one member; others join so long after it wants them");
+  app.add_option("--recruit-s", options.recruit_s,
+                 "Start on one member; others join so long after it wants them");
   app.add_option("--seed", options.seed);
   app.add_flag("--proof", options.config.limits.any_order,
                "With a proof's reductions, and by stretches if long");

@@ -64,6 +64,27 @@ TEST_F(LinkPair, PayloadsOfAnySizeArriveOnceAndInOrder) {
   EXPECT_FALSE(out.blocked());
 }
 
+TEST_F(LinkPair, NoProbeIsSentWhileAReplyIsStillToBeExpected) {
+  left.expect_replies_within(400'000);
+  out.send("lost");
+  carry(100);
+  for (int rounds = 0; rounds < 6; ++rounds) {
+    carry(0);
+    EXPECT_TRUE(left_wire.in_flight.empty());
+  }
+  for (int rounds = 0; rounds < 6; ++rounds) carry(0);
+  EXPECT_EQ(in.peek(), "lost");
+}
+
+TEST_F(LinkPair, AResetLinkDoesNotWaitForThatReply) {
+  left.expect_replies_within(400'000);
+  out.send("lost");
+  carry(100);
+  left.reset(2);
+  for (int rounds = 0; rounds < 4; ++rounds) carry(0);
+  EXPECT_EQ(in.peek(), "lost");
+}
+
 TEST_F(LinkPair, AReceiverThatTakesNothingHoldsOneWindowAndIsNoSuspect) {
   for (int payloads = 0; payloads < 50; ++payloads) {
     out.send(std::string(100'000, 'x'));

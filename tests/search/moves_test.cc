@@ -236,6 +236,24 @@ TEST(Balance, OthersExpandTheStatesOfAMemberThatIsSlow) {
   EXPECT_LT(time_with_loans_after(1'000), time_with_loans_after(1'000'000'000) / 2);
 }
 
+TEST(Balance, LoansReachTheMiddleOfALongRowOfSlowMembers) {
+  const auto time_with = [](uint64_t lend_after_us) {
+    MemberConfig config = calm_config();
+    config.tuning.balance_gap_us = 1'000'000'000;
+    config.tuning.lend_after_us = lend_after_us;
+    config.tuning.claim_states = 1'000'000;
+    config.tuning.slice_states = 1;
+    TestGroup group(lanes_model({.lanes = 7, .length = 4, .is_tree = true}), config);
+    group.add_members(30);
+    std::ranges::sort(group.assignment.members);
+    group.assign();
+    for (const MemberId member : std::span(group.assignment.members).first(12)) group.slow_down(member, 10);
+    EXPECT_EQ(group.finish().states, 16'384);
+    return group.now_us;
+  };
+  EXPECT_LT(time_with(1'000), time_with(1'000'000'000) / 2);
+}
+
 TEST(Balance, AMemberThatIsSlowKeepsFewOfItsSuccessors) {
   EXPECT_LT(time_with_loans_after(1'000'000'000, 1), time_with_loans_after(1'000'000'000) / 2);
 }

@@ -56,7 +56,7 @@ TEST(Claims, KeepAnyProgress) {
   ClaimWriter writer;
   const std::vector<Progress> all = {0, 127, 0, 128, 0, UINT32_MAX, 0, UINT32_MAX, UINT32_MAX - 127, 5};
   for (const Progress progress : all) {
-    writer.add({{~uint64_t{progress}, 7}, progress, 65'535});
+    writer.add({{~uint64_t{progress}, 7}, progress});
   }
   const std::string bytes = writer.take();
   ClaimReader reader(bytes);
@@ -64,7 +64,6 @@ TEST(Claims, KeepAnyProgress) {
     Claim claim{};
     ASSERT_TRUE(reader.read(claim));
     EXPECT_EQ(claim.progress, progress);
-    EXPECT_EQ(claim.partition, 65'535);
     EXPECT_EQ(claim.fingerprint, (Fingerprint{~uint64_t{progress}, 7}));
   }
   EXPECT_TRUE(reader.done());

@@ -31,10 +31,18 @@ void expect_random_collisions(const std::vector<Wide>& fingerprints) {
 TEST(Fingerprint, CountersAnywhereInTheStateHashLikeRandomBits) {
   const Fingerprinter fingerprinter(3, {});
   const std::vector<std::function<std::array<uint64_t, 3>(uint64_t)>> families = {
-      [](uint64_t n) { return std::array<uint64_t, 3>{n, 0, 0}; },
-      [](uint64_t n) { return std::array<uint64_t, 3>{0, 0, n << 45}; },
-      [](uint64_t n) { return std::array<uint64_t, 3>{n % 701 << 54, n / 701 << 54, 0}; },
-      [](uint64_t n) { return std::array<uint64_t, 3>{n % 80, n / 80 % 80 << 32, n / 6400}; },
+      [](uint64_t n) {
+        return std::array<uint64_t, 3>{n, 0, 0};
+      },
+      [](uint64_t n) {
+        return std::array<uint64_t, 3>{0, 0, n << 45};
+      },
+      [](uint64_t n) {
+        return std::array<uint64_t, 3>{n % 701 << 54, n / 701 << 54, 0};
+      },
+      [](uint64_t n) {
+        return std::array<uint64_t, 3>{n % 80, n / 80 % 80 << 32, n / 6400};
+      },
   };
   for (const auto& family : families) {
     std::vector<Wide> fingerprints(1 << 19);
@@ -68,7 +76,8 @@ TEST(Fingerprint, PartitionsAreEvenAndSayNothingOfTheBucket) {
     std::vector<size_t> counts(kPartitions * kBuckets);
     for (uint64_t n = 0; n < counts.size() * kMean; ++n) {
       const WordSums sums = fingerprinter.sums_of(std::array{n % 701 << shift, n / 701}.data());
-      ++counts[fingerprinter.partition(sums) * kBuckets + (Fingerprinter::fingerprint(sums).high >> 61)];
+      ++counts[fingerprinter.partition(Fingerprinter::fingerprint(sums)) * kBuckets +
+               (Fingerprinter::fingerprint(sums).high >> 61)];
     }
     EXPECT_GT(std::ranges::min(counts), kMean / 2) << shift;
     EXPECT_LT(std::ranges::max(counts), kMean * 3 / 2) << shift;

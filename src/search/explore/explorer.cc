@@ -11,6 +11,7 @@ namespace {
 // As Member::work() asks of its host, with some slack.
 constexpr uint64_t kLongestIdleUs = 25'000;
 constexpr uint64_t kMessagesPerTrip = 8;
+constexpr uint64_t kLevelsPerReply = 3;  // One would do, but for waiting and for levels that widen.
 constexpr double kKeptShare = 1.08;
 constexpr double kPaceLevels = 2;
 
@@ -67,6 +68,9 @@ bool Explorer::work() {
     close_round(*all);
     worked = true;
   }
+  // This member's report has gone, so whatever the next level reaches is told with that level.
+  worked = worked || (recorded && !checkpoints_.pending() && !auditing_ && !end_.trouble &&
+                      exchange_.finished() && shard_.work_ahead(setup_.config.tuning.slice_states / 16));
 
   // Time away counts too if there was work to do, or if it is more than an idle host may take: the host was
   // then moving this member's messages, serving another job, or not running at all.
@@ -204,6 +208,7 @@ void Explorer::close_round(const RoundReport& all) {
   }
   if (all.expanded.count > 0) {
     progress_.lends = all.level_busy_us > setup_.config.tuning.lend_after_us * epoch_.plan.members;
+    epoch_.links->expect_replies_within(kLevelsPerReply * all.level_busy_us / epoch_.plan.members);
     const double pace =
         own_rate_ * static_cast<double>(all.level_busy_us + 1) / static_cast<double>(all.expanded.count);
     meter_.pace += (pace - meter_.pace) / kPaceLevels;
@@ -296,6 +301,7 @@ void Explorer::close_level(const RoundReport& all) {
   if (gives_up) {
     singly_ = true;
     shard_.expand_again_singly();
+    shard_.expander().begin_levels(undecided_);  // Its suspect may be of the next level.
     pausing_ = false;
     return;
   }

@@ -8,7 +8,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little && sizeof(FrameHeader) == 48);
 
-constexpr uint64_t kProtocolVersion = 6;  // Raise it with any change to the messages.
+constexpr uint64_t kProtocolVersion = 7;  // Raise it with any change to the messages.
 
 uint64_t frame_checksum(std::string_view frame, uint64_t job, MemberId from, MemberId to) {
   return checksum(frame.substr(sizeof(uint64_t)), job ^ from ^ std::rotl(to * 0x9e3779b97f4a7c15, 29));

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kFragmentsPerWindow = 8;
 constexpr size_t kMaxPayloadBytes = size_t{2} << 30;
 constexpr size_t kWindowFrames = 1024;
+constexpr uint64_t kMostQuietIntervals = 5;
 
 std::string_view payload_of(const Message& frame) {
   return std::string_view(*frame).substr(sizeof(FrameHeader));
@@ -172,7 +173,8 @@ void PeerLane::tick(uint64_t now_us) {
   quiet_us_ += passed_us;
   silent_us_ += passed_us;
   // A link with nothing to send again only wants a sign of life, which is in no hurry.
-  if (quiet_us_ >= (unconsumed_.empty() ? 5 * interval_us : interval_us)) {
+  const uint64_t due_us = unconsumed_.empty() ? UINT64_MAX : probing_ ? 0 : links_.reply_us_;
+  if (quiet_us_ >= std::clamp(due_us, interval_us, kMostQuietIntervals * interval_us)) {
     probe();
   }
 }
@@ -211,7 +213,7 @@ bool Links::accept(MemberId from, const FrameHeader& header, const Message& fram
 void Links::reset(MemberId peer) {
   for (auto& lane : lanes_) {
     if (const auto found = lane.find(peer); found != lane.end() && !found->second.unconsumed_.empty()) {
-      found->second.quiet_us_ = tuning_.probe_after_us;
+      found->second.quiet_us_ = kMostQuietIntervals * tuning_.probe_after_us;
     }
   }
 }

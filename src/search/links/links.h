@@ -99,6 +99,8 @@ class Links {
   // False, and nothing happens, if the frame belongs to another epoch.
   bool accept(MemberId from, const FrameHeader& header, const Message& frame);
   void reset(MemberId peer);
+  // A peer's own frames confirm those that it was sent, and come about so often. No link probes sooner.
+  void expect_replies_within(uint64_t reply_us) { reply_us_ = reply_us; }
   void tick(uint64_t now_us);
   void add_suspects(std::vector<MemberId>& suspects) const;
   // A peer that is waited for has gone on to a newer epoch, and will do no more in this one.
@@ -113,6 +115,7 @@ class Links {
   SearchTuning tuning_;
   std::array<std::map<MemberId, PeerLane>, kLanes> lanes_;
   std::array<size_t, kLanes> waiting_{};  // Frames in the inboxes of each lane.
+  uint64_t reply_us_ = 0;
   uint64_t next_tick_us_ = 0;
   bool deserted_ = false;
 };

@@ -11,6 +11,7 @@ constexpr uint64_t kLeastLine = 4;  // The first messages set no pace.
 constexpr double kWidestRange = 4;
 constexpr double kRipple = 1.0 / 16;  // A steady ring's widths vary by this share, which is no growth.
 constexpr double kMargin = 1.25;
+constexpr double kMostWidening = 8;
 
 // The greatest power of ten that leaves two digits.
 double unit_of(double states) { return std::pow(10, std::max(std::floor(std::log10(states)) - 1, 0.0)); }
@@ -49,6 +50,14 @@ std::optional<Pace> pace_of(const Ledger& ledger, uint64_t final_progress) {
 double states_ahead(const Ledger& ledger, uint64_t final_progress) {
   const auto [levels_left, width, growth] = pace_of(ledger, final_progress).value_or(Pace{});
   return levels_left * (width + std::min(growth * levels_left / 4, width));
+}
+
+// A wide ring takes most of its levels to fill, and a group grows most cheaply while it holds little.
+double widening_ahead(const Ledger& ledger, uint64_t final_progress) {
+  const uint32_t levels = ledger.size();
+  if (levels == 0 || ledger.floor_at(levels) >= final_progress / 4) return 1;
+  const auto width = [&](uint32_t level) { return static_cast<double>(ledger[level].states.count + 1); };
+  return std::clamp(width(levels - 1) / width(levels / 2), 1.0, kMostWidening);
 }
 
 std::optional<StateRange> expected_states(const Ledger& ledger, uint64_t final_progress) {

@@ -13,6 +13,9 @@ namespace ringcheck::search {
 // A single figure, which comes sooner than a range and is good enough to share out workers by. 0 for none.
 double states_ahead(const Ledger& ledger, uint64_t final_progress);
 
+// How many times wider than the latest its levels are likely to become.
+double widening_ahead(const Ledger& ledger, uint64_t final_progress);
+
 // Null while there is no narrow range. `final_progress` is as in MemberConfig.
 std::optional<StateRange> expected_states(const Ledger& ledger, uint64_t final_progress);
 

@@ -89,9 +89,9 @@ bool Exchange::pump(Shard* shard) {
     stage_ = Stage::kHearingColumn;
   }
   send_batches(shard);
-  // An answer waits for a batch to ride on, unless there are more answers or will be no more batches.
   for (Stream* stream : neighbours_) {
-    if (gather_answers(*stream, shard) > (stream->sent_last ? 0 : 1)) {
+    gather_answers(*stream, shard);
+    if (are_answers_due(*stream)) {
       send(*stream, {}, {});
     }
     stream->link->await(stream->unanswered > 0 || (finished() && !stream->heard_last));
@@ -170,6 +170,7 @@ bool Exchange::take(Stream& stream, std::string_view payload, Shard* shard, Roun
     if (!claimed || !received) {
       return false;
     }
+    stream.owed += claims.empty() ? 0 : 1;
     stream.heard += {*claimed + *received, checksum(records, checksum(claims, round))};
   }
   if (last) {
@@ -179,11 +180,17 @@ bool Exchange::take(Stream& stream, std::string_view payload, Shard* shard, Roun
   return !last || stream.heard == sent;
 }
 
-size_t Exchange::gather_answers(Stream& stream, Shard* shard) {
+void Exchange::gather_answers(Stream& stream, Shard* shard) {
   while (auto answer = shard != nullptr && !broken_ ? shard->next_answer(peer_of(stream)) : std::nullopt) {
     stream.answers.push_back(*std::move(answer));
   }
-  return stream.answers.size();
+}
+
+// An answer waits for a message to ride on. Two go by themselves to a peer that may still make claims, which
+// need room. Any other peer has use only for all.
+bool Exchange::are_answers_due(const Stream& stream) {
+  const size_t ready = stream.answers.size();
+  return stream.heard_last ? stream.sent_last && ready > 0 && ready == stream.owed : ready > 1;
 }
 
 void Exchange::send_batches(Shard* shard) {
@@ -212,6 +219,7 @@ void Exchange::send(Stream& stream, const Batch& batch, std::string_view report)
     stream.sent += {batch.records, checksum(batch.bytes, checksum(batch.claims, round_))};
     stream.unanswered += batch.claims.empty() ? 0 : 1;
   }
+  stream.owed -= stream.answers.size();
   std::string head = encode(round_, std::exchange(stream.answers, {}), batch.claims, !report.empty());
   if (!report.empty()) {
     stream.sent_last = true;

@@ -70,6 +70,7 @@ class Exchange {
     Tally heard;  // Records and claims, and the sum of their batches' checksums.
     Tally sent;
     size_t unanswered = 0;             // The batches of claims that this member has sent.
+    size_t owed = 0;                   // Those that it has taken, and has sent no answer to.
     std::vector<std::string> answers;  // Those that wait for a message to ride on.
   };
   using Streams = std::vector<Stream*>;
@@ -77,7 +78,8 @@ class Exchange {
   void begin_round();
   bool hear(const Streams& from, Shard* shard, RoundReport& reports);
   bool take(Stream& stream, std::string_view payload, Shard* shard, RoundReport& reports);
-  size_t gather_answers(Stream& stream, Shard* shard);
+  void gather_answers(Stream& stream, Shard* shard);
+  static bool are_answers_due(const Stream& stream);
   void send_batches(Shard* shard);
   void end(const Streams& to, Shard* shard, const RoundReport& report);
   void send(Stream& stream, const Batch& batch, std::string_view report);

@@ -1,11 +1,13 @@
 #include "search/rounds/loans.h"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 
 namespace ringcheck::search {
 namespace {
 
-constexpr uint32_t kLenders = 8;
+constexpr size_t kStrides = 4;
 // So that a borrower is seldom the last to end, a loan is at most this part of what the lender has left, and
 // so many times the borrower's few.
 constexpr uint64_t kLoanFactor = 4;
@@ -13,9 +15,15 @@ constexpr uint64_t kLoanFactor = 4;
 }  // namespace
 
 Loans::Loans(Links& links, std::span<const MemberId> members, uint32_t self) {
-  for (size_t step = 1; step <= kLenders && step < members.size(); ++step) {
-    before_.push_back(&links.to(members[(self + members.size() - step) % members.size()], Lane::kLoans));
-    after_.push_back(&links.to(members[(self + step) % members.size()], Lane::kLoans));
+  const size_t size = members.size();
+  std::set<size_t> steps;
+  for (size_t stride = 0; stride < kStrides && stride + 1 < size; ++stride) {
+    const double power = std::pow(static_cast<double>(size), static_cast<double>(stride) / kStrides);
+    const size_t step = std::max<size_t>(stride + 1, std::lround(power));
+    steps.insert({step, size - step});
+  }
+  for (const size_t step : steps) {
+    partners_.push_back(&links.to(members[(self + step) % size], Lane::kLoans));
   }
 }
 
@@ -23,16 +31,14 @@ void Loans::begin_round(uint64_t round, bool lends, uint64_t few_states) {
   round_ = round;
   few_states_ = few_states;
   dry_ = !lends;
-  lenders_ = dry_ ? std::vector<PeerLane*>() : after_;
+  lenders_ = dry_ ? std::vector<PeerLane*>() : partners_;
 }
 
 bool Loans::work(Shard& shard) {
   bool worked = false;
-  for (const std::vector<PeerLane*>* links : {&after_, &before_}) {
-    for (PeerLane* link : *links) {
-      for (; !broken_ && hear(*link, shard); link->pop()) {
-        worked = true;
-      }
+  for (PeerLane* link : partners_) {
+    for (; !broken_ && hear(*link, shard); link->pop()) {
+      worked = true;
     }
   }
   if (runs_low(shard) && !asked_ && !lenders_.empty()) {
@@ -47,7 +53,7 @@ bool Loans::runs_low(const Shard& shard) {
   const bool low = shard.unexpanded() <= few_states_;
   if (low && !dry_) {
     dry_ = true;
-    for (PeerLane* link : before_) {
+    for (PeerLane* link : partners_) {
       link->send(encode(round_, Word::kDry));
     }
   }

@@ -2,9 +2,10 @@
 // of partitions can follow. But successors go to their owners whoever makes them, so a member that runs out
 // of states can expand some of another's for no more than the cost of sending those.
 //
-// A member may borrow from the few that follow it in the group. Once it has few states left itself, it tells
-// those before it that it is dry, and asks one that is not for a loan. Its part of the level is done when all
-// that it may ask are dry, so no loan is ever on its way to a member that has made its report.
+// A member has up to eight partners, near and far in the group, since a surplus must cross it in a few
+// levels. Once it has few states left itself, it tells them that it is dry, and asks one that is not for a
+// loan. Its part of the level is done when all are dry, so no loan is ever on its way to a member that has
+// made its report.
 #pragma once
 
 #include <cstdint>
@@ -37,13 +38,12 @@ class Loans {
   bool runs_low(const Shard& shard);
   bool hear(PeerLane& link, Shard& shard);
 
-  std::vector<PeerLane*> before_;
-  std::vector<PeerLane*> after_;
+  std::vector<PeerLane*> partners_;
 
   uint64_t round_ = 0;
   uint64_t few_states_ = 0;
   bool dry_ = true;
-  std::vector<PeerLane*> lenders_;  // Those after it that are not dry.
+  std::vector<PeerLane*> lenders_;  // The partners that are not dry.
   bool asked_ = false;              // The first of them.
   bool broken_ = false;
 };

@@ -1,4 +1,4 @@
-// Claims as bytes (see claims.h). Each is its partition in two bytes, its fingerprint in twelve, and a signed
+// Claims as bytes (see claims.h). Each is its fingerprint in twelve, and a signed
 // byte to add to the progress of the claim before. If that byte is -128, the whole progress follows.
 #pragma once
 
@@ -16,17 +16,16 @@
 
 namespace ringcheck::shard {
 
-static_assert(kMaxPartitions <= 1U << 16 && std::endian::native == std::endian::little);
+static_assert(std::endian::native == std::endian::little);
 
-inline constexpr size_t kClaimBytes = 15;  // At least.
+inline constexpr size_t kClaimBytes = 13;  // At least.
 inline constexpr int kWholeProgress = -128;
 
 struct Claim {
   Fingerprint fingerprint;
   Progress progress;
-  uint32_t partition;
 
-  uint64_t digest() const { return fingerprint.tally(progress).digest + partition; }
+  uint64_t digest() const { return fingerprint.tally(progress).digest; }
 };
 
 class ClaimWriter {
@@ -35,10 +34,9 @@ class ClaimWriter {
     const int64_t step = int64_t{claim.progress} - std::exchange(progress_, claim.progress);
     const bool near = step > kWholeProgress && step <= INT8_MAX;
     std::array<char, kClaimBytes + sizeof progress_> bytes;
-    std::memcpy(bytes.data(), &claim.partition, 2);
-    std::memcpy(&bytes[2], &claim.fingerprint.high, 8);
-    std::memcpy(&bytes[10], &claim.fingerprint.low, 4);
-    bytes[14] = static_cast<char>(near ? step : kWholeProgress);
+    std::memcpy(bytes.data(), &claim.fingerprint.high, 8);
+    std::memcpy(&bytes[8], &claim.fingerprint.low, 4);
+    bytes[12] = static_cast<char>(near ? step : kWholeProgress);
     std::memcpy(&bytes[kClaimBytes], &progress_, sizeof progress_);
     bytes_.append(bytes.data(), near ? kClaimBytes : bytes.size());
   }
@@ -65,11 +63,9 @@ class ClaimReader {
   // False if the bytes are malformed.
   bool read(Claim& claim) {
     if (bytes_.size() < kClaimBytes) return false;
-    uint16_t partition = 0;
-    std::memcpy(&partition, bytes_.data(), 2);
-    std::memcpy(&claim.fingerprint.high, &bytes_[2], 8);
-    std::memcpy(&claim.fingerprint.low, &bytes_[10], 4);
-    const auto step = static_cast<int8_t>(bytes_[14]);
+    std::memcpy(&claim.fingerprint.high, bytes_.data(), 8);
+    std::memcpy(&claim.fingerprint.low, &bytes_[8], 4);
+    const auto step = static_cast<int8_t>(bytes_[12]);
     bytes_.remove_prefix(kClaimBytes);
     progress_ += step;
     if (step == kWholeProgress) [[unlikely]] {
@@ -77,7 +73,6 @@ class ClaimReader {
       std::memcpy(&progress_, bytes_.data(), sizeof progress_);
       bytes_.remove_prefix(sizeof progress_);
     }
-    claim.partition = partition;
     claim.progress = progress_;
     return true;
   }

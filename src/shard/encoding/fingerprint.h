@@ -66,10 +66,9 @@ class Fingerprinter {
   }
   Fingerprint fingerprint(const uint64_t* state) const { return fingerprint(sums_of(state)); }
 
-  // Mixed in another way than the fingerprint, so that those of one partition are still spread evenly.
-  uint32_t partition(const WordSums& sums) const {
-    const uint64_t mixed = (sums[0] ^ std::rotl(sums[2], 32)) * 0x9e3779b97f4a7c15;
-    return static_cast<uint32_t>(((mixed >> 32) * partitions_) >> 32);
+  // It mixes both words, so within one partition each is still spread evenly.
+  uint32_t partition(Fingerprint fingerprint) const {
+    return static_cast<uint32_t>(((fingerprint.digest() >> 32) * partitions_) >> 32);
   }
 
   Progress progress(const uint64_t* state) const {
