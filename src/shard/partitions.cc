@@ -6,18 +6,11 @@
 #include "base/error.h"
 
 namespace ringcheck::shard {
-namespace {
-
-constexpr size_t kHeadStartWordsPerClaim = 4;  // So both follow the memory: 16 MiB on a usual worker.
-
-}  // namespace
-
 Partitions::Partitions(const Model& model, const PartitionLayout& layout, const ShardOptions& options)
     : arena(options.memory_budget_bytes, options.table_bytes),
       file(options.scratch),
       outbox(model.state_words(), options),
       claims(model.state_words(), options.open_claims),
-      head_start(model.state_words(), kHeadStartWordsPerClaim * options.open_claims),
       state_words_(model.state_words()),
       overflow_(arena, file),
       candidates_(file, state_words_, options.candidate_bytes),

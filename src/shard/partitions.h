@@ -14,7 +14,6 @@
 #include "shard/candidates.h"
 #include "shard/claims.h"
 #include "shard/encoding/fingerprint.h"
-#include "shard/head_start.h"
 #include "shard/layout.h"
 #include "shard/outbox.h"
 #include "shard/overflow.h"
@@ -74,9 +73,6 @@ class Partitions {
   // Clears the counters of the open level.
   void start_level(size_t frontier_states);
 
-  // So many of the states that the open level finds first will be the first of the frontier.
-  size_t stretch() const { return stretch_; }
-
   void retire(Progress below);
   Progress retired_below() const { return retired_below_; }
 
@@ -87,7 +83,6 @@ class Partitions {
   PageFile file;
   Outbox outbox;
   Claims claims;
-  HeadStart head_start;
   bool out_of_memory = false;
 
  private:
@@ -107,7 +102,6 @@ class Partitions {
       stretch_left_ = stretch_;
     }
     --stretch_left_;
-    head_start.note(record);
     return owned_[filing_]->found.add(record, fingerprint, progress);
   }
 

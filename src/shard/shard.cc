@@ -27,10 +27,6 @@ constexpr uint64_t kWorkPerSuccessorWord = 8;
 constexpr double kNearlyFull = 0.9;
 constexpr uint32_t kMostRefusals = 6;  // Of memory, for one batch.
 
-size_t batch_states(size_t state_words) {
-  return std::clamp<size_t>(kWordsPerBatch / state_words, 1, kStatesPerBatch);
-}
-
 void keep_least(LevelSummary& summary, const StateFinding& finding) {
   if (!summary.least_finding || finding < *summary.least_finding) summary.least_finding = finding;
 }
@@ -79,9 +75,8 @@ std::span<uint64_t> Shard::Impl::read_frontier(std::span<uint64_t> room) {
 bool Shard::Impl::gather_batch(size_t max_states) {
   const size_t stride = partitions.state_words();
   const uint64_t kept = kept_states > level.expanded.count ? *kept_states - level.expanded.count : UINT64_MAX;
-  const size_t ahead = partitions.head_start.next_states();
-  const size_t most =
-      std::min({singly ? 1 : batch_states(stride), ahead > 0 ? ahead : max_states, unexpanded, kept});
+  const size_t most = std::min({max_states, singly ? 1 : kStatesPerBatch,
+                                std::max<size_t>(kWordsPerBatch / stride, 1), unexpanded, kept});
   batch_room_.resize(std::max(batch_room_.size(), most * stride));
   batch_ = read_frontier(std::span(batch_room_).first(most * stride));
   if (batch_.empty()) {
@@ -134,9 +129,6 @@ uint64_t Shard::Impl::batch_rank() const {
 // A search for `stuck` can need much memory for a moment. If it is refused, states go to disk and the batch
 // begins again, which repeats some successors and loses none.
 std::optional<Expansion> Shard::Impl::expand_batch() {
-  if (batch_state_ == BatchState::kNone) {
-    if (const std::optional<Expansion> known = partitions.head_start.take(batch_)) return known;
-  }
   const bool only_checks = level.given_up && batch_rank() >= level.given_up->rank;
   try {
     const Refusable refusable;
@@ -198,7 +190,6 @@ void Shard::Impl::ensure_level_done() const {
 
 void Shard::Impl::start_level() {
   partitions.start_level(frontier_states);
-  partitions.head_start.stop();
   level_started = false;
   unexpanded = frontier_states;
   borrowed = {};
@@ -239,13 +230,6 @@ void Shard::send_claims(uint64_t kept_states) {
   if (impl_->partitions.all().empty()) return;
   impl_->kept_states = kept_states;
   impl_->partitions.claims.start_level(impl_->frontier_states);
-  impl_->partitions.head_start.collect(impl_->partitions.stretch());
-}
-
-bool Shard::work_ahead(size_t max_states) {
-  ensure(impl_->unexpanded == 0, "a shard worked ahead before its frontier was expanded");
-  const size_t most = std::clamp<size_t>(max_states, 1, batch_states(impl_->partitions.state_words()));
-  return impl_->partitions.head_start.work(*impl_->expander, most);
 }
 
 std::optional<uint32_t> Shard::take_claims(Route from, std::string_view claims, bool may_forward) {

@@ -148,11 +148,6 @@ class Shard {
   std::optional<std::string> next_answer(Route to);
   bool take_answer(Route from, std::string_view answer);
 
-  // For a shard that has expanded its frontier and waits: expands up to so many states of its next level, if
-  // this one has claims (see head_start.h). True if it did. The expander's coverage and suspect may then be
-  // of that level, so read them first.
-  bool work_ahead(size_t max_states);
-
   // Any shard can expand any state. lend() takes up to so many out of those that this one has yet to expand,
   // and may give none. borrow() adds them to another's, and is false if the bytes are malformed.
   std::string lend(size_t max_states);

@@ -68,9 +68,6 @@ bool Explorer::work() {
     close_round(*all);
     worked = true;
   }
-  // This member's report has gone, so whatever the next level reaches is told with that level.
-  worked = worked || (recorded && !checkpoints_.pending() && !auditing_ && !end_.trouble &&
-                      exchange_.finished() && shard_.work_ahead(setup_.config.tuning.slice_states / 16));
 
   // Time away counts too if there was work to do, or if it is more than an idle host may take: the host was
   // then moving this member's messages, serving another job, or not running at all.
@@ -301,7 +298,6 @@ void Explorer::close_level(const RoundReport& all) {
   if (gives_up) {
     singly_ = true;
     shard_.expand_again_singly();
-    shard_.expander().begin_levels(undecided_);  // Its suspect may be of the next level.
     pausing_ = false;
     return;
   }
