@@ -36,7 +36,11 @@ SearchOutcome search_with_bad_spell(uint32_t bad_checks, uint32_t& failed_checks
   TestGroup group(meddled(lose), small_config());
   group.add_members(3);
   group.assign();
+  // A checkpoint of the last closed level would leave none to search again.
+  group.run_to_level(27);
+  for (const MemberId member : group.assignment.members) group.disk(member).full = true;
   group.run_to_level(30);
+  for (const MemberId member : group.assignment.members) group.disk(member).full = false;
   group.kill(group.assignment.members.back());
   group.assign();
   lossy = true;

@@ -24,8 +24,8 @@
 #include "search/links/frame.h"
 #include "search/memory_disk.h"
 #include "stretch/make_member.h"
-#include "support/proof_reductions.h"
 #include "support/meddled_model.h"
+#include "support/proof_reductions.h"
 
 namespace ringcheck {
 namespace {

@@ -31,18 +31,10 @@ void expect_random_collisions(const std::vector<Wide>& fingerprints) {
 TEST(Fingerprint, CountersAnywhereInTheStateHashLikeRandomBits) {
   const Fingerprinter fingerprinter(3, {});
   const std::vector<std::function<std::array<uint64_t, 3>(uint64_t)>> families = {
-      [](uint64_t n) {
-        return std::array<uint64_t, 3>{n, 0, 0};
-      },
-      [](uint64_t n) {
-        return std::array<uint64_t, 3>{0, 0, n << 45};
-      },
-      [](uint64_t n) {
-        return std::array<uint64_t, 3>{n % 701 << 54, n / 701 << 54, 0};
-      },
-      [](uint64_t n) {
-        return std::array<uint64_t, 3>{n % 80, n / 80 % 80 << 32, n / 6400};
-      },
+      [](uint64_t n) { return std::array<uint64_t, 3>{n, 0, 0}; },
+      [](uint64_t n) { return std::array<uint64_t, 3>{0, 0, n << 45}; },
+      [](uint64_t n) { return std::array<uint64_t, 3>{n % 701 << 54, n / 701 << 54, 0}; },
+      [](uint64_t n) { return std::array<uint64_t, 3>{n % 80, n / 80 % 80 << 32, n / 6400}; },
   };
   for (const auto& family : families) {
     std::vector<Wide> fingerprints(1 << 19);
