@@ -1,59 +1,48 @@
 # The planted bugs, run for 0.5.0
 
-The table had 442 bugs, and 407 were caught. Those are all that this page does not name.
+Of 442 bugs, 439 have been caught. The other three change no answer, and have left the table. Bugs that were added later were run only by their authors.
 
-A whole `scripts/plant-bugs` did not fit the time: some tests take over a second a seed. So a throwaway driver planted the same edits in a build with little optimisation, and ran the same programs.
-It tried the likeliest litmus files first, and stopped a test after 100 s, or 420 s in a second try. Most ran on the code before the last fixes of sequence numbers, aborts, stretches and overflowing counts, and bugs that were added afterwards were not run.
-For the first 115 or so it did not check that the seed passes without the bug.
+A whole `scripts/plant-bugs` has never fitted the time, since a seed takes about a second. So throwaway drivers planted the same edits, and ran the same programs on the likeliest cases first.
 
-## Survived
+| run | code | caught | checked that the case passes without the bug |
+|---|---|---|---|
+| first | mostly before the last fixes of sequence numbers, aborts, stretches and overflowing counts | 407 | all but the first 115 or so |
+| second, of the 5 that survived and the 30 that were stopped or not run | 066c9e1f | 32 | all |
 
-- `explicit-start-is-dropped`
-- `joined-recv-orders-loads-late`
-- `haste-trusts-its-fair-runs`
-- `form-turns-a-sorted-queue`
-- `part-excuses-abort`
+## The second run
 
-`part-excuses-abort` is probably harmless now, since an `abort` joins its thread with each queue pair that can be reset and could excuse it. That is not proved, so the condition stays. The others were not looked into.
-`part-hides-a-mistake` survived too, since a mistaken `close` now shows in another way. A new test, in which the other part misses a receive, catches it.
+It compiled only the changed file, and linked that ahead of the libraries, which takes about 15 s a bug. Twelve bugs fell to a random variant, by seed 551 at the latest. Nine fell to a litmus test that was there already.
+The table now names the litmus tests for each bug that they caught. Whether random variants catch those is not known: most of their runs were stopped after 50 to 270 seeds.
 
-## Stopped before a catch or the last seed
+Each of the other eleven needed a variant of about 20 lines, written from the condition's own comment. Ten of those worked at the first try, which was far cheaper than more seeds.
 
-- `defer-any-path`
-- `pulled-accept-shows-doorbell`
-- `pull-close-serves-no-result`
-- `second-close-shows-doorbell`
-- `buffered-post-keeps-no-place`
-- `stale-packets-all-vanish`
-- `load-fence-does-nothing`
-- `answer-keeps-the-fence`
-- `denial-passes-acknowledgements`
-- `device-word-passes-itself`
-- `strict-write-pushes-nothing`
-- `post-recv-outlives-error`
-- `abort-gives-up-every-goal`
-- `persistent-words-are-pulled`
-- `persistent-flushes-are-pulled`
-- `crash-pulls-no-service`
-- `crash-pulls-no-fetch`
-- `shared-post-eager`
-- `shared-poll-is-eager`
-- `notice-is-never-passed`
-- `contested-store-is-eager`
-- `poll-is-for-the-last-request`
-- `errors-early-despite-a-test`
-- `errors-early-despite-silence`
-- `successes-early-despite-overrun`
-- `successes-early-despite-srd`
-- `late-read-is-never-denied`
-- `reset-drops-new-packets`
+| bug | its file in `tests/litmus` |
+|---|---|
+| `explicit-start-is-dropped` | `stuck-once-a-time-out-drops-an-atomic` |
+| `haste-trusts-its-fair-runs`, `haste-ignores-eager-steps` | `stuck-beside-a-watchdog-that-needs-room` |
+| `contested-store-is-eager` | `ownership-binds-other-threads` |
+| `errors-early-despite-silence` | `silent-death-between-error-completions` |
+| `successes-early-despite-overrun` | `closed-end-succeeds-into-a-full-queue`, by its coverage only: the variant overruns anyway |
+| `pull-close-serves-no-result` | `closed-end-lands-a-result-ahead-of-an-atomic` |
+| `pulled-accept-shows-doorbell`, `second-close-shows-doorbell` | `doorbell-stays-unseen-after-an-early-look` |
+| `late-notice-is-dead` | `srd-notice-arrives-after-its-flush` |
+| `poll-is-for-the-last-request` | `first-completion-proves-no-second-result` |
 
-## Not run
+## Three conditions that no answer needs
 
-- `haste-ignores-eager-steps`
-- `late-notice-is-dead`
+Each is implied by code elsewhere. They stay, so that a change there cannot lose a run.
 
-## Conditions without a planted bug
+| bug | why it changes no answer |
+|---|---|
+| `joined-recv-orders-loads-late` | A `recv` is put off only if a `post_recv` is its next step. Only under `arm` are there old values, and there a barrier comes between the two. `arm-old-value-outlasts-a-post-recv.ring` has the run that would be lost. |
+| `form-turns-a-sorted-queue` | A turn that moves a phase ends by forgetting dead values, which sorts the queue again. The audit of a ring with two positions in one `srd` queue passes with the bug. |
+| `part-excuses-abort` | A plain `abort` joins its thread with every queue pair that is reset, and so with whoever resets it. An end of another part is then never reset, so a dead adapter leaves it in error in the whole too. A named `abort` looks only at the queue pairs that it joins. |
 
-`--mark-edges` aims at five conditions of marks that had none. It caught no bug in these, so the table has none for them: the gap for crashes, the gap for pauses, an add under the reader's own store, holding back a `settle`. Whether they are needed is not known.
-Nothing was tried for early writes beside atomics that pass, or for the fallback of the cache of cut states.
+## Conditions that had no planted bug
+
+| condition | what is known |
+|---|---|
+| no marks beside crashes | It is needed, and now has `marks-ignore-crashes`, which `reader-can-be-later-than-a-crash.ring` catches. |
+| no early writes beside atomics that pass | It is implied. Atomics pass only under `placement = any`, which has no early writes. |
+| the gap of marks for pauses; holding back a `settle`; an add under the reader's own store | `--mark-edges` caught no bug in these, and nor did one variant written for the last. Whether they are needed is not known. |
+| the fallback of the cache of cut states | Nothing was tried. |

@@ -6,11 +6,11 @@ param DEPTH = 1;
 
 fabric { loss = 1; }
 host tx { }
-host rx { mem flag: bool; mem beat: bool; }
+host rx { mem flag: bool; }
 qp data: tx <-> rx;
 qp side: tx <-> rx { reliable = true; depth = DEPTH; when_full = wait; }
 
 process sender on tx { write(data, rx.flag, true); }
 process receiver on rx { await (flag); }
-service heartbeat on tx { loop { write(side, rx.beat, true); poll(side); } }
+service heartbeat on tx { loop { flush(side); poll(side); } }
 service watchdog on tx { await (failed(data)); await (has_room(side)); abort; }
