@@ -48,3 +48,17 @@ Two things are weaker: the coordinator that crashed first now needs an operator,
 Issue 39's row (one is away, then another crashes and restarts) is still tested with no operator by the unchanged `test_two_restart_in_every_way_while_the_third_is_away`, and its 20 s by the campaign's `restart_with_no_operator`; both let the pair settle before the crash.
 
 `seed_that_loses` drew twice in one call's arguments, so its histories depended on the compiler. Under g++ the sound rules lost nothing either, but 20,000 seeds missed two of the five flaws. The draws now have the order in which the test was written. So those two flaws are found only rarely, and want histories of their own.
+
+## The fault `restore` waits for three ready coordinators after its claim
+
+Seed 11 of [the last campaign](../closing-check.md#the-last-campaign) killed the whole cluster, and 40 ms after the restart `restore` killed one coordinator. It then demanded that the other two save a revocation, with no operator.
+
+**No safe system can meet that demand.** Call the victim A. After a kill of every node, only disks remember anything. Let C be cut off, let A and B save a job, as a majority must, and then kill all.
+Bring back B and the workers on images from before the job. B and C now see what they saw in seed 11, and if they serve, one old coordinator's disk has lost an acknowledged job.
+Trusting the workers' disks would not help, unless [every write that C lacks waited for workers](../witnesses.md#vouching). The campaign's own faults forbid both.
+
+**The harness never meant to ask it.** It waited for three ready coordinators, and then for its claim on them, during which another fault could restart them.
+With only `kill: whole cluster` and `store: restore`, three at once, the old harness broke off in the same way at its first try, and the new one held for 14 faults. Both ran the same program.
+
+`restore` now waits once more after its claim, and fails if the three are not ready within the same 120 s. Its other steps and all checks are unchanged. Other faults that spoil a disk may still strike just after a restart.
+The accident stays as a fault of its own, `store: one is lost as all return`: one coordinator dies 0.04 to 1 s after the restart and loses its disk, the operator obeys the advice, and no job may be lost. Seven of those held.

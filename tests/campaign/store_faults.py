@@ -99,10 +99,26 @@ def lose_the_best_of_a_cold_round(strike):
     keeper.start()
 
 
+def lose_one_as_all_return(strike):
+    """The other two cannot know that neither is an old image, so they may wait for the operator."""
+    lost, *others = strike.nodes
+    strike.begin()
+    kill(strike.nodes)
+    start(strike)
+    strike.hold(0.04, 0.2, 1)
+    kill([lost])
+    damage.empty(lost.data, strike.dice)
+    rejoin_as_advised(strike, *others)
+    lost.start()
+
+
 def restore(strike):
     """Once the first disk is gone, the source takes part in every write, so no job is given up."""
     first, second, source = strike.nodes
     cluster = strike.testbed.cluster
+    # Another fault may have restarted them while this one waited for its claim.
+    if not wait_until(strike.testbed.all_ready, 120):
+        raise RuntimeError("the three were not ready")
     strike.begin()
     kill([first])
     if not wait_until(lambda: cluster.exchange(source.index, "/revoke", {"user": "nobody"})[0] == "ok", 120):
@@ -217,6 +233,7 @@ STORE_KINDS = [
          spoils_a_store=True),
     Kind("store: backup put back, and a crash in the round", all_coordinators, lose_the_best_of_a_cold_round,
          spoils_a_store=True),
+    Kind("store: one is lost as all return", all_coordinators, lose_one_as_all_return, spoils_a_store=True),
     Kind("store: restore", all_coordinators, restore, spoils_a_store=True),
     Kind("store: flipped bit, then snapshots", all_coordinators, spread_by_snapshots, spoils_a_store=True),
     Kind("store: power cut of one", a_coordinator, cut_power, needs_real_disks=True),
