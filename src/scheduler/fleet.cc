@@ -48,8 +48,7 @@ void Fleet::follow() {
 
 size_t Fleet::orphans() const {
   const int64_t time_ms = net::steady_ms();
-  return std::ranges::count_if(links_,
-                               [&](const auto& entry) { return time_ms < entry.second.orphan_until_ms; });
+  return std::ranges::count_if(orphan_until_ms_, [&](const auto& entry) { return time_ms < entry.second; });
 }
 
 void Fleet::tick() {
@@ -67,6 +66,7 @@ void Fleet::beat() {
 void Fleet::beat_on_some() {
   const auto turn = static_cast<uint64_t>(now_ms() * kBeatTurns / fleet::kBeatMs);
   const uint64_t turns = turn - std::exchange(beat_turn_, turn);
+  next_bookmarks_.clear();
   for (const auto& [link, state] : links_) {
     if (state.stage == Stage::kNamed && (link + turn) % kBeatTurns < turns) beat_on(link, state);
   }
@@ -74,9 +74,11 @@ void Fleet::beat_on_some() {
 
 // Every coordinator judges the bookmark, but only one gives the next, so that it does not go to and fro.
 void Fleet::beat_on(net::LinkId link, const WorkerLink& state) {
-  const std::string next = coordinator_.exchange_bookmark(state.bookmark, state.holder);
-  send(link, fleet::Beat{
-                 .token = token_, .bookmark = scheduler ? next : "", .ended = coordinator_.ended_tethers()});
+  const auto [next, is_new] = next_bookmarks_.try_emplace(state.bookmark);
+  if (is_new) next->second = coordinator_.exchange_bookmark(state.bookmark, state.holder);
+  send(link, fleet::Beat{.token = token_,
+                         .bookmark = scheduler ? next->second : "",
+                         .ended = coordinator_.ended_tethers()});
 }
 
 void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
@@ -84,7 +86,7 @@ void Fleet::on_open(net::LinkId link, const net::Identity& peer) {
 }
 
 void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
-  auto& [stage, holder, bookmark, reader, orphan_until_ms, last_group] = links_.at(link);
+  auto& [stage, holder, bookmark, reader, last_group] = links_.at(link);
   const auto first_line = [&](size_t most_bytes = kLongestNameBytes) {
     const net::ByteView start = frame.first(std::min(frame.size(), most_bytes));
     return std::string(start.begin(), std::ranges::find(start, '\n'));
@@ -107,12 +109,13 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
 }
 
 void Fleet::receive(net::LinkId link, fleet::FromWorker message) {
-  WorkerLink& state = links_.at(link);
+  const WorkerLink& state = links_.at(link);
   if (const auto* shown = std::get_if<fleet::BarList>(&message)) {
     send(link, fleet::Beat{token_, "", coordinator_.exchange_bar_list(shown->text, state.holder),
                            std::string(seal_of(shown->text))});
   } else if (const auto* testimony = std::get_if<fleet::Testimony>(&message)) {
-    state.orphan_until_ms = testimony->is_orphan ? now_ms() + 2 * fleet::kBeatMs : 0;
+    orphan_until_ms_.erase(link);
+    if (testimony->is_orphan) orphan_until_ms_[link] = now_ms() + 2 * fleet::kBeatMs;
     coordinator_.hear(*testimony);
   } else if (scheduler) {
     scheduler->receive(link, std::move(message));
@@ -121,6 +124,7 @@ void Fleet::receive(net::LinkId link, fleet::FromWorker message) {
 
 void Fleet::on_close(net::LinkId link, const std::string& /*why*/) {
   links_.erase(link);
+  orphan_until_ms_.erase(link);
   if (scheduler) scheduler->closed(link);
 }
 
@@ -137,6 +141,7 @@ void Fleet::send(fleet::LinkId link, const fleet::ToWorker& message) {
 void Fleet::close(fleet::LinkId link) {
   endpoint_.close(link);
   links_.erase(link);
+  orphan_until_ms_.erase(link);
 }
 
 void Fleet::log(const std::string& line) { spdlog::info("{}", printable(line)); }

@@ -53,7 +53,6 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
     std::string holder;
     std::string bookmark;
     fleet::FragmentReader reader;
-    int64_t orphan_until_ms = 0;
     fleet::LastGroup last_group;
   };
 
@@ -76,6 +75,8 @@ class Fleet final : private net::LinkHandler, private fleet::SchedulerHost {
   uint32_t token_ = 0;
   uint64_t beat_turn_ = 0;
   std::map<net::LinkId, WorkerLink> links_;
+  std::map<net::LinkId, int64_t> orphan_until_ms_;
+  std::map<std::string, std::string> next_bookmarks_;  // In this turn of beats, for each that was shown.
   fleet::GroupAbridger abridger_;
   net::Endpoint endpoint_;
   net::Ticker ticker_;

@@ -62,8 +62,9 @@ Tether new_tether(const TetherScene& scene, int partner) {
   for (const fleet::Testimony& worker : scene.workers) {
     if (worker.ended.at(scene.self) < number) panel.emplace_back(worker.folder, worker.process);
   }
-  std::ranges::sort(panel);
-  panel.resize(std::min(panel.size(), kPanelSeats));
+  const size_t seats = std::min(panel.size(), kPanelSeats);
+  std::ranges::partial_sort(panel, panel.begin() + static_cast<ptrdiff_t>(seats));
+  panel.resize(seats);
   return panel.empty() ? Tether() : Tether{number, partner, panel};
 }
 

@@ -40,7 +40,10 @@ void TetherKeeper::start() {
 
 void TetherKeeper::hear(const fleet::Testimony& worker) {
   const std::lock_guard lock(mutex_);
-  workers_[worker.folder] = {worker, Clock::now()};
+  auto place = std::ranges::lower_bound(workers_, worker.folder, {},
+                                        [](const auto& heard) { return heard.first.folder; });
+  if (place == workers_.end() || place->first.folder != worker.folder) place = workers_.emplace(place);
+  *place = {worker, Clock::now()};
 }
 
 TetherView TetherKeeper::view() const {
@@ -58,9 +61,9 @@ TetherScene TetherKeeper::scene() {
   }
   const std::lock_guard lock(mutex_);
   const auto oldest = Clock::now() - kTestimonyLasts;
-  std::erase_if(workers_, [&](const auto& entry) { return entry.second.second < oldest; });
+  std::erase_if(workers_, [&](const auto& heard) { return heard.second < oldest; });
   in_reach_.clear();
-  for (const auto& [folder, heard] : workers_) in_reach_.push_back(heard.first);
+  for (const auto& heard : workers_) in_reach_.push_back(heard.first);
   return {index_, members, in_reach_, unix_time_ms()};
 }
 

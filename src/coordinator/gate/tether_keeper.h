@@ -5,9 +5,9 @@
 // other calls, which throw std::system_error.
 #pragma once
 
-#include <map>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/gate/peers.h"
@@ -56,7 +56,7 @@ class TetherKeeper {
   mutable std::mutex mutex_;
   TetherView view_;
   int64_t proven_ = 0;  // The last tether under which this member has caught up.
-  std::map<uint32_t, std::pair<fleet::Testimony, Clock::time_point>> workers_;  // By folder.
+  std::vector<std::pair<fleet::Testimony, Clock::time_point>> workers_;  // Sorted by folder.
   std::jthread thread_;
 };
 
