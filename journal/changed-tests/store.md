@@ -62,3 +62,10 @@ With only `kill: whole cluster` and `store: restore`, three at once, the old har
 
 `restore` now waits once more after its claim, and fails if the three are not ready within the same 120 s. Its other steps and all checks are unchanged. Other faults that spoil a disk may still strike just after a restart.
 The accident stays as a fault of its own, `store: one is lost as all return`: one coordinator dies 0.04 to 1 s after the restart and loses its disk, the operator obeys the advice, and no job may be lost. Seven of those held.
+
+A second reader (a model) read the change and found it as strict. A new kind reshuffles the deck, so seeds 7 to 12 no longer deal their old order.
+
+## Cancelled sweeps in the scheduler's tests
+
+Two tests cancel more jobs than the scheduler saves at once. That number rose from 32 to 2,048, so their sweeps grew from 500 jobs to 5,000.
+A cancel may now name 30,000 jobs, so the test of its body's limit passes 30,100 values in place of 5,000.

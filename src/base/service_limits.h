@@ -48,6 +48,10 @@ inline constexpr size_t kParsedValueBytes = 128;  // What a JSON value takes in 
 
 static_assert(kMaxJobsInRequest < kMaxSmallBodyValues && kMaxWorkersInRequest < kMaxSmallBodyValues);
 
+// One cancel can name a full queue. It is parsed in a reading turn.
+inline constexpr size_t kMaxJobsInCancel = 30'000;
+inline constexpr size_t kMaxCancelBodyValues = kMaxJobsInCancel + 100;
+
 // The record of a run is one request and one entry of the log. It is parsed in a checking turn.
 inline constexpr size_t kMostVariantsOfManifest = 10'000;
 inline constexpr size_t kMostRunKeyBytes = 100;  // An entry and its key.
@@ -115,9 +119,9 @@ inline constexpr uint64_t kMeanWriteBytes = 16 << 10;
 inline constexpr uint64_t kEtcdKeyBytes = 150 << 20;
 inline constexpr uint64_t kEtcdBytes = 2 * (15'000 * kMeanWriteBytes + kEtcdKeyBytes);
 
-inline constexpr uint64_t kRequestBytes = 2 * kHeldBytesOfAll +
-                                          kStoreTurns * kMaxSmallBodyValues * kParsedValueBytes +
-                                          kReportTurns * kReportBytes + kKeptReportBytes;
+inline constexpr uint64_t kRequestBytes =
+    2 * kHeldBytesOfAll + kStoreTurns * kMaxSmallBodyValues * kParsedValueBytes +
+    kReadingTurns * kMaxCancelBodyValues * kParsedValueBytes + kReportTurns * kReportBytes + kKeptReportBytes;
 
 // The helpers share this with a trace that is being loaded, and also what the records and texts leave unused.
 inline constexpr uint64_t kLeastAllowanceBytes = 512 << 20;

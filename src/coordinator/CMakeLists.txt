@@ -12,5 +12,3 @@ ringcheck_embed(rc_coordinator web_file web)
 
 # Under a sanitizer, 16 of these files take three times as long to compile as any other unit.
 set_target_properties(rc_coordinator PROPERTIES UNITY_BUILD_BATCH_SIZE 4)
-# It defines conversions from JSON, and an earlier file of its unit would fix the trait that says there are none.
-set_source_files_properties(store/records.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -70,12 +70,13 @@ void run_coordinator(const CoordinatorOptions& options) {
   Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port, tethers,
                   {[&](LogPosition vouched) { return read_history(kept, vouched); },
                    [&](LogPosition entry) { return lacks_entry(etcd, entry); }});
-  Replicas replicas(options.index, etcd, high_water,
-                    {[&](int member) { return peers.status(member).running; },
-                     [&](int member, const nlohmann::json& request, Duration timeout) {
-                       return port.call(member, "copy", request, timeout);
-                     },
-                     [&] { return !kept.replaced().empty(); }});
+  Replicas replicas(
+      options.index, etcd, high_water,
+      {[&](int member) { return peers.status(member).running; },
+       [&](int member, const nlohmann::json& request, Duration timeout) {
+         return port.call(member, "copy", request, timeout);
+       },
+       [&] { return !kept.replaced().empty(); }, std::bind_front(&KeptDatabases::visit_database, &kept)});
   port.handle("copy", 12, [&](const nlohmann::json& request) { return replicas.answer(request); });
   const Gaps gaps(replicas, kept, [&](int member, const nlohmann::json& request, Duration timeout) {
     return port.call(member, "gaps", request, timeout);

@@ -12,6 +12,7 @@ struct Gist {
   uint64_t states = 0;
   uint64_t violation_depth = 0;
   bool is_minimal = false;
+  bool not_reached = false;  // As Cause::kNotReached.
 
   // Whether it has no violation, or a deeper one than was shown while its search went on. A minimal one
   // is deeper only if it counts smaller steps.

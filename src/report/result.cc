@@ -277,7 +277,8 @@ void fall_back_on(json& result, json violation) {
 }
 
 Result make_result_without_compiling(const Variant& variant, const Stopped& stopped) {
-  return {.json = json_line(stopped_json(variant, stopped)), .gist = {.states = stopped.states}};
+  return {.json = json_line(stopped_json(variant, stopped)),
+          .gist = {.states = stopped.states, .not_reached = stopped.cause == Cause::kNotReached}};
 }
 
 Result make_result(const Variant& variant, const Stopped& stopped) {

@@ -37,7 +37,14 @@ uint64_t number_at(const json& object, const char* key) {
   return field(object, key).is_number() ? object.at(key).get<uint64_t>() : 0;
 }
 
+bool is_not_reached(const json& job) { return field(job, "cause") == name_of(Cause::kNotReached); }
+
+std::string verdict_in_table(const json& job) {
+  return is_not_reached(job) ? "not reached" : verdict_label(job);
+}
+
 TextStyle::Ink ink_of_verdict(const json& job) {
+  if (is_not_reached(job)) return TextStyle::kDim;
   const json& verdict = field(job, "verdict");
   if (verdict.is_null()) return TextStyle::kBold;
   return verdict == "safe"        ? TextStyle::kGreen
@@ -176,7 +183,7 @@ std::string variant_label(const json& job) {
   std::string label = plain(job.at("file"));
   for (const auto& [name, value] : job.at("params").items())
     label += fmt::format(" {}={}", name, plain(value));
-  return label;
+  return job.contains("more_params") ? label + " ..." : label;
 }
 
 std::string variant_label(const std::string& file, const std::map<std::string, std::string>& defines) {
@@ -308,7 +315,7 @@ std::string job_table(const std::vector<json>& jobs, const TextStyle& style, boo
   for (const json& job : jobs) {
     id_columns = std::max(id_columns, plain(job.at("job")).size());
     user_columns = std::max(user_columns, printable(plain(job.at("user"))).size());
-    verdict_columns = std::max(verdict_columns, verdict_label(job).size());
+    verdict_columns = std::max(verdict_columns, verdict_in_table(job).size());
   }
   std::string out = style.paint(TextStyle::kDim, fmt::format("{:>{}}  {:{}}  {:{}}  {:>14}  {:>11}  variant",
                                                              "job", id_columns, "user", user_columns,
@@ -318,7 +325,7 @@ std::string job_table(const std::vector<json>& jobs, const TextStyle& style, boo
     out +=
         fmt::format("{:>{}}  {}  {}  {:>14}  {:>11}  {}{}\n", printable(plain(job.at("job"))), id_columns,
                     padded(printable(plain(job.at("user"))), user_columns),
-                    style.paint(ink_of_verdict(job), padded(verdict_label(job), verdict_columns)),
+                    style.paint(ink_of_verdict(job), padded(verdict_in_table(job), verdict_columns)),
                     with_commas(number_at(job, "states")),
                     field(job, "seconds").is_number() ? duration_text(job.at("seconds")) : "",
                     printable(variant_label(job)), style.paint(TextStyle::kDim, table_note(job, findings)));

@@ -26,6 +26,7 @@ namespace {
 
 constexpr int kSavedFormat = 1;
 constexpr uint32_t kWritesInFlight = 32;
+constexpr uint32_t kUnsearchedInFlight = 2048;  // Such results are small, and a cancel makes thousands.
 constexpr uint32_t kNotesInFlight = 4;
 constexpr ptrdiff_t kAwaitedNotesInFlight = 16;
 constexpr int64_t kRetryMs = 250;
@@ -33,6 +34,13 @@ constexpr int64_t kNoteGapMs = 1000;
 constexpr int64_t kRosterGapMsPerWorker = 2;  // So the roster costs the store no more in a larger fleet.
 constexpr int64_t kWaitsGapMs = 60'000;
 constexpr size_t kSavedKept = 100'000;
+
+size_t most_in_flight(const State& state, Record record) {
+  if (record.kind == Record::kNote) return kNotesInFlight;
+  if (record.kind != Record::kResult) return kWritesInFlight;
+  const Gist& gist = state.jobs.at(record.job).result->gist;
+  return gist.verdict == Verdict::kIncomplete && gist.states == 0 ? kUnsearchedInFlight : kWritesInFlight;
+}
 
 }  // namespace
 
@@ -197,7 +205,7 @@ void Saver::flush() {
   save_awaited_notes();
   for (auto next = state_.unsaved.begin(); next != state_.unsaved.end();) {
     const Record record = *next++;
-    if (in_flight_.size() >= (record.kind == Record::kNote ? kNotesInFlight : kWritesInFlight)) return;
+    if (in_flight_.size() >= most_in_flight(state_, record)) return;
     if (in_flight_.contains(record) || (record.kind >= Record::kRoster && !due)) continue;
     if (record.kind == Record::kRoster && state_.now_ms < roster_due_ms_) continue;
     if (record.kind == Record::kResult && awaits_early_trace(record.job)) continue;

@@ -139,7 +139,8 @@ def test_the_levels_of_a_very_deep_job_take_little_more_memory_than_their_text(c
 
 @pytest.mark.parametrize("route", ["/wait", "/cancel", "/drain", "/revoke"])
 def test_only_a_submission_may_have_a_large_body(cluster, route):
-    for body, limit in (({"x": [0] * 5000}, "5000 values"), ({"x": "x" * (1 << 20)}, "1 MiB")):
+    most = 30_100 if route == "/cancel" else 5000
+    for body, limit in (({"x": [0] * most}, f"{most} values"), ({"x": "x" * (1 << 20)}, "1 MiB")):
         status, answer = cluster.api(0, "/api/v1" + route, body)
         assert status == 413 and limit in answer["error"]["message"]
 
@@ -190,6 +191,25 @@ def test_a_summary_counts_a_bounded_number_of_bytes_by_tag(cluster):
     assert status == 413 and "add a filter" in answer["error"]["message"]
     assert len(cluster.call(0, "/summary?by_tag=long&tag=batch:3")["by_tag"]) == 1000
     assert cluster.call(0, "/summary?by_tag=batch")["by_tag"] == {str(batch): 1000 for batch in range(16)}
+
+
+def test_a_table_gets_only_the_first_of_thousands_of_parameters(cluster):
+    params = {f"P{i:04}": 'a,"}' for i in range(3000)}
+    cluster.submit(0, job_of("nonsense", **params) | {"error": "no"}, user="long")
+    [whole], [brief] = (cluster.call(0, f"/jobs?user=long&brief={on}")["jobs"] for on in ("false", "true"))
+    assert whole["params"] == params and "more_params" not in whole
+    assert brief["more_params"] and 50 < len(brief["params"]) < 200
+    assert list(brief["params"].items()) == list(params.items())[:len(brief["params"])]
+    table = cluster.run("status", "--user", "long").stdout
+    assert "P0000=" in table and " ..." in table and "P2999=" not in table
+    assert cluster.jobs("status", "--user", "long")[0]["params"] == params
+
+
+def test_one_cancel_can_name_a_full_queue(cluster):
+    [job] = cluster.submit(0, job_of("nonsense") | {"error": "no"})
+    assert len(cluster.call(0, "/cancel", {"jobs": [job["job"]] * 6000})["jobs"]) == 6000
+    assert cluster.api(0, "/api/v1/cancel", {"jobs": ["0"] * 30_000})[0] == 404
+    assert cluster.api(0, "/api/v1/cancel", {"jobs": ["0"] * 30_001})[0] == 413
 
 
 def test_a_job_has_a_limit_on_its_parameters(cluster):

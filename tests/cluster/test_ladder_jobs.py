@@ -48,6 +48,23 @@ def test_the_dashboard_has_a_line_for_each(browser, cluster, manifest):
     assert page.errors() == []
 
 
+def test_rungs_that_were_not_reached_count_apart(browser, cluster, manifest):
+    jobs = cluster.call(0, "/jobs?limit=1000")["jobs"]
+    skipped = {job["job"] for job in jobs if job["cause"] == "not_reached"}
+    undecided = {job["job"] for job in jobs if job["verdict"] == "incomplete"} - skipped
+    assert skipped
+    for kind, ids in ("not_reached", skipped), ("incomplete", undecided):
+        assert {job["job"] for job in cluster.jobs("status", "--verdict", kind)} == ids
+        assert cluster.call(1, "/summary")[kind] == len(ids)
+        sample = f'jobs_finished_total{{verdict="{kind.replace("_", " ")}"}} {len(ids)}\n'
+        assert sample in cluster.exchange(2, "/metrics")[1].decode()
+    table = cluster.run("status", "--verdict", "not_reached", "--all").stdout
+    assert table.count("not reached") == len(skipped) and "incomplete" not in table
+    page = Dashboard(browser, cluster).sign_in()
+    page.expect("#jobs .badge.not_reached", "not reached")
+    page.expect(".figures .not_reached", str(len(skipped)))
+
+
 def test_a_rung_is_compared_with_last_night_though_the_range_has_changed(cluster, tmp_path):
     for night, top in ("2020-01-01", 2), ("2020-01-02", 3):
         job = {"file": str(RING), "grow": f"SLOTS=1..{top}"}

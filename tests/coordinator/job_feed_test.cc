@@ -68,7 +68,7 @@ TEST_F(Feed, HoldsARungBackUntilTheOneBelowEndsOrItIsCancelled) {
 }
 
 TEST(Queue, TakesAsManyJobsWithAssumptionsAsWithoutButNotEndlessWeakenedOnes) {
-  Submission job{.text_bytes = 20'000, .defines = {{"SLOTS", "4"}}};
+  Submission job{.text_bytes = 20'000, .defines = SharedPairs(SharedPairs::Pairs{{"SLOTS", "4"}})};
   for (int i = 0; i < 18; ++i) job.weakenings[std::to_string(i)] = "1";
   QueueLoad load;
   for (int i = 0; i < 20'000; ++i) load += load_of(job);

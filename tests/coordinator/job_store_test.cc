@@ -22,6 +22,7 @@
 #include "coordinator/store/scrubber.h"
 #include "language/frontend.h"
 #include "net/secrets.h"
+#include "report/result.h"
 #include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
@@ -36,7 +37,8 @@ struct Replica {
       : folder(root / std::to_string(index), index),
         process("etcd", folder, index),
         replicas(index, etcd, high_water,
-                 {links.runs, links.call, [this] { return !kept.replaced().empty(); }}) {
+                 {links.runs, links.call, [this] { return !kept.replaced().empty(); },
+                  std::bind_front(&KeptDatabases::visit_database, &kept)}) {
     for (const int peer : {(index + 1) % 3, (index + 2) % 3}) {
       const std::string name = Folder::member_socket(peer);
       fs::create_symlink(root / std::to_string(peer) / "sockets" / name, folder.socket_path(name));
@@ -490,7 +492,7 @@ TEST_F(Store, AJobThatAnotherBuildAcceptedGetsThisBuildsWeakenings) {
   const Job job = record(1);
   EXPECT_EQ(job.weakenings(), weakenings_of(build_program(variant)));
   ASSERT_EQ(job.ending->weakened.size(), job.weakenings().size());
-  EXPECT_FALSE(record(job.ending->weakened.at(0)).submission.defines.contains("fabric.gone"));
+  EXPECT_FALSE(record(job.ending->weakened.at(0)).submission.defines.pairs().contains("fabric.gone"));
 }
 
 TEST_F(Store, NoJobIsSavedBesideAnOlderCoordinatorNorAnythingElseThatWouldStopIt) {
@@ -636,6 +638,79 @@ TEST_F(Store, AMemberNeverDeniesAnEntryThatItVouchedFor) {
   replicas_[0]->etcd.commit({.deletes = {entry_key(2)}}, 10s);
   EXPECT_THROW(store(2).claim({1, 2, 22}), Refusal);
   EXPECT_LT(replicas_[2]->log.length(), 2U);
+}
+
+class LongStore : public Store {
+ protected:
+  static constexpr uint64_t kEntries = 1500;
+
+  // Entry N has the id N.
+  LongStore() {
+    Transaction transaction;
+    for (uint64_t number = 1; number <= kEntries; ++number) {
+      const LogEntry entry{.id = number,
+                           .previous = number - 1,
+                           .change = {.submissions = {{.job = number, .key = std::to_string(number)}}}};
+      transaction.puts.push_back({entry_key(number), encode_entry(entry).value()});
+    }
+    replicas_[2]->etcd.commit(transaction, 60s);
+    for (bool is_in_file = false; !is_in_file; std::this_thread::sleep_for(10ms)) {
+      replicas_[2]->kept.visit_database(
+          entry_key(kEntries), [&](const KeyValue& pair) { is_in_file |= pair == transaction.puts.back(); });
+    }
+    for (const int index : {0, 1}) replicas_.at(index)->log.await_change(kEntries - 1, 60s);
+  }
+};
+
+TEST_F(LongStore, IsReadFromTheDatabasesFile) {
+  const std::vector<StoredEntry> entries = replicas_[2]->replicas.read_ahead({10, 10}, 10s);
+  ASSERT_EQ(entries.size(), kEntries - 11);
+  for (uint64_t place = 0; place < entries.size(); ++place) EXPECT_EQ(entries[place].id, 11 + place);
+  replicas_[2]->log.start();
+  replicas_[2]->log.await_change(kEntries - 1, 60s);
+  EXPECT_EQ(replicas_[2]->log.read([](const JobIndex& index) { return index.jobs().size(); }), kEntries);
+}
+
+TEST_F(LongStore, TakesNoEntryOnTheWordOfTheFileAlone) {
+  Replica& own = *replicas_[2];
+  const auto read_with = [&](uint64_t first_false) {
+    const auto visit_file = [&](const std::string&, const std::function<void(const KeyValue&)>& visit) {
+      const auto id_of = [&](uint64_t number) { return number < first_false ? number : number + kEntries; };
+      for (uint64_t number = 1; number <= kEntries; ++number)
+        visit({entry_key(number), encode_entry({id_of(number), id_of(number - 1)}).value()});
+    };
+    const auto call = [&](int member, const nlohmann::json& request, Duration) {
+      return replicas_.at(member)->replicas.answer(request);
+    };
+    return Replicas(2, own.etcd, own.high_water, {[](int) { return true; }, call, {}, visit_file})
+        .read_ahead({}, 10s);
+  };
+  EXPECT_TRUE(read_with(700).empty());
+  EXPECT_EQ(read_with(kEntries + 1).size(), kEntries - 1);
+  own.high_water.reset({.entries = 700, .last_id = 1});
+  EXPECT_TRUE(read_with(kEntries + 1).empty()) << "it has vouched for another entry there";
+}
+
+TEST_F(Store, JobsThatEndUnsearchedShareOneResult) {
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  std::vector<std::pair<JobId, JobResult>> results;
+  for (const std::string slots : {"1", "2}"}) {
+    const Result result =
+        make_result_without_compiling({{{"a.ring", ""}}, {{"SLOTS", slots}}}, {"cancelled"});
+    results.push_back({submit(slots), {result.json}});
+  }
+  store(0).save_results(results, 1);
+  EXPECT_EQ(ending(1).value().result, ending(2).value().result);
+  EXPECT_EQ(shown(2).at("reason"), "cancelled");
+}
+
+TEST_F(Store, AJobKeepsTheIdentityThatEarlierReleasesGaveIt) {
+  const Variant variant{{{"a.ring", "zoë \"\n"}}, {{"B", "2"}, {"A", "1"}}};
+  const Submission job{.user = "ada", .key = "k", .max_states = 5, .max_depth = 6, .exhaustive = true};
+  const nlohmann::json question{nlohmann::json(Variant{variant.files, {}}).dump(), variant.defines, 5, 6,
+                                "exhaustive"};
+  EXPECT_EQ(record(store(0).submit({{job, variant}}).at(0)).submission.identity,
+            content_hash(question.dump()));
 }
 
 TEST_F(Store, AnIndexThatIsAheadOfTheLogOrBesideItGetsNoAnswer) {

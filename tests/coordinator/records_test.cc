@@ -45,7 +45,8 @@ TEST(Records, KeepEveryFieldOfFormat3) {
       "rung": {"ladder": "l", "parameter": "N", "size": 2, "asked": 20}}],
     "endings": [{"job": 2, "verdict": "safe", "states": 9, "result": "r", "trace": "t", "build": "b",
       "reused_from": 1, "finished_ms": 10, "weakened": [3], "cut_short": true, "other_text": true,
-      "weakenings": {"e": "f"}, "searched_by": [{"name": "w", "id": "1"}], "attempt": 1, "elapsed_ms": 21}],
+      "weakenings": {"e": "f"}, "searched_by": [{"name": "w", "id": "1"}], "attempt": 1, "elapsed_ms": 21,
+      "not_reached": true}],
     "cancellations": [{"job": 2, "user": "ada"}],
     "tenures": [{"token": 4, "coordinator": 1, "process": 11}],
     "revocations": [{"user": "ada", "before_ms": 12}],
@@ -57,6 +58,19 @@ TEST(Records, KeepEveryFieldOfFormat3) {
   const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
   const LogEntry entry = decode_entry(compress(saved.dump()));
   EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())).at("change"), change);
+}
+
+TEST(Records, KeepAnyTextAndSkipWhatALaterReleaseAdds) {
+  for (const std::string text : {"", R"(a"b\"c\)", R"("}],:{[ )", "zoë\n\t\x01\x7f", R"(\u0041)"}) {
+    const Submission job{.key = text, .defines = SharedPairs(SharedPairs::Pairs{{text, text}})};
+    auto stored = nlohmann::json::parse(expand(encode_entry({.change = {.submissions = {job}}}).value()));
+    nlohmann::json& item = stored["change"]["submissions"][0];
+    EXPECT_EQ(item.at("key"), text);
+    item["added"] = {{"key", {text, nullptr, -1.5}}, {"job", 7}};
+    const Submission read = decode_entry(compress(stored.dump())).change.submissions.at(0);
+    EXPECT_EQ(std::tie(read.job, read.key, read.defines.pairs()),
+              std::tie(job.job, text, job.defines.pairs()));
+  }
 }
 
 TEST(Records, RefuseALaterFormatOrRelease) {

@@ -368,21 +368,22 @@ TEST_F(Blame, AJobThatIsCancelledOnceItsSearchHasEndedHasThatSearchsCounts) {
 
 // This store confirms no result, so it sees only the first that are due.
 TEST_F(Blame, OneUsersCancelledSweepHoldsUpNoOtherUsersResult) {
-  for (const auto& [user, jobs] : {std::pair("ada", 500), std::pair("bob", 1)}) {
+  for (const auto& [user, jobs] : {std::pair("ada", 5000), std::pair("bob", 1)}) {
     for (int count = 0; count < jobs; ++count) {
       scheduler->add({.id = ++job, .user = user, .variant = {{{"a.ring", ""}}}});
       scheduler->cancel(job, "cancelled");
     }
   }
   scheduler->tick();
-  EXPECT_LT(saved.size(), 500);
+  EXPECT_GT(saved.size(), 1000);
+  EXPECT_LT(saved.size(), 5000);
   EXPECT_TRUE(saved.contains(job));
 }
 
 TEST_F(Blame, ACancelledSweepHoldsUpNoEarlyTrace) {
   add_workers({4});
   submit();
-  for (JobId id = job + 1; id < job + 500; ++id) {
+  for (JobId id = job + 1; id < job + 5000; ++id) {
     scheduler->add({.id = id, .user = "ada", .variant = {{{"a.ring", ""}}}});
     scheduler->cancel(id, "cancelled");
   }

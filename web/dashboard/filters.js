@@ -1,6 +1,6 @@
 // The form that filters the list of jobs, and the API's parameters for what it says.
 import { html } from "../trace/dom.js";
-import { KINDS, VERDICTS } from "./glance.js";
+import { KINDS, VERDICTS, kindText } from "./glance.js";
 import { field } from "./parts.js";
 import { patch } from "./patch.js";
 import { currentRoute, go } from "./route.js";
@@ -14,7 +14,7 @@ export function summaryParameters({ night, user, file }) {
 export function listParameters(query) {
   const name = VERDICTS.includes(query.show) ? "verdict" : "state";
   const kind = query.show === "weakened" ? { weakened: "true" } : { weakened: "false", [name]: query.show };
-  return { ...summaryParameters(query), ...kind, judged: "true", before: query.before };
+  return { ...summaryParameters(query), ...kind, judged: "true", brief: "true", before: query.before };
 }
 
 export function filterForm() {
@@ -44,6 +44,6 @@ export function showFilters({ elements }, query, nights, users) {
   const shows = [...KINDS, "unfinished", "weakened"];
   offer(elements.night, [["", "latest"], ["all", "all nights"], ...dates], query.night);
   offer(elements.user, [["", "everyone"], ...users.map((user) => [user, user])], query.user);
-  offer(elements.show, [["", "any"], ...shows.map((kind) => [kind, kind])], query.show);
+  offer(elements.show, [["", "any"], ...shows.map((kind) => [kind, kindText(kind)])], query.show);
   if (document.activeElement !== elements.file) elements.file.value = query.file ?? "";
 }

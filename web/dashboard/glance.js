@@ -4,10 +4,14 @@ import { bar, countLink, figure, table } from "./parts.js";
 import { linkTo } from "./route.js";
 import { commas, compact, counted, duration, moment } from "./words.js";
 
-export const VERDICTS = ["safe", "violation", "incomplete"];
+export const VERDICTS = ["safe", "violation", "incomplete", "not_reached"];
 export const KINDS = [...VERDICTS, "running", "queued"];
 
-const progressBar = (counts) => bar(KINDS.map((kind) => [kind, counts[kind]]), counts.jobs);
+export const kindText = (kind) => kind.replace("_", " ");
+
+// Only ladders have rungs that are not reached.
+const kindsIn = (summary) => KINDS.filter((kind) => kind !== "not_reached" || summary[kind] > 0);
+const progressBar = (counts) => bar(kindsIn(counts).map((kind) => [kind, counts[kind]]), counts.jobs);
 
 function timeFigure(summary, now) {
   const { first_submitted_at: first, last_finished_at: last } = summary;
@@ -37,10 +41,10 @@ function weakenedCount({ jobs, queued, running }, query) {
 
 export function glance(summary, fleet, query, now) {
   const finished = summary.jobs - summary.queued - summary.running;
-  const counts = KINDS.map((kind) => {
+  const counts = kindsIn(summary).map((kind) => {
     const chosen = query.show === kind;
     const href = linkTo("", { ...query, before: "", show: chosen ? "" : kind });
-    return countLink(summary[kind] > 0 ? kind : "none", kind, commas(summary[kind]), href, chosen);
+    return countLink(summary[kind] > 0 ? kind : "none", kindText(kind), commas(summary[kind]), href, chosen);
   });
   return [
     html("div", { class: "figures" },
@@ -52,12 +56,12 @@ export function glance(summary, fleet, query, now) {
 }
 
 export function userTable(summary, query) {
-  const count = (kind) => [kind, "number", ([user, counts]) => counts[kind] === 0 ? "" :
+  const count = (kind) => [kindText(kind), "number", ([user, counts]) => counts[kind] === 0 ? "" :
     html("a", { href: linkTo("", { ...query, before: "", user, show: kind }) }, commas(counts[kind]))];
   return table([
     ["User", "", ([user]) => html("a", { href: linkTo("", { ...query, before: "", user }) }, user)],
     ["Progress", "", ([, counts]) => progressBar(counts)],
-    ...KINDS.map(count),
+    ...kindsIn(summary).map(count),
     ["Finished states", "number long", ([, counts]) => compact(counts.states)],
   ], Object.entries(summary.users), ([user]) => user);
 }

@@ -38,7 +38,7 @@ function weakenedCell({ weakenings }) {
 }
 
 function verdictCell(job) {
-  const plain = job.standing === "as_expected" && job.verdict === "safe";
+  const plain = job.cause === "not_reached" || (job.standing === "as_expected" && job.verdict === "safe");
   const standing = job.standing === "as_expected" ? faint(" as expected")
     : html("b", { class: "weak" }, job.verdict === job.expected ? " undecided" : ` expected ${job.expected}`);
   const method = job.verdict === "safe" && job.method && job.method !== "breadth-first";
@@ -54,7 +54,7 @@ function actionCell(job, cluster) {
 
 function variantCell(job) {
   return [html("a", { href: linkTo(`job/${job.job}`), tabindex: -1 }, job.file),
-          html("div", { class: "params faint" }, assignments(job.params))];
+          html("div", { class: "params faint" }, assignments(job.params) + (job.more_params ? " ..." : ""))];
 }
 
 function traceLink(job) {

@@ -7,7 +7,8 @@ export function badge(kind, text = kind) {
 }
 
 // A job that goes on may already have met a violation. One that was expected is not drawn as an alarm.
-export function verdictBadge({ verdict, state, violation, standing }) {
+export function verdictBadge({ verdict, state, violation, standing, cause }) {
+  if (cause === "not_reached") return badge(cause, "not reached");
   const calm = standing === "as_expected" && verdict !== "safe" ? " expected" : "";
   const found = violation && badge(`violation${calm}`, `violation (${violation.kind})`);
   if (verdict === "violation") return found;

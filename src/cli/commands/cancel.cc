@@ -32,12 +32,12 @@ void require_own_jobs(Client& client, const CancelOptions& options) {
 }
 
 Jobs cancel_jobs(Client& client, const CancelOptions& options) {
-  if (options.ids.size() > kMostIdsARequest) require_own_jobs(client, options);
+  if (options.ids.size() > kMaxJobsInCancel) require_own_jobs(client, options);
   Jobs jobs;
   nlohmann::json request = identity_json(options.user);
   try {
     for (std::span rest = options.ids; !rest.empty();) {
-      const auto ids = rest.first(std::min(rest.size(), kMostIdsARequest));
+      const auto ids = rest.first(std::min(rest.size(), kMaxJobsInCancel));
       request["jobs"] = std::vector(ids.begin(), ids.end());
       nlohmann::json answer = client.post("/cancel", request);
       std::ranges::move(answer.at("jobs"), std::back_inserter(jobs));

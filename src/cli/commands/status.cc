@@ -22,16 +22,23 @@ struct StatusOptions : JobOptions {
   bool all = false;
 };
 
+JobList list_briefly(Client& client, const std::string& filters, uint64_t limit) {
+  try {
+    return list_jobs(client, filters + "&brief=true", limit);
+  } catch (const ApiError& error) {
+    if (error.code != "bad_request") throw;
+    return list_jobs(client, filters, limit);  // 0.4.0 does not know that parameter.
+  }
+}
+
 void list_newest(Client& client, const StatusOptions& options) {
   std::string filters;
   for (const auto& [name, value] : options.filters) {
     if (!value.empty()) filters += fmt::format("&{}={}", name, url_encoded(value));
   }
   const uint64_t usual = options.show.json ? kListedAsJson : kListedInTable;
-  const JobList list = list_jobs(client, filters,
-                                 options.all         ? UINT64_MAX
-                                 : options.limit > 0 ? options.limit
-                                                     : usual);
+  const uint64_t limit = options.all ? UINT64_MAX : options.limit > 0 ? options.limit : usual;
+  const JobList list = (options.show.json ? list_jobs : list_briefly)(client, filters, limit);
   if (options.show.json) {
     for (const nlohmann::json& job : list.jobs) print_output(json_line(job) + '\n');
   } else {
@@ -75,7 +82,7 @@ Action define_status(CLI::App& app) {
       ->check(CLI::IsMember({"queued", "running", "unfinished", "finished"}))
       ->excludes(ids);
   app.add_option("--verdict", options->filters["verdict"], "List only jobs with this verdict")
-      ->check(CLI::IsMember({"safe", "violation", "incomplete"}))
+      ->check(CLI::IsMember({"safe", "violation", "incomplete", "not_reached"}))
       ->excludes(ids);
   app.add_option("--file", options->filters["file"], "List only jobs whose file name contains this")
       ->excludes(ids);

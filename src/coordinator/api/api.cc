@@ -174,7 +174,7 @@ Response Api::serve(const Request& request) {
       {"GET /api/v1/jobs", {&Api::list, kReading}},
       {"GET /api/v1/summary", {&Api::summary, kReading}},
       {"POST /api/v1/wait", {&Api::wait, kStore}},
-      {"POST /api/v1/cancel", {&Api::cancel, kStore}},
+      {"POST /api/v1/cancel", {&Api::cancel, kReading}},
       {"GET /api/v1/workers", {&Api::workers, kReading}},
       {"POST /api/v1/drain", {&Api::drain, kStore}},
       {"POST /api/v1/revoke", {&Api::revoke, kStore}},

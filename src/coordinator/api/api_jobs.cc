@@ -86,7 +86,8 @@ Response Api::list(const Request& request) {
     log_.read([&](const JobIndex& index) { add_weakened_verdicts(job, index); });
   };
   const json next = page.more ? json(std::to_string(page.jobs.back())) : json();
-  JobList list{.other_keys = {{"total", page.total}, {"next", next}}, .listed = true};
+  JobList list{.other_keys = {{"total", page.total}, {"next", next}},
+               .detail = query.brief() ? Detail::kBrief : Detail::kListed};
   if (query.judged()) list.amend = judge;
   return list_jobs(views_, list, page.jobs, jobs, live);
 }
@@ -131,7 +132,7 @@ Response Api::once_finished(const std::vector<JobId>& jobs, size_t how_many, Dur
 Response Api::wait(const Request& request) {
   const json body = parse_body(request.body);
   const Fields fields(body, {"jobs", "timeout_s", "finished_only"});
-  const std::vector<JobId> jobs = fields.job_ids("jobs");
+  const std::vector<JobId> jobs = fields.job_ids("jobs", kMaxJobsInRequest);
   const Duration hold(
       std::llround(std::min(fields.seconds("timeout_s").value_or(0), kMaxHoldSeconds) * 1000));
   if (hold > 0ms) log_.read([&](const JobIndex& index) { require_known(index, jobs); });
@@ -139,13 +140,15 @@ Response Api::wait(const Request& request) {
 }
 
 Response Api::cancel(const Request& request) {
-  const json body = parse_body(request.body);
+  const json body = parse_body(request.body, kMaxSmallBodyBytes, kMaxCancelBodyValues);
   const Fields fields(body, {"user", "login", "jobs"});
-  const std::vector<JobId> jobs = fields.job_ids("jobs");
+  const std::vector<JobId> jobs = fields.job_ids("jobs", kMaxJobsInCancel);
   std::optional<std::string> owner = named_user(fields, request.caller);
   if (!request.caller.admin()) owner = request.caller.user;
-  store_.cancel(jobs, owner.value_or(request.caller.user), owner);
-  return once_finished(jobs, jobs.size(), kCancelHold, false, true);
+  return {.later = [=, this, &request] {
+    store_.cancel(jobs, owner.value_or(request.caller.user), owner);
+    return once_finished(jobs, jobs.size(), kCancelHold, false, true);
+  }};
 }
 
 Response Api::about_job(const Request& request, const std::string& rest_of_path) {

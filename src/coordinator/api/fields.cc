@@ -94,9 +94,9 @@ std::vector<std::string> Fields::texts(const char* name, size_t max_size) const 
   return values.get<std::vector<std::string>>();
 }
 
-std::vector<JobId> Fields::job_ids(const char* name) const {
+std::vector<JobId> Fields::job_ids(const char* name, size_t max_size) const {
   std::vector<JobId> ids;
-  for (const std::string& text : texts(name, kMaxJobsInRequest)) ids.push_back(parse_job_id(text));
+  for (const std::string& text : texts(name, max_size)) ids.push_back(parse_job_id(text));
   return ids;
 }
 

@@ -31,7 +31,7 @@ class Fields {
   // These must be present.
   const nlohmann::json& list(const char* name, size_t max_size) const;
   std::vector<std::string> texts(const char* name, size_t max_size) const;
-  std::vector<JobId> job_ids(const char* name) const;
+  std::vector<JobId> job_ids(const char* name, size_t max_size) const;
 
  private:
   const nlohmann::json& object_;

@@ -11,7 +11,7 @@ using nlohmann::json;
 Response next_piece(const JobViews& views, const JobList& list, const std::vector<JobId>& jobs,
                     const std::vector<Job>& records, const LiveJobs& live, std::string text) {
   size_t done = 0;
-  views.each(records, live, list.listed, [&](json object) {
+  views.each(records, live, list.detail, [&](json object) {
     if (list.amend) list.amend(object);
     text += job_text(std::move(object));
     if (++done < jobs.size()) text += ',';

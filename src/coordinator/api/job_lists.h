@@ -13,7 +13,7 @@ namespace ringcheck::coordinator {
 
 struct JobList {
   nlohmann::json other_keys = nlohmann::json::object();
-  bool listed = false;                           // As for JobViews::each().
+  Detail detail = Detail::kWhole;
   std::function<void(nlohmann::json&)> amend{};  // For each job.
   bool saved = false;                            // The request has written something.
 };

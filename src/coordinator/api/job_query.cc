@@ -48,6 +48,11 @@ std::string_view state_of(const Job& job, const RunningJobs& running) {
   return running.contains(job.submission.job) ? "running" : "queued";
 }
 
+// A rung that was never searched is no failure to decide, and a ladder can have dozens.
+std::string_view counted_as(const SavedResult& ending) {
+  return ending.not_reached ? "not_reached" : std::string_view(ending.verdict);
+}
+
 using UsersRun = std::pair<std::string_view, std::string_view>;
 
 UsersRun run_of(const Submission& job) {
@@ -56,7 +61,8 @@ UsersRun run_of(const Submission& job) {
 }
 
 struct JobCounts {
-  uint64_t jobs = 0, queued = 0, running = 0, safe = 0, violation = 0, incomplete = 0, states = 0;
+  uint64_t jobs = 0, queued = 0, running = 0, safe = 0, violation = 0, incomplete = 0, not_reached = 0,
+           states = 0;
 
   void add(const Job& job, const RunningJobs& running_jobs) {
     ++jobs;
@@ -64,15 +70,23 @@ struct JobCounts {
       ++(running_jobs.contains(job.submission.job) ? running : queued);
       return;
     }
-    const std::string& verdict = job.ending->verdict;
-    ++(verdict == "safe" ? safe : (verdict == "violation" ? violation : incomplete));
+    const std::string_view verdict = counted_as(*job.ending);
+    ++(verdict == "safe"         ? safe
+       : verdict == "violation"  ? violation
+       : verdict == "incomplete" ? incomplete
+                                 : not_reached);
     states += job.ending->states;
   }
 };
 
 void to_json(json& object, const JobCounts& counts) {
-  object = {{"jobs", counts.jobs},    {"queued", counts.queued},       {"running", counts.running},
-            {"safe", counts.safe},    {"violation", counts.violation}, {"incomplete", counts.incomplete},
+  object = {{"jobs", counts.jobs},
+            {"queued", counts.queued},
+            {"running", counts.running},
+            {"safe", counts.safe},
+            {"violation", counts.violation},
+            {"incomplete", counts.incomplete},
+            {"not_reached", counts.not_reached},
             {"states", counts.states}};
 }
 
@@ -87,7 +101,7 @@ JobQuery::JobQuery(const std::map<std::string, std::string>& parameters) {
     } else if (name == "state") {
       state_ = choice_parameter(name, value, {"queued", "running", "finished", "unfinished"});
     } else if (name == "verdict") {
-      verdict_ = choice_parameter(name, value, {"safe", "violation", "incomplete"});
+      verdict_ = choice_parameter(name, value, {"safe", "violation", "incomplete", "not_reached"});
     } else if (name == "night") {
       if (value != "latest" && !is_date(value)) refuse_parameter(name, "must be YYYY-MM-DD or latest");
       night_ = value;
@@ -99,6 +113,8 @@ JobQuery::JobQuery(const std::map<std::string, std::string>& parameters) {
       weakened_ = choice_parameter(name, value, {"true", "false"}) == "true";
     } else if (name == "judged") {
       judged_ = choice_parameter(name, value, {"true", "false"}) == "true";
+    } else if (name == "brief") {
+      brief_ = choice_parameter(name, value, {"true", "false"}) == "true";
     } else if (name == "by_tag") {
       by_tag_ = value;
     } else if (name == "since" || name == "until") {
@@ -123,7 +139,7 @@ bool JobQuery::matches_apart_from_time(const Job& job, const RunningJobs& runnin
   return (!weakened_ || *weakened_ == (submission.weakens != 0)) &&
          (user_.empty() || submission.user == user_) &&
          (file_.empty() || submission.file.find(file_) != std::string::npos) &&
-         (verdict_.empty() || (job.ending && job.ending->verdict == verdict_)) &&
+         (verdict_.empty() || (job.ending && counted_as(*job.ending) == verdict_)) &&
          (state_.empty() || state_ == state_of(job, running) || (state_ == "unfinished" && !job.ending));
 }
 

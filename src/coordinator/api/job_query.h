@@ -44,6 +44,7 @@ class JobQuery {
   std::vector<RunState> runs(const JobIndex& index) const;
 
   bool judged() const { return judged_; }
+  bool brief() const { return brief_; }
 
   nlohmann::json summary(const JobIndex& index, const RunningJobs& running) const;
 
@@ -61,6 +62,7 @@ class JobQuery {
   std::string by_tag_;  // The tag whose values a summary counts.
   std::optional<bool> weakened_;
   bool judged_ = false;
+  bool brief_ = false;
   double since_s_ = 0;
   double until_s_ = 1e15;
   JobId before_ = UINT64_MAX;

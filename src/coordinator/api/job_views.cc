@@ -8,6 +8,7 @@
 #include "base/service_limits.h"
 #include "coordinator/api/http.h"
 #include "coordinator/common/refusal.h"
+#include "coordinator/store/record_text.h"
 #include "coordinator/store/results.h"
 #include "report/stored_result.h"
 #include "report/weakenings.h"
@@ -18,6 +19,7 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kLiveFor = 100ms;
+constexpr size_t kBriefParamsBytes = 2048;
 constexpr const char* kResultUnreadable =
     "its result is damaged here, and no other coordinator has given a sound copy yet";
 
@@ -40,8 +42,8 @@ json unfinished_object(const json& status) {
                  {"expected_states", nullptr}};
   if (status.is_null()) return object;
   for (const char* key : {"states", "depth", "seconds", "workers", "recoveries"})
-    object[key] = status.at(key);
-  object["states_per_second"] = status.at("states_per_s");
+    object[key] = status.value(key, json(0));
+  object["states_per_second"] = status.value("states_per_s", json(0));
   object["expected_states"] = status.value("expected_states", json());
   object["search"] = status.value("search", json());
   if (status.at("running") == true) object["state"] = "running";
@@ -83,13 +85,31 @@ json workers_json(const Job& job) {
   return list;
 }
 
-void add_record(json& object, const Job& job) {
+void add_params(json& object, const std::string& params, Detail detail) {
+  if (detail != Detail::kBrief || params.size() <= kBriefParamsBytes) {
+    object["params"] = json::parse(params);
+    return;
+  }
+  size_t kept = 1;
+  RecordReader reader(params);
+  for (reader.take('{');; reader.take(',')) {
+    reader.skip_key();
+    reader.skip();
+    const size_t end = params.size() - reader.rest().size();
+    if (end >= kBriefParamsBytes) break;
+    kept = end;
+  }
+  object["params"] = json::parse(params.substr(0, kept) + '}');
+  object["more_params"] = true;
+}
+
+void add_record(json& object, const Job& job, Detail detail) {
   const Submission& submission = job.submission;
   object["job"] = std::to_string(submission.job);
   object["user"] = submission.user;
   object["key"] = submission.key;
   object["file"] = submission.file;
-  object["params"] = json::parse(submission.params);
+  add_params(object, submission.params, detail);
   object["tags"] = submission.tags;
   object["night"] = submission.night;
   object["submitted_at"] = api_time(submission.submitted_ms);
@@ -149,7 +169,7 @@ JobViews::JobViews(JobLog& log, const JobStore& store, Leadership& leadership)
 LiveJobs JobViews::live() {
   const std::lock_guard asking(asking_mutex_);
   if (Clock::now() - live_at_ > kLiveFor) {
-    std::optional<json> jobs = leadership_.ask({{"ask", "jobs"}});
+    std::optional<json> jobs = leadership_.ask({{"ask", "jobs"}, {"terse", true}});
     live_at_ = Clock::now();
     const std::lock_guard lock(mutex_);
     if (jobs) live_ = std::make_shared<json>(std::move(*jobs));
@@ -179,9 +199,10 @@ std::vector<Job> JobViews::first_known(std::span<const JobId> jobs) const {
   return log_.read([&](const JobIndex& index) { return first_records(index, jobs); });
 }
 
-void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
+void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, Detail detail,
                     const std::function<bool(json)>& visit) const {
   struct Enough : std::exception {};
+  const bool listed = detail != Detail::kWhole;
   const auto show = [&](size_t place, json object) {
     const Job& job = jobs[place];
     if (job.ending && object.is_null() && !listed)
@@ -196,7 +217,7 @@ void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool lis
     }
     if (listed) object.erase("levels");
     if (!listed && job.ending) object["searched_by"] = workers_json(job);
-    add_record(object, job);
+    add_record(object, job, detail);
     if (!visit(std::move(object))) throw Enough();
   };
   try {
@@ -208,7 +229,7 @@ void JobViews::each(const std::vector<Job>& jobs, const LiveJobs& live, bool lis
 
 json JobViews::object(const Job& job, const LiveJobs& live) const {
   json only;
-  each({job}, live, false, [&](json shown) {
+  each({job}, live, Detail::kWhole, [&](json shown) {
     only = std::move(shown);
     return true;
   });

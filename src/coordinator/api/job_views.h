@@ -17,6 +17,12 @@ namespace ringcheck::coordinator {
 // The scheduler's JobStatus objects, by id.
 using LiveJobs = std::shared_ptr<const nlohmann::json>;
 
+enum class Detail : uint8_t {
+  kWhole,
+  kListed,  // No `levels` or `searched_by`, and a job whose result is unreadable is shown as waiting for it.
+  kBrief,   // Also only the parameters that a table has room for.
+};
+
 RunningJobs running_jobs(const LiveJobs& live);
 
 // Throws kNotFound unless the index has them all.
@@ -48,9 +54,8 @@ class JobViews {
 
   // Throws kUnavailable if its result is unreadable for now.
   nlohmann::json object(const Job& job, const LiveJobs& live) const;
-  // Gives their objects one at a time, for as long as `visit` returns true. If `listed`, they have no
-  // `levels` or `searched_by`, and a job whose result is unreadable is shown as waiting for it.
-  void each(const std::vector<Job>& jobs, const LiveJobs& live, bool listed,
+  // Gives their objects one at a time, for as long as `visit` returns true.
+  void each(const std::vector<Job>& jobs, const LiveJobs& live, Detail detail,
             const std::function<bool(nlohmann::json)>& visit) const;
   std::string progress(JobId id) const;  // As JSON.
 

@@ -35,11 +35,10 @@ std::vector<json> outlines(const JobLog& log, const std::vector<JobId>& newest_f
   std::vector<json> jobs;
   for (const JobId id : newest_first | std::views::reverse) {
     const Submission job = log.read([&](const JobIndex& index) { return index.find(id)->submission; });
-    const std::string label = variant_label(json{{"file", job.file}, {"params", json::parse(job.params)}});
     jobs.push_back({{"job", std::to_string(id)},
                     {"user", job.user},
                     {"tags", job.tags},
-                    {"file", content_hash(label)},
+                    {"file", content_hash(job.file + job.params)},
                     {"params", json::object()}});
   }
   drop_replaced(jobs, runs);
@@ -55,7 +54,7 @@ class JobReader {
     if (held_.empty()) {
       const LiveJobs live = views_.last_live();
       uint64_t bytes = 0;
-      views_.each(views_.first_known(std::span(jobs_).subspan(given_)), live, true, [&](json job) {
+      views_.each(views_.first_known(std::span(jobs_).subspan(given_)), live, Detail::kBrief, [&](json job) {
         bytes += json_line(job).size() + count_values(job) * kParsedValueBytes;
         held_.push_back(std::move(job));
         return bytes < kJudgedAtOnceBytes;

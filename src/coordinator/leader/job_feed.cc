@@ -5,7 +5,9 @@
 namespace ringcheck::coordinator {
 namespace {
 
-QueueLoad load_in_scheduler(const Submission& job) { return {1, job.text_bytes + memory_of(job.defines)}; }
+QueueLoad load_in_scheduler(const Submission& job) {
+  return {1, job.text_bytes + job.defines.memory_bytes()};
+}
 
 }  // namespace
 

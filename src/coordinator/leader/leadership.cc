@@ -22,6 +22,11 @@ Tenure newest_tenure(const JobLog& log) {
   return log.read([](const JobIndex& index) { return index.tenure(); });
 }
 
+bool has_not_begun(const JobStatus& job) {
+  return job.workers == 0 && job.states == 0 && job.seconds == 0 && job.recoveries == 0 &&
+         job.purpose.empty();
+}
+
 }  // namespace
 
 template <typename Call>
@@ -238,9 +243,17 @@ json Leadership::answer(const json& question) {
     return fleet;
   }
   json jobs = json::object();
+  const bool terse = question.value("terse", false);
   for (JobStatus& job : status.jobs) {
     job.levels.clear();
-    jobs[std::to_string(job.job)] = job;
+    json& object = jobs[std::to_string(job.job)];
+    if (terse && has_not_begun(job)) {
+      object["running"] = job.running;
+      object["search"] = std::move(job.search);
+      object["waiting"] = std::move(job.waiting);
+    } else {
+      object = job;
+    }
   }
   return jobs;
 }

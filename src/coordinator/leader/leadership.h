@@ -39,7 +39,7 @@ class Leadership {
   std::optional<int> leader() const;
 
   // Puts a question to the scheduler, wherever it runs. Nothing, if there is none in reach.
-  //   {"ask": "jobs"}                            {ID: JobStatus without levels}
+  //   {"ask": "jobs", "terse"}                   {ID: JobStatus without levels, or any figures if all are 0}
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "states"}                          {STATE: how many workers are in it}

@@ -5,7 +5,7 @@
 namespace ringcheck::coordinator {
 namespace {
 
-constexpr size_t kResultsAtOnce = 256;
+constexpr size_t kResultsAtOnce = kMaxTransactionKeys;  // Each deletes a note.
 
 }  // namespace
 

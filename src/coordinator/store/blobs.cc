@@ -57,9 +57,11 @@ std::string blob_trouble(const std::string& name) { return "blob " + name + " is
 
 // The name is of the compressed bytes, so two versions of zstd never write different chunks under one key.
 std::string BlobBatch::add(std::string_view bytes) {
+  if (!last_name_.empty() && bytes == last_bytes_) return last_name_;
   std::string frame = compress(bytes);
   std::string name = content_hash(frame);
   frames_.emplace(name, std::move(frame));
+  if (bytes.size() <= kChunkBytes) std::tie(last_bytes_, last_name_) = std::pair(bytes, name);
   return name;
 }
 
@@ -147,11 +149,16 @@ std::optional<std::string> Blobs::repair(const std::string& name, const KeptData
 }
 
 void Blobs::load_each(const std::vector<std::string>& names, const Visitor& visit) const {
+  std::vector<std::string> runs;
+  std::ranges::unique_copy(names, std::back_inserter(runs));
   std::set<std::string_view> unreadable;
-  read_own(names, [&](size_t place, std::optional<std::string> frame) {
-    if (!frame && !unreadable.contains(names[place])) frame = repair(names[place]);
-    if (!frame) unreadable.insert(names[place]);
-    visit(place, frame ? std::optional(expand(*frame)) : std::nullopt);
+  size_t next = 0;
+  read_own(runs, [&](size_t run, std::optional<std::string> frame) {
+    if (!frame && !unreadable.contains(runs[run])) frame = repair(runs[run]);
+    if (!frame) unreadable.insert(runs[run]);
+    std::optional<std::string> bytes = frame ? std::optional(expand(*frame)) : std::nullopt;
+    while (next + 1 < names.size() && names[next + 1] == runs[run]) visit(next++, bytes);
+    visit(next++, std::move(bytes));
   });
 }
 

@@ -25,6 +25,8 @@ class BlobBatch {
 
  private:
   std::map<std::string, std::string> frames_;
+  std::string last_bytes_;  // Equal blobs come in runs.
+  std::string last_name_;
 };
 
 // Calls throw Refusal (kUnavailable) if etcd cannot serve them. A blob is *unreadable* if no coordinator in

@@ -181,7 +181,19 @@ void JobLog::catch_up(Duration timeout, std::optional<uint64_t> target) {
     }
     apply(from, shorter.entries);
     if (!target) timeout = kTries.back();
+    if (!target && tries_to_read_ahead_ > 0) read_ahead();
   }
+}
+
+// An election can fail a try, and a start has several of those.
+void JobLog::read_ahead() {
+  --tries_to_read_ahead_;
+  const LogPosition from = end();
+  std::vector<StoredEntry> entries = replicas_.read_ahead(from, kTries.back());
+  tries_to_read_ahead_ = 0;
+  apply(from, entries);
+  if (!entries.empty())
+    spdlog::info("read {} entries of the job log from the database's file", entries.size());
 }
 
 void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {

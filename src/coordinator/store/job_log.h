@@ -138,6 +138,7 @@ class JobLog {
  private:
   void follow(const std::stop_token& stop);
   void catch_up(Duration timeout, std::optional<uint64_t> target = {});
+  void read_ahead();
   void apply(LogPosition from, std::span<StoredEntry> entries);
   std::string problem() const;
   std::optional<int> count_upgraded();
@@ -171,6 +172,7 @@ class JobLog {
   std::atomic<bool> failing_ = false;
   std::atomic<bool> caught_up_ = false;
 
+  int tries_to_read_ahead_ = 3;  // Only the follower uses it.
   Clock::time_point space_checked_at_;
   std::atomic<uint64_t> database_bytes_ = 0;
   mutable std::atomic<int64_t> unspaced_bytes_ = 0;

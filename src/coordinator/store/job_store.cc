@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/common/refusal.h"
+#include "coordinator/store/record_text.h"
 #include "coordinator/store/results.h"
 #include "language/frontend.h"
 #include "net/secrets.h"
@@ -53,10 +54,12 @@ Submission weakened_job(const Submission& safe, const std::string& name, const s
   Submission job = safe;
   job.key = fmt::format("weakened/{}/{}", safe.job, name);
   json params = json::parse(safe.params);
+  SharedPairs::Pairs defines = safe.defines.pairs();
   for (const auto& [setting, to] : defines_of_weakening(name, value)) {
-    job.defines[setting] = to;
+    defines[setting] = to;
     params[setting] = param_json(to);
   }
+  job.defines = SharedPairs(std::move(defines));
   job.params = params.dump();
   job.identity = content_hash(json{safe.identity, name, value}.dump());
   if (!safe.meaning.empty()) job.meaning = content_hash(json{safe.meaning, name, value}.dump());
@@ -138,14 +141,25 @@ void plan_submission(const JobIndex& index, const Blobs& blobs, const std::vecto
   }
 }
 
+// A stored job that is sent again under its key must keep its identity, so this text never changes.
+std::string hash_of_question(const std::string& files, const Submission& job) {
+  RecordWriter writer{"["};
+  writer.write(files);
+  writer.text += ',';
+  writer.write(job.defines);
+  return content_hash(writer.text += fmt::format(",{},{}{}]", job.max_states, job.max_depth,
+                                                 job.exhaustive ? R"(,"exhaustive")" : ""));
+}
+
 // Before compression, with a reused result and the jobs that would weaken it.
 size_t most_entry_bytes(const Submission& job) {
   constexpr size_t kFixedBytes = 1024;
-  const size_t bytes =
-      kFixedBytes + json{job.key, job.file, job.defines, job.params, job.tags, job.weakenings}
-                        .dump(-1, ' ', false, json::error_handler_t::replace)
-                        .size();
-  return bytes * (1 + job.weakenings.size());
+  RecordWriter writer;
+  writer.write(std::vector{job.key, job.file, job.params});
+  writer.write(job.defines);
+  writer.write(job.tags);
+  writer.write(job.weakenings);
+  return (kFixedBytes + writer.text.size()) * (1 + job.weakenings.size());
 }
 
 // They will share an entry with its result. Half of one is left for a later release's.
@@ -219,18 +233,14 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
   BlobBatch texts;
   const int64_t now_ms = unix_time_ms();
   for (auto& [job, variant, result, tokens] : jobs) {
-    if (!result.empty()) result = texts.add(result);  // From here on it is the blob's name.
+    if (!result.empty()) result = texts.add(without_params(result));  // From here on it is the blob's name.
     // The jobs of a sweep share one text.
     const std::string files = json(Variant{variant.files, {}}).dump();
     job.text = texts.add(files);
     job.text_bytes = files.size();
-    job.defines = variant.defines;
-    // A stored job that is sent again under its key must keep its identity.
-    json question{files, job.defines, job.max_states, job.max_depth};
-    if (job.exhaustive) question.push_back("exhaustive");
-    job.identity = content_hash(question.dump());
-    question[0] = tokens;
-    if (!tokens.empty()) job.meaning = content_hash(question.dump());
+    job.defines = SharedPairs(std::move(variant.defines));
+    job.identity = hash_of_question(files, job);
+    if (!tokens.empty()) job.meaning = hash_of_question(tokens, job);
     job.submitted_ms = now_ms;
     job.night = night_of(now_ms);
     job.build = build_id();
@@ -370,6 +380,7 @@ void JobStore::check_space(const BlobBatch& texts, uint64_t most_bytes) const {
 
 void JobStore::cancel(const std::vector<JobId>& jobs, const std::string& user,
                       const std::optional<std::string>& owner) {
+  ensure_majority(log_);
   log_.append([&](const JobIndex& index) {
     Change change;
     for (const JobId id : jobs) {
@@ -452,7 +463,8 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
       spdlog::warn("job {} keeps the weakenings that another build listed: {}", job, error.what());
     }
   }
-  ending.result = batch.add(ending.cut_short ? json_line(object) : result.json);
+  ending.result = batch.add(without_params(ending.cut_short ? json_line(object) : result.json));
+  ending.not_reached = !ending.cut_short && result.gist.not_reached;
   return ending;
 }
 
@@ -569,8 +581,8 @@ StoredFleet JobStore::load_fleet(uint32_t token, const std::vector<JobId>& jobs)
 }
 
 Variant JobStore::load_variant(JobId job) const {
-  Submission record = log_.read([&](const JobIndex& index) { return index.find(job)->submission; });
-  return {json::parse(blobs_.load_one(record.text)).get<Variant>().files, std::move(record.defines)};
+  const Submission record = log_.read([&](const JobIndex& index) { return index.find(job)->submission; });
+  return {json::parse(blobs_.load_one(record.text)).get<Variant>().files, record.defines.pairs()};
 }
 
 std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const {
@@ -580,8 +592,13 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
     for (const JobId id : jobs) {
       const Submission& job = index.find(id)->submission;
       users_of_text[job.text].push_back(specs.size());
-      specs.push_back(
-          {id, job.user, {{}, job.defines}, job.max_states, job.max_depth, job.workers, job.exhaustive});
+      specs.push_back({id,
+                       job.user,
+                       {{}, job.defines.pairs()},
+                       job.max_states,
+                       job.max_depth,
+                       job.workers,
+                       job.exhaustive});
       specs.back().attempt = index.find(id)->attempt();
       specs.back().time = job.time;
       specs.back().has_trace = index.find(id)->early.has_value();

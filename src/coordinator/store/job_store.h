@@ -48,10 +48,11 @@ class JobStore {
   // others, it is refused when it is repeated.
   void record_run(RunRecord record, uint64_t after);
 
-  // These three need a sync of the log just before, so that a refusal is final.
   // `owner`, if given, must own them all. The scheduler then ends them, and the jobs that weaken them.
   void cancel(const std::vector<JobId>& jobs, const std::string& user,
               const std::optional<std::string>& owner);
+
+  // These two need a sync of the log just before, so that a refusal is final.
   void revoke(const Revocation& revocation);
   // To each name it adds the ids that results have named with it.
   void revoke(const std::vector<WorkerRevocation>& revocations);

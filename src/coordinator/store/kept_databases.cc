@@ -140,10 +140,14 @@ std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) co
   return values_in(files, key)[key];
 }
 
+void KeptDatabases::visit_database(const std::string& prefix,
+                                   const std::function<void(const KeyValue&)>& visit) const {
+  if (fs::exists(database_)) visit_values({database_}, prefix, visit);
+}
+
 void KeptDatabases::visit_present(const std::string& prefix,
                                   const std::function<void(const KeyValue&, bool is_applied)>& visit) const {
-  if (fs::exists(database_))
-    visit_values({database_}, prefix, [&](const KeyValue& pair) { visit(pair, true); });
+  visit_database(prefix, [&](const KeyValue& pair) { visit(pair, true); });
   visit_values(log_files(), prefix, [&](const KeyValue& pair) { visit(pair, false); });
 }
 

@@ -45,7 +45,10 @@ class KeptDatabases {
   // be those of writes that failed.
   std::vector<std::string> salvage_entry(const std::string& key) const;
 
-  // Shows such values from the present database, which are applied, and from etcd's own log.
+  // Shows such values from the present database.
+  void visit_database(const std::string& prefix, const std::function<void(const KeyValue&)>& visit) const;
+
+  // Shows those, which are applied, and the ones in etcd's own log.
   void visit_present(const std::string& prefix,
                      const std::function<void(const KeyValue&, bool is_applied)>& visit) const;
 

@@ -7,9 +7,9 @@
 namespace ringcheck::coordinator {
 
 QueueLoad load_of(const Submission& job) {
-  if (job.weakens != 0) return {.bytes = memory_of(job.defines), .weakened = 1};
+  if (job.weakens != 0) return {.bytes = job.defines.memory_bytes(), .weakened = 1};
   const uint64_t weakened = job.weakenings.size();
-  return {1, job.text_bytes + (1 + weakened) * memory_of(job.defines), weakened};
+  return {1, job.text_bytes + (1 + weakened) * job.defines.memory_bytes(), weakened};
 }
 
 void check_queue_holds(const QueueLoad& of_all, const QueueLoad& of_user) {

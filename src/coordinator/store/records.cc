@@ -10,37 +10,54 @@
 #include "base/service_limits.h"
 #include "coordinator/common/encoding.h"
 #include "coordinator/etcd/etcd_client.h"
+#include "coordinator/store/record_text.h"
 
 namespace ringcheck {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TimeLimits, max_ms, finish_by_ms, first_trace)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rung, ladder, parameter, size, asked)
+RINGCHECK_RECORD(WorkerIdentity, name, id)
+RINGCHECK_RECORD(TimeLimits, max_ms, finish_by_ms, first_trace)
+RINGCHECK_RECORD(Rung, ladder, parameter, size, asked)
 }  // namespace ringcheck
 
 namespace ringcheck::coordinator {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Submission, job, user, key, file, text, text_bytes, defines,
-                                                params, tags, max_states, max_depth, workers, exhaustive,
-                                                reuse, identity, submitted_ms, night, assumptions, weakenings,
-                                                weakens, meaning, build, time, rung)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SavedResult, job, verdict, states, result, trace, build,
-                                                reused_from, finished_ms, weakened, cut_short, other_text,
-                                                weakenings, searched_by, attempt, elapsed_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkerRevocation, name, ids, undo, at_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EarlyTrace, job, depth, violation, trace)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunRecord, id, user, run, origin, keys, at_ms, night)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Cancellation, job, user)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tenure, token, coordinator, process)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Revocation, user, before_ms)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Restore, at_ms, asked_ms, gives_up)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Change, submissions, endings, cancellations, tenures,
-                                                revocations, restores, early_traces, runs, revoked_workers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogEntry, id, previous, change)
+RINGCHECK_RECORD(Submission, job, user, key, file, text, text_bytes, defines, params, tags, max_states,
+                 max_depth, workers, exhaustive, reuse, identity, submitted_ms, night, assumptions,
+                 weakenings, weakens, meaning, build, time, rung)
+RINGCHECK_RECORD(SavedResult, job, verdict, states, result, trace, build, reused_from, finished_ms, weakened,
+                 cut_short, other_text, weakenings, searched_by, attempt, elapsed_ms, not_reached)
+RINGCHECK_RECORD(WorkerRevocation, name, ids, undo, at_ms)
+RINGCHECK_RECORD(EarlyTrace, job, depth, violation, trace)
+RINGCHECK_RECORD(RunRecord, id, user, run, origin, keys, at_ms, night)
+RINGCHECK_RECORD(Cancellation, job, user)
+RINGCHECK_RECORD(Tenure, token, coordinator, process)
+RINGCHECK_RECORD(Revocation, user, before_ms)
+RINGCHECK_RECORD(Restore, at_ms, asked_ms, gives_up)
+RINGCHECK_RECORD(Change, submissions, endings, cancellations, tenures, revocations, restores, early_traces,
+                 runs, revoked_workers)
+RINGCHECK_RECORD(LogEntry, change)
+
+// The keys of an entry that follow `change`, in every format.
+struct EntryTail {
+  int format = 0;
+  uint64_t id = 0;
+  bool lost = false;
+  uint64_t previous = 0;
+  std::vector<Release::value_type> release;
+};
+RINGCHECK_RECORD(EntryTail, format, id, lost, previous, release)
 
 namespace {
 
 constexpr int kFormatOfOldestPeer = 2;
 constexpr int kNewestFormat = 3;
+constexpr std::string_view kEntryStart = R"({"change":)";
+
+EntryTail tail_of_entry(const std::string& text) {
+  const std::string object = '{' + text.substr(std::min(text.rfind(R"("format":)"), text.size()));
+  EntryTail tail;
+  RecordReader(object).read(tail);
+  return tail;
+}
 
 }  // namespace
 
@@ -51,10 +68,19 @@ uint64_t memory_of(const std::map<std::string, std::string>& pairs) {
   return bytes;
 }
 
+SharedPairs::SharedPairs(Pairs pairs) : memory_bytes_(memory_of(pairs)) {
+  if (!pairs.empty()) pairs_ = std::make_shared<const Pairs>(std::move(pairs));
+}
+
+const SharedPairs::Pairs& SharedPairs::pairs() const {
+  static const Pairs kNone;
+  return pairs_ ? *pairs_ : kNone;
+}
+
 uint64_t memory_of(const Submission& job) {
   constexpr uint64_t kJobBytes = 1600;
   return kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size() +
-         2 * job.rung.ladder.size() + job.rung.parameter.size() + memory_of(job.defines) +
+         2 * job.rung.ladder.size() + job.rung.parameter.size() + job.defines.memory_bytes() +
          memory_of(job.tags) + memory_of(job.weakenings);
 }
 
@@ -79,25 +105,29 @@ std::vector<std::string> blobs_named_by(const Change& change) {
 }
 
 std::optional<std::string> encode_entry(const LogEntry& entry) {
-  nlohmann::json json = entry;
-  json["format"] = entry.release == kOldestPeer ? kFormatOfOldestPeer : kNewestFormat;
-  json["release"] = entry.release;
-  if (entry.lost) json["lost"] = true;
-  const std::string text = json.dump();
+  nlohmann::json tail = {{"format", entry.release == kOldestPeer ? kFormatOfOldestPeer : kNewestFormat},
+                         {"id", entry.id},
+                         {"previous", entry.previous},
+                         {"release", entry.release}};
+  if (entry.lost) tail["lost"] = true;
+  RecordWriter writer{std::string(kEntryStart)};
+  writer.write(entry.change);
+  const std::string text = std::move(writer.text) + ',' + tail.dump().substr(1);
   if (text.size() > kMaxExpandedEntryBytes) return std::nullopt;
   std::string bytes = compress(text);
   if (bytes.size() > kMaxTransactionBytes) return std::nullopt;
   return bytes;
 }
 
-// An entry's keys are sorted, so all but `change` are at its end.
 std::optional<EntryHead> head_of_entry(const std::string& bytes) {
-  const std::string text = try_expand(bytes).value_or("");
-  const size_t start = text.rfind(R"("format":)");
-  if (start == std::string::npos) return std::nullopt;
-  const auto head = nlohmann::json::parse('{' + text.substr(start), nullptr, false);
-  if (!head.contains("id") || !head.contains("previous")) return std::nullopt;
-  return EntryHead{head.at("id"), head.at("previous"), text.size()};
+  try {
+    const std::string text = expand(bytes);
+    if (!text.starts_with(kEntryStart)) return std::nullopt;
+    const EntryTail tail = tail_of_entry(text);
+    return EntryHead{tail.id, tail.previous, text.size()};
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
 }
 
 bool is_entry(const std::string& bytes, uint64_t id) {
@@ -106,19 +136,20 @@ bool is_entry(const std::string& bytes, uint64_t id) {
 }
 
 LogEntry decode_entry(const std::string& bytes) {
-  const auto json = nlohmann::json::parse(expand(bytes));
-  if (json.at("format") > kNewestFormat) {
-    die(fmt::format("the job log is in format {}, and this program reads up to format {}",
-                    json.at("format").dump(), kNewestFormat));
+  const std::string text = expand(bytes);
+  const EntryTail tail = tail_of_entry(text);
+  if (tail.format > kNewestFormat) {
+    die(fmt::format("the job log is in format {}, and this program reads up to format {}", tail.format,
+                    kNewestFormat));
   }
-  const Release release = json.value("release", kOldestPeer);
+  Release release = kOldestPeer;
+  if (tail.release.size() == release.size()) std::ranges::copy(tail.release, release.begin());
   if (release > own_release()) {
     die(fmt::format("the job log is in use by ringcheck {}, and this is {}; upgrade this coordinator",
                     fmt::join(release, "."), fmt::join(own_release(), ".")));
   }
-  LogEntry entry = json;
-  entry.release = release;
-  entry.lost = json.value("lost", false);
+  LogEntry entry{.id = tail.id, .previous = tail.previous, .release = release, .lost = tail.lost};
+  RecordReader(text).read(entry);
   return entry;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
@@ -14,6 +15,29 @@
 
 namespace ringcheck::coordinator {
 
+// A job may have 100,000 defines, and each reader copies its record. The copies share these.
+class SharedPairs {
+ public:
+  using Pairs = std::map<std::string, std::string>;
+
+  SharedPairs() = default;
+  explicit SharedPairs(Pairs pairs);
+
+  const Pairs& pairs() const;
+  uint64_t memory_bytes() const { return memory_bytes_; }
+
+  friend void fields(const SharedPairs& it, auto& io) { io(it.pairs()); }
+  friend void fields(SharedPairs& it, auto& io) {
+    Pairs pairs;
+    io(pairs);
+    it = SharedPairs(std::move(pairs));
+  }
+
+ private:
+  uint64_t memory_bytes_ = 0;
+  std::shared_ptr<const Pairs> pairs_;
+};
+
 // A job as it was submitted.
 struct Submission {
   JobId job = 0;
@@ -22,7 +46,7 @@ struct Submission {
   std::string file;
   std::string text;  // The blob that holds its files.
   uint64_t text_bytes = 0;
-  std::map<std::string, std::string> defines;
+  SharedPairs defines;
   std::string params;  // JSON: the value of every parameter.
   std::map<std::string, std::string> tags;
   uint64_t max_states = 0;
@@ -64,6 +88,7 @@ struct SavedResult {
   std::vector<WorkerIdentity> searched_by;  // Empty if it is reused. The index moves it to Job.
   uint32_t attempt = 0;                     // As in JobSpec.
   int64_t elapsed_ms = 0;                   // In which it had workers.
+  bool not_reached = false;                 // It is `incomplete`, for Cause::kNotReached.
 };
 
 // The same result, as the ending of another job.

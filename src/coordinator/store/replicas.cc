@@ -1,6 +1,6 @@
 // A request is {"first", "end", "timeout_ms"}, perhaps with "final", or for the job log with {"length",
 // "last_id"}. The answer maps keys to values, both in base64. An empty entry at its end says that the log
-// goes on.
+// goes on. The key `mark` stands for the number in the member's high-water mark.
 #include "coordinator/store/replicas.h"
 
 #include <fmt/format.h>
@@ -25,6 +25,10 @@ constexpr Duration kAskOtherPeerAfter = 200ms;
 constexpr uint64_t kEntriesAtOnce = 512;
 constexpr size_t kEntryBytesAtOnce = 2 << 20;
 constexpr size_t kExpandedBytesAtOnce = 16 << 20;
+
+constexpr const char* kMarkKey = "mark";
+constexpr uint64_t kFewestEntriesFromFile = 2 * kEntriesAtOnce;
+constexpr size_t kMostBytesFromFile = 256 << 20;
 
 // A range with no end would make etcd walk all later keys.
 KeyRange entries_after(uint64_t length, uint64_t count = kEntriesAtOnce) {
@@ -125,6 +129,8 @@ json Replicas::answer(const json& request) const {
     const LogReading reading = vouch(after, timeout);
     for (const StoredEntry& entry : reading.entries) add(entry.stored);
     if (reading.more) add({entry_key(after.length + reading.entries.size() + 1), ""});
+  } else if (request.at("first") == kMarkKey) {
+    add({kMarkKey, std::to_string(mark().entries)});
   } else {
     if (request.value("final", false) && links_.keeps_a_replaced_database())
       throw EtcdError("this member has not yet checked its database against the last");
@@ -212,6 +218,54 @@ std::array<LogReading, 2> Replicas::read_two(LogPosition after, Duration timeout
     if (ours.entries.size() > common) std::swap(ours, *theirs);
     return {std::move(ours), std::move(*theirs)};
   }
+}
+
+// Pages that are no longer in use may hold other values of a key.
+std::vector<StoredEntry> Replicas::entries_in_file(LogPosition after, uint64_t last) const {
+  const KeyRange wanted = entries_after(after.length, last - after.length);
+  std::vector<KeyValue> pairs;
+  size_t bytes = 0;
+  links_.visit_database(std::string(kEntryPrefix), [&](const KeyValue& pair) {
+    if (pair.key < wanted.first || pair.key >= wanted.end || bytes > kMostBytesFromFile) return;
+    bytes += pair.value.size();
+    pairs.push_back(pair);
+  });
+  std::ranges::sort(pairs, {}, &KeyValue::key);
+  std::vector<StoredEntry> entries;
+  for (KeyValue& pair : pairs) {
+    const auto head = pair.key == entry_key(after.length + 1) ? head_of_entry(pair.value) : std::nullopt;
+    if (!head || head->previous != after.last_id) continue;
+    after = {after.length + 1, head->id};
+    entries.push_back({std::move(pair), head->id});
+  }
+  return entries;
+}
+
+// A member compares its mark with the log only when it is asked for that entry. So this goes no further than
+// the peer's mark, and compares its own.
+std::vector<StoredEntry> Replicas::read_ahead(LogPosition after, Duration timeout) {
+  std::pair<uint64_t, int> furthest;
+  for (const int peer : peers()) {
+    const std::string vouched = value_on(peer, kMarkKey, timeout).value_or("");
+    if (!vouched.empty()) furthest = std::max(furthest, {std::stoull(vouched), peer});
+  }
+  if (furthest.first < after.length + kFewestEntriesFromFile) return {};
+  std::vector<StoredEntry> entries = entries_in_file(after, furthest.first);
+  if (entries.size() < 2) return {};
+  const HighWaterMark own = mark();
+  if (own.entries > after.length && own.entries <= after.length + entries.size() &&
+      entries[own.entries - after.length - 1].id != own.last_id)
+    return {};
+
+  const uint64_t last_id = entries.back().id;
+  entries.pop_back();
+  const LogPosition end{after.length + entries.size(), entries.back().id};
+  const auto holds_last = [&](const std::optional<LogReading>& reading) {
+    return reading && !reading->entries.empty() && reading->entries[0].id == last_id;
+  };
+  if (!holds_last(begin_reading(furthest.second, end, timeout).get()) || !holds_last(vouch(end, timeout)))
+    return {};
+  return entries;
 }
 
 bool Replicas::has_news(LogPosition after, Duration timeout) const {

@@ -48,6 +48,9 @@ class Replicas {
     std::function<std::optional<nlohmann::json>(int member, const nlohmann::json& request, Duration timeout)>
         call;
     std::function<bool()> keeps_a_replaced_database;
+    // As KeptDatabases::visit_database().
+    std::function<void(const std::string& prefix, const std::function<void(const KeyValue&)>&)>
+        visit_database;
   };
 
   Replicas(int index, const EtcdClient& etcd, HighWater& high_water, Links links);
@@ -57,6 +60,11 @@ class Replicas {
   // What this member and one peer hold, through Raft, the shorter first. One is the beginning of the other.
   std::array<LogReading, 2> read_two(LogPosition after, Duration timeout);
   void change_peer() { peer_ = peers()[1]; }
+
+  // The next entries, if there are very many, straight from this member's database file: etcd is slow
+  // to give them. Each names the one before, and two members hold the one after the last, so they are
+  // as sure as those of read_two(). It gives none if in doubt, and also throws std::system_error.
+  std::vector<StoredEntry> read_ahead(LogPosition after, Duration timeout);
 
   // Whether this member holds the next entry. Cheap, and no more than a hint.
   bool has_news(LogPosition after, Duration timeout) const;
@@ -86,6 +94,7 @@ class Replicas {
   using PeerReading = std::future<std::optional<LogReading>>;
 
   PeerReading begin_reading(int peer, LogPosition after, Duration timeout);
+  std::vector<StoredEntry> entries_in_file(LogPosition after, uint64_t last) const;
   LogReading read_own(LogPosition after, Duration timeout) const;
   LogReading vouch(LogPosition after, Duration timeout) const;
   std::optional<std::vector<KeyValue>> ask(int member, const KeyRange& range, nlohmann::json request,

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "coordinator/store/record_text.h"
 #include "report/result.h"
 #include "report/stored_result.h"
 
@@ -56,8 +57,19 @@ json result_of(const Blobs& blobs, const Compiling& compiling, const Job& job,
 
 }  // namespace
 
+std::string without_params(std::string result) {
+  RecordReader reader(result);
+  if (!reader.take('{')) return result;
+  for (; !reader.take('}'); reader.take(',')) {
+    const bool found = reader.skip_key() == "params";
+    const std::string_view value = reader.skip();
+    if (found) return result.replace(value.data() - result.data(), value.size(), "{}");
+  }
+  return result;
+}
+
 json bare_result(const Submission& job, const std::string& reason) {
-  const Variant variant{{{job.file, ""}}, job.defines};
+  const Variant variant{{{job.file, ""}}, {}};
   return json::parse(make_result_without_compiling(variant, {.reason = reason}).json);
 }
 
@@ -98,11 +110,17 @@ void read_results(const Blobs& blobs, const Compiling& compiling, const std::vec
     places.push_back(place);
   }
   size_t next = 0;
+  json shared;  // The last result, if the next job has it too. A cancelled sweep has one for all.
   blobs.load_each(names, [&](size_t i, const std::optional<std::string>& stored) {
     while (next < places[i]) visit(next++, nullptr);
     const Job& job = jobs[next];
-    visit(next++, job.ending ? result_of(blobs, compiling, job, stored, with_levels)
-                             : json::parse(stored.value_or("null")));
+    json result = std::exchange(shared, nullptr);
+    if (result.is_null() || job.early) {
+      result = job.ending ? result_of(blobs, compiling, job, stored, with_levels)
+                          : json::parse(stored.value_or("null"));
+    }
+    if (stored && !job.early && i + 1 < names.size() && names[i + 1] == names[i]) shared = result;
+    visit(next++, std::move(result));
   });
   while (next < jobs.size()) visit(next++, nullptr);
 }

@@ -10,6 +10,10 @@
 
 namespace ringcheck::coordinator {
 
+// A result as it is stored. Its job's record has the parameters, and without them all the jobs of a sweep
+// that end unsearched share one blob.
+std::string without_params(std::string result);
+
 // Makes `result` a violation, with the build and the fabric that found it. False if that cannot be read.
 bool add_early_violation(const Blobs& blobs, const Compiling& compiling, const EarlyTrace& early,
                          nlohmann::json& result);
