@@ -1,13 +1,16 @@
 """Times the dashboard in Chromium: from opening an address to the first frame that shows its data."""
 
+import contextlib
 import tempfile
 from pathlib import Path
+from typing import Any, Iterator
 
 from harness import local
 from harness.browser import chromium
-from harness.client import Client
+from harness.client import PATIENCE_S, Client
 
 REPEATS = 5
+PAGE = 50
 
 # Gives the milliseconds since the navigation began, and the number of elements that match.
 AWAIT_FRAME = """
@@ -18,14 +21,43 @@ const [selector, done] = arguments;
 })();"""
 
 
+class Dashboard:
+    def __init__(self, browser: Any, client: Client):
+        host, port = client.addresses[client.current]
+        self.browser, self.address = browser, f"{'https' if client.tls else 'http'}://{host}:{port}/"
+        browser.set_script_timeout(PATIENCE_S)
+        browser.get(self.address)
+        browser.execute_script("localStorage.setItem('ringcheck-token', arguments[0])",
+                               client.headers["Authorization"].removeprefix("Bearer "))
+
+    def time(self, path: str, selector: str, expected: int) -> float:
+        self.browser.get(f"{self.address}#/{path}")
+        milliseconds, count = self.browser.execute_async_script(AWAIT_FRAME, selector)
+        self.browser.get("about:blank")
+        if count != expected:
+            raise RuntimeError(f"#/{path} shows {count} of `{selector}`, not {expected}")
+        return float(milliseconds / 1000)
+
+    def time_list(self) -> float:
+        """The night must have a full page of jobs."""
+        return self.time("", "#jobs tbody tr", PAGE)
+
+
+@contextlib.contextmanager
+def opened(client: Client) -> Iterator[Dashboard]:
+    authority = client.authority if client.tls else None
+    with tempfile.TemporaryDirectory() as profile, chromium(Path(profile), authority) as browser:
+        dashboard = Dashboard(browser, client)
+        browser.get("about:blank")
+        yield dashboard
+
+
 def time_pages(client: Client) -> None:
-    host, port = client.addresses[client.current]
-    address = f"{'https' if client.tls else 'http'}://{host}:{port}/"
     broken = client.call("jobs?verdict=violation&limit=1")["jobs"][0]
     workers = len(client.call("workers")["workers"])
 
     def listing(page_query: str, api_query: str) -> tuple[str, str, int]:
-        jobs = client.call(f"jobs?limit=50&weakened=false&{api_query}")["jobs"]
+        jobs = client.call(f"jobs?limit={PAGE}&weakened=false&{api_query}")["jobs"]
         return page_query, "#jobs tbody tr", len(jobs)
 
     middle, by_user = f"before={int(broken['job']) // 2}", f"user={broken['user']}&file=ring"
@@ -34,19 +66,7 @@ def time_pages(client: Client) -> None:
              ("", "#news .tally", 1), ("submit", "#who:not(:empty)", 1),
              ("workers", "#map a", workers),
              (f"job/{broken['job']}", ".story", 1), (f"job/{broken['job']}/trace", "iframe", 1)]
-    authority = client.authority if client.tls else None
-    with tempfile.TemporaryDirectory() as profile, chromium(Path(profile), authority) as browser:
-        run = browser.execute_async_script
-        browser.get(address)
-        run("localStorage.setItem('ringcheck-token', arguments[0]); arguments[1]()",
-            client.headers["Authorization"].removeprefix("Bearer "))
-        for path, selector, expected in pages:
-            seconds = []
-            for _ in range(REPEATS):
-                browser.get("about:blank")
-                browser.get(f"{address}#/{path}")
-                milliseconds, count = run(AWAIT_FRAME, selector)
-                if count != expected:
-                    raise RuntimeError(f"#/{path} shows {count} of `{selector}`, not {expected}")
-                seconds.append(milliseconds / 1000)
-            print(f"dashboard #/{path:<40} {local.spread(seconds)}")
+    with opened(client) as dashboard:
+        for page in pages:
+            seconds = [dashboard.time(*page) for _ in range(REPEATS)]
+            print(f"dashboard #/{page[0]:<40} {local.spread(seconds)}")

@@ -6,3 +6,6 @@ ringcheck_test(scheduler rc_model_fleet)
 
 add_executable(night_model night_model.cc)
 target_link_libraries(night_model PRIVATE rc_model_fleet)
+
+add_executable(swarm swarm.cc)
+target_link_libraries(swarm PRIVATE rc_scheduler)
