@@ -71,7 +71,7 @@ bool adopt(State& state, JobEntry& job) {
 }
 
 void call_in_holders(State& state, JobEntry& job) {
-  const bool behind = uint64_t{10} * job.progress.level < uint64_t{9} * job.note.best_levels;
+  const bool behind = uint64_t{10} * (job.progress.level + 1) < uint64_t{9} * job.note.best_levels;
   if (job.members.empty() || job.holders.empty() || job.phase == Phase::kSuspending || job.found ||
       !(job.changed() || behind))
     return;

@@ -157,10 +157,12 @@ bool State::may_shrink(const JobEntry& job) const {
   return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }
 
-double State::losses_per_worker_s() const {
-  if (losses.empty()) return 0;
+double State::losses_per_worker_s(const JobEntry& job) const {
+  const auto served_s = static_cast<double>(std::max(job.note.served_ms, kBeatMs)) / 1000;
+  const double own = job.note.recoveries < 2 ? 0 : job.note.recoveries / served_s;
+  if (losses.empty()) return own;
   const auto window_s = static_cast<double>(now_ms - losses.front().at_ms + kLeastLossWindowMs) / 1000;
-  return static_cast<double>(losses.size()) / window_s / std::max(present, 1U);
+  return std::max(own, static_cast<double>(losses.size()) / window_s / std::max(present, 1U));
 }
 
 uint32_t State::reserve() const {
@@ -365,7 +367,7 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
 
 // New members compile while the note is written.
 void State::publish(JobEntry& job) {
-  const double losses = losses_per_worker_s();
+  const double losses = losses_per_worker_s(job);
   if (job.is_steady() && (losses > 2 * job.told_losses || job.told_losses > 2 * losses)) job.mark_changed();
   if (std::exchange(job.change, GroupChange::kNone) != GroupChange::kNone)
     job.unsent = job.members.empty() ? nullptr : next_group(job, losses);

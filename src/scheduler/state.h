@@ -377,7 +377,8 @@ struct State {
   int64_t move_ms(const JobEntry& job, uint32_t size) const;
   // Whether the group has been left alone for long enough to afford a move that only helps other jobs.
   bool may_shrink(const JobEntry& job) const;
-  double losses_per_worker_s() const;
+  // The fleet's rate, or the job's own from its second loss on, which outlasts schedulers and disks.
+  double losses_per_worker_s(const JobEntry& job) const;
   // How many spare workers are kept from large jobs, so that trials have whole cores.
   uint32_t reserve() const;
 

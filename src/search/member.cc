@@ -298,7 +298,9 @@ MemberStatus Member::Parts::status() const {
   if (leader_) {
     status.slow = leader_->slow();
   }
-  if (outcome || (own_work() != nullptr && !regroup_ && current->secured())) {
+  // A search that is set aside and cannot be saved has only the logs of those that leave.
+  const bool is_unsaved = assignment_.suspend && statistics.progress.saved_level < status.level;
+  if (outcome || (own_work() != nullptr && !regroup_ && current->secured() && !is_unsaved)) {
     status.released = assignment_.leaving;
   }
   return status;

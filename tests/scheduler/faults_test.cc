@@ -127,6 +127,20 @@ TEST(Losses, EveryJobHearsTheirRateUntilTheyHaveLongStopped) {
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
 }
 
+TEST(Losses, AJobsOwnRateOutlastsTheScheduler) {
+  ModelFleet fleet(2);
+  const JobId job = fleet.submit({.states = 2e10, .live_share = 0.001, .workers = 2});
+  for (int losses = 0; losses < 3; ++losses) {
+    fleet.run_for(10);
+    fleet.restart(1);
+  }
+  fleet.run_for(5);
+  fleet.stop_scheduler();
+  fleet.start_scheduler();
+  fleet.run_for(5);
+  EXPECT_NEAR(fleet.searches[job].assignment.losses_per_worker_s, 3.0 / 70, 0.015);
+}
+
 TEST(Losses, AJobSaysSoWhileItRepeatsLevels) {
   ModelFleet fleet(3);
   fleet.logs_every_level = false;

@@ -32,6 +32,17 @@ TEST(LongProof, SharesItsWorkersWithTheNextAndLosesNothing) {
   EXPECT_LT(fleet.searches[first].moves, 20);
 }
 
+TEST(LongProof, ThatGainsNothingFromItsWorkersGivesThemToOneThatDoesThoughItWillEndLast) {
+  ModelFleet fleet(100);
+  ModelJob narrow = long_proof();
+  narrow.most_cores = 4;
+  const JobId chain = fleet.submit(narrow);
+  const JobId other = fleet.submit(long_proof());
+  fleet.run_for(30);
+  EXPECT_THAT(fleet.searches[chain].active, testing::AllOf(testing::Ge(4), testing::Le(8)));
+  EXPECT_EQ(fleet.searches[chain].active + fleet.searches[other].active, 100);
+}
+
 TEST(LongProof, WithFewMessagesEndsBeforeOneThatCanUseAnyNumberOfWorkers) {
   ModelFleet fleet(40);
   const JobId fine = fleet.submit({.states = 1e9, .states_per_second = 5e5, .messages = 20'000});

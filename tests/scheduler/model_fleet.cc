@@ -348,6 +348,8 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
     if (std::ranges::count(group.assignment.leaving, peer.member) == 0)
       cores += node.speed * weight_of(run->second) / weights / (now_ms_ < run->second.optimised_ms ? 2 : 1);
   }
+  search.spread.add({kStepMs, cores * kStepMs, std::min(cores, job.most_cores) * kStepMs}, 10'000);
+  cores = std::min(cores, job.most_cores);
   const double messages_left = job.messages * (1 - search.states / job.states);
   const double gained = std::min(job.states - search.states, cores * job.states_per_second * kStepMs / 1000);
   search.states += gained;
@@ -360,6 +362,7 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   status.ahead_s = messages_left * static_cast<double>(status.width) / job.states_per_second;
   status.useful_members = static_cast<uint32_t>(
       std::max({1.0, std::min(messages_left / 3, status.ahead_s), std::min(messages_left, cores)}));
+  status.useful_members = std::min(status.useful_members, search.spread.most_members());
   status.released = now_ms_ - search.regrouped_ms < 1000 ? std::vector<MemberId>() : group.assignment.leaving;
   if (status.phase == MemberPhase::kFinished) nodes[leader].results.insert(search.spec.id);
 }

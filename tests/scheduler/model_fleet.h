@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "scheduler/scheduler.h"
+#include "stretch/dealer/spread.h"
 
 namespace ringcheck::fleet {
 
@@ -28,7 +29,8 @@ struct ModelJob {
   bool unsavable = false;            // Its checkpoints do not fit on its disks.
   bool is_long = false;              // As in MemberStatus.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
-  double messages = 0;               // If it has any, it goes by stretches.
+  double messages = 0;               // If it has any, it goes by stretches,
+  double most_cores = 1e9;           // and keeps so many busy.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {
@@ -72,6 +74,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     double saved = 0;     // The states of its last checkpoint.
     double unsaved_s = 0;
     double pause_s = 0;
+    stretch::Spread spread;
     int64_t regrouped_ms = 0;
     Assignment assignment;               // The one in effect.
     std::map<MemberId, size_t> members;  // With the node of each.

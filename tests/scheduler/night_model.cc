@@ -80,7 +80,15 @@ std::vector<ModelJob> night_of_proofs(int count, double fewest, double most, std
   return jobs;
 }
 
-// The same, but a tenth end at a violation that nothing foretells, and a tenth are wide and go by levels.
+// The same, but one in eight can keep busy only as many workers as end it in a quarter of an hour.
+std::vector<ModelJob> night_of_chains(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = night_of_proofs(count, fewest, most, random);
+  for (int i = 3; i < count; i += 8)
+    jobs[i].most_cores = std::max(1.0, jobs[i].states / jobs[i].states_per_second / 900);
+  return jobs;
+}
+
+// Proofs, but a tenth end at a violation that nothing foretells, and a tenth are wide and go by levels.
 std::vector<ModelJob> mixed_night(int count, double fewest, double most, std::mt19937& random) {
   std::vector<ModelJob> jobs = night_of_proofs(count, fewest, most, random);
   for (int i = 2; i < count; i += 5) {
@@ -109,7 +117,7 @@ struct Night {
 // Means over the seeds, but for the slowest visitors.
 struct Figures {
   double seconds = 0, efficiency = 0, repeated = 0, moves = 0, reloads = 0, cpu = 0;
-  double orders_per_s = 0;
+  double orders_per_s = 0, verdict_s = 0;
   double small_s = 0, short_s = 0, turn_s = 0;
 };
 
@@ -121,6 +129,7 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
   std::mt19937 random(seed);
   const auto make = night.name.starts_with("rings")    ? night_of_rings
                     : night.name.starts_with("proofs") ? night_of_proofs
+                    : night.name.starts_with("chains") ? night_of_chains
                     : night.name.starts_with("mixed")  ? mixed_night
                                                        : uneven_night;
   std::vector<ModelJob> jobs =
@@ -171,6 +180,9 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
     figures.moves += 1.0 * search.moves / kSeeds;
     figures.reloads += 1.0 * search.rewinds / kSeeds;
     if (search.result != "safe") fmt::print("job {} has no verdict\n", id);
+    if (id <= jobs.size())
+      figures.verdict_s +=
+          static_cast<double>(search.saved_ms) / 1000 / static_cast<double>(jobs.size() * kSeeds);
     double& slowest = search.job.states > 5e5 ? figures.short_s : figures.small_s;
     if (id > jobs.size())
       slowest = std::max(slowest, static_cast<double>(search.saved_ms - search.submitted_ms) / 1000);
@@ -209,20 +221,23 @@ int main(int count, char** arguments) {
       {"rings-1000", 1000, 300},
       {"proofs-128", 128, 38},
       {"proofs-1000", 1000, 300},
+      {"chains-128", 128, 38},
+      {"chains-1000", 1000, 300},
       {"mixed-128", 128, 38, 5e7, 2.5e9},
       {"mixed-1000", 1000, 300, 5e7, 2.5e9},
       {"proofs-5000", 5000, 300},
       {"proofs-many", 5000, 3000, 1e6, 5e8}};
   fmt::print(
       "night        workers seconds efficiency repeated  moves reloads small_s short_s   cpu orders/s "
-      "turn_s\n");
+      "turn_s verdict_s\n");
   for (const auto& night : nights) {
     if (count > 2 && night.name != arguments[2]) continue;
     ringcheck::fleet::Figures all;
     for (uint32_t seed = 1; seed <= ringcheck::fleet::kSeeds; ++seed) run_night(night, seed, drag, all);
     fmt::print(
-        "{:12} {:7} {:7.0f} {:9.1f}% {:7.1f}% {:6.0f} {:7.0f} {:7.2f} {:7.0f} {:4.1f}% {:8.0f} {:6.2f}\n",
+        "{:12} {:7} {:7.0f} {:9.1f}% {:7.1f}% {:6.0f} {:7.0f} {:7.2f} {:7.0f} {:4.1f}% {:8.0f} {:6.2f} "
+        "{:9.0f}\n",
         night.name, night.workers, all.seconds, all.efficiency, all.repeated, all.moves, all.reloads,
-        all.small_s, all.short_s, all.cpu, all.orders_per_s, all.turn_s);
+        all.small_s, all.short_s, all.cpu, all.orders_per_s, all.turn_s, all.verdict_s);
   }
 }

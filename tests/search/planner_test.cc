@@ -26,5 +26,21 @@ TEST(Planner, DoesNotMixTwoSearchesOfALevel) {
   EXPECT_EQ(start(78), (Edition{4, 77}));
 }
 
+TEST(Planner, MovesNothingForSpeedInAGroupThatIsHarriedOrIsBeingSetAside) {
+  const auto slower_share = [](bool harried, bool suspend) {
+    SurveyResult survey{
+        .participants = {1, 2}, .members = 2, .partitions = 12, .suspend = suspend, .harried = harried};
+    survey.inventories.assign(2, {.layout = PartitionLayout{12}});
+    for (uint32_t partition = 0; partition < 12; ++partition)
+      survey.inventories[partition % 2].loads.push_back({partition});
+    survey.inventories[0].work_per_second = 100;
+    survey.inventories[1].work_per_second = 200;
+    return std::ranges::count(make_plan({}, Knowledge{Ledger(1)}, survey, false).owners, 0);
+  };
+  EXPECT_EQ(slower_share(false, false), 4);
+  EXPECT_EQ(slower_share(true, false), 6);
+  EXPECT_EQ(slower_share(false, true), 6);
+}
+
 }  // namespace
 }  // namespace ringcheck::search

@@ -54,14 +54,20 @@ TEST_F(Recovery, TheSurvivorsCanGoOnAlone) {
   EXPECT_GE(resume(), kFaultLevel - 8);
 }
 
-// Runs until the leader has told of so many more checkpoints, and gives the level of the last.
+// Runs until the leader next tells of a level after these words, and gives it.
+uint32_t await_note(TestGroup& group, const std::string& words) {
+  std::string note;
+  group.leader().take_note();
+  group.run_until([&] { return (note = group.leader().take_note()).find(words) != std::string::npos; });
+  const size_t place = note.find(words);
+  return place == std::string::npos ? 0 : std::stoi(note.substr(place + words.size()));
+}
+
+// The level of the last.
 uint32_t await_checkpoints(TestGroup& group, int count) {
-  const std::string words = "has a checkpoint of level ";
-  std::string note = group.leader().take_note();
-  for (; count > 0; --count) {
-    group.run_until([&] { return (note = group.leader().take_note()).starts_with(words); });
-  }
-  return note.starts_with(words) ? std::stoi(note.substr(words.size())) : 0;
+  uint32_t level = 0;
+  for (; count > 0; --count) level = await_note(group, "has a checkpoint of level ");
+  return level;
 }
 
 uint64_t files_named(MemoryDisk& disk, std::string_view prefix) {
@@ -186,6 +192,23 @@ TEST_F(Recovery, ALossJustAfterGrowthGoesBackOnlyToTheLastCheckpoint) {
   }
 }
 
+TEST_F(Recovery, AHarriedGroupSavesALevelBeforeItMoves) {
+  group.assignment.losses_per_worker_s = 1e6;
+  start();
+  for (int moves = 0; moves < 4; ++moves) {
+    group.add_members(1);
+    group.assign();
+    const uint32_t moved_at = await_note(group, "from level ");
+    group.kill(group.assignment.members.back());
+    const std::vector<MemberId>& members = group.assignment.members;
+    restart(members[members[0] == group.assignment.leader ? 1 : 0], wipe);
+    group.assign();
+    EXPECT_EQ(await_note(group, "from level "), moved_at);
+    group.run_until([&] { return group.leader().status().term == group.assignment.term; });
+  }
+  resume();
+}
+
 TEST_F(Recovery, AfterAMovePartitionsGoBackToWhereTheirCheckpointIs) {
   group.config = calm_config();
   group.config.tuning.partitions = 64;
@@ -285,6 +308,20 @@ TEST_F(Recovery, ASuspendedJobGoesOnElsewhereThoughOneDiskIsGone) {
   group.assignment.suspend = false;
   group.add_members(2);
   EXPECT_EQ(resume(true), level);
+}
+
+TEST_F(Recovery, ASuspendedJobReleasesNobodyWhoseLogItCannotReplace) {
+  start();
+  group.assignment.leaving = std::exchange(group.assignment.members, {});
+  group.add_members(1);
+  group.disk(group.any_member()).full = true;
+  group.assignment.suspend = true;
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kSuspended; }));
+  EXPECT_THAT(group.leader().status().released, testing::IsEmpty());
+  restart(group.any_member(), [](MemoryDisk& disk) { disk = {}; });
+  group.assignment.suspend = false;
+  EXPECT_GE(resume(true), kFaultLevel - 8);
 }
 
 TEST_F(Recovery, ASmallJobCanBeSuspendedToo) {

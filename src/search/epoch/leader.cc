@@ -19,7 +19,6 @@ constexpr double kFullFill = 0.92;
 constexpr uint32_t kTriesPerLevel = 4;
 constexpr uint64_t kLeastSavedShare =
     32;  // To save less than this part of its memory, no search begins again.
-constexpr double kSlowSpeed = 1.0 / 3;
 
 // Members keep their order, and newcomers take the places of those that have gone, so most keep their
 // neighbours.
@@ -61,6 +60,7 @@ Leader::Leader(const MemberSetup& setup, Knowledge& knowledge, const GroupProgre
       links_(links),
       established_(established),
       previous_(previous),
+      losses_per_worker_s_(assignment.losses_per_worker_s),
       last_try_(assignment.last_try),
       fitted_partitions_(std::min(assignment.fitted_partitions, kMaxPartitions)),
       walk_(assignment.walk.begin(), assignment.walk.end()) {
@@ -337,6 +337,9 @@ void Leader::judge_survey() {
       last_try_ && retries_.few_partitions > 0 ? retries_.few_partitions : fitted_partitions_;
   survey_.by_memory = retries_.members == survey_.members;
   survey_.distrust_memory = failed_check;
+  const double losses_per_us =
+      std::max(history.losses_per_us(), losses_per_worker_s_ / 1e6) * survey_.members;
+  survey_.harried = losses_per_us * static_cast<double>(setup_.config.tuning.most_lost_us) >= 1;
   afresh_ = searches_again || (failed_check && history.failed_checks >= kChecksToStartAfresh) ||
             trouble_of_kind(TroubleKind::kSearchAgain) != nullptr;
 }

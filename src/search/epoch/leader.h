@@ -78,6 +78,7 @@ class Leader {
   std::optional<bool> afresh_;               // Set once the survey has been judged.
   std::optional<MemberId> asked_;            // For rows.
   std::set<MemberId> unhelpful_;             // Their rows do not continue the ledger.
+  double losses_per_worker_s_;
   bool last_try_;
   uint32_t fitted_partitions_;
   std::string walk_;  // As in Assignment.

@@ -55,7 +55,7 @@ Explorer::Explorer(const EpochView& epoch, EpochEnd& end, Exchange& exchange, Kn
 
 bool Explorer::work() {
   const uint64_t start_us = setup_.now_us();
-  const bool held = checkpoints_.goes_first();
+  const bool held = checkpoints_.goes_first() || (saves_before_pause() && checkpoints_.writing());
   const bool measured = !auditing_ && !held;
   bool worked = !arrived_ && !held && work_on_round();
   const bool recorded = share_.waypoints.recorded() && !checkpoints_.needs_frontier();
@@ -80,7 +80,9 @@ bool Explorer::work() {
     level_cpu_us_ += std::min(busy_us, thread_us - std::exchange(thread_us_, thread_us));
   }
   time_.charge(worked ? Activity::kSearching : idleness(), end_us);
-  const bool saved = !all && !end_.trouble && save_some(!worked);
+  // A group that only waits for its checkpoint may close an audit in every call.
+  const bool waits = (epoch_.plan.suspending || saves_before_pause()) && checkpoints_.pending();
+  const bool saved = (!all || waits) && !end_.trouble && save_some(!worked || waits);
   due_us_ = setup_.now_us();
   time_.charge(saved ? Activity::kSaving : idleness(), due_us_);
   due_us_ += worked || saved ? 0 : kLongestIdleUs;
@@ -274,14 +276,14 @@ void Explorer::close_audit(const RoundReport& all) {
     knowledge_.coverage.add(all.coverage, ending_->levels - 1);  // Each member makes up for another's loss.
     knowledge_.ending = ending_;
     knowledge_.history.fit = {epoch_.plan.members, share_.layout.partitions};
-  } else {
-    end_.paused = pausing_;
   }
   share_.resumable = true;
   arrived_ = ending_ || reaches_trail();
-  if (checkpoints_.due() && !ending_ && !pausing_) {
+  if (checkpoints_.due() && !ending_ && (!pausing_ || saves_before_pause())) {
     checkpoints_.begin();
   }
+  auditing_ = saves_before_pause() && (checkpoints_.due() || checkpoints_.pending());
+  end_.paused = pausing_ && !ending_ && !auditing_;
 }
 
 void Explorer::close_level(const RoundReport& all) {

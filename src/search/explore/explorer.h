@@ -50,6 +50,8 @@ class Explorer {
   void choose_grid(uint64_t width);
   void consider_claims(uint64_t last_width, uint64_t successors);
   bool save_some(bool idle);
+  // The next loss may well come during the move. So the group audits until its checkpoint is through.
+  bool saves_before_pause() const { return pausing_ && epoch_.plan.harried && !arrived_; }
   bool heeds_alarms() const;
   bool reaches_trail() const;
   std::optional<Ending> ending_after(const RoundReport& all) const;

@@ -14,6 +14,7 @@ constexpr double kPauseUsPerMember = 500;
 constexpr double kTolerableWaste = 0.06;
 // Loans leave the wait for a level's last messages, which no placing of partitions shortens.
 constexpr double kTolerableWasteWithLoans = 0.3;
+constexpr double kHarriedWaste = 0.5;  // The next loss will undo the move.
 constexpr double kMostPatience = 128;
 // Full disks or a slow network make a move cost far more than it is priced at. So before a move for speed,
 // a group searches this many times as long as it took to load.
@@ -122,7 +123,8 @@ bool MoveSchedule::wants_move(bool checkpointing) const {
       kPauseUs + kPauseUsPerMember * members + waste * progress_.move_us(tuning_, epoch_.plan.members);
   const auto elapsed_us = static_cast<double>(now_us_ - started_us_);
   const double patience = is_news(waste, history_.last_waste) ? 1 : history_.patience;
-  return waste > (progress_.lends ? kTolerableWasteWithLoans : kTolerableWaste) &&
+  const double usual_waste = progress_.lends ? kTolerableWasteWithLoans : kTolerableWaste;
+  return waste > (epoch_.plan.harried ? kHarriedWaste : usual_waste) &&
          now_us_ - started_us_ >= kLoadsApart * load_us_ &&
          elapsed_us >= patience * (1 - waste) * static_cast<double>(tuning_.balance_gap_us) &&
          waste * elapsed_us >= patience * move_us;

@@ -110,6 +110,7 @@ struct EpochPlan {
   bool wipe_logs = false;
   bool frugal = false;     // The job has found a violation, and has since run out of room.
   bool regrouped = false;  // Members have been lost, or are leaving.
+  bool harried = false;    // The group expects a loss within SearchTuning::most_lost_us.
 
   // For a plan that came from a peer.
   bool is_sound() const;

@@ -178,14 +178,16 @@ void place_partitions(const SurveyResult& survey, const Start& start, bool searc
   for (uint32_t member = 0; member < survey.members; ++member) {
     const Inventory& inventory = survey.inventories[member];
     const double budget_bytes = static_cast<double>(inventory.budget_bytes - inventory.program_bytes) + 1;
-    capacities.push_back({survey.by_memory ? budget_bytes : speeds[member], budget_bytes});
+    // What a harried group has measured in its short epochs is mostly its faults.
+    const double speed = survey.harried ? std::min(speeds[member] / kSlowSpeed, 1.0) : speeds[member];
+    capacities.push_back({survey.by_memory ? budget_bytes : speed, budget_bytes});
   }
   // A partition that moves has no copy for a while, so a group that has just had a loss moves few.
   const bool recovering =
       std::ranges::any_of(survey.inventories, [](const auto& it) { return it.halted.has_value(); });
-  // Nor does a move pay once only the walk for a trace is left, unless that has run out of room.
-  const bool walking = searched && !recovering;
-  const double tolerance = walking ? HUGE_VAL : recovering || survey.suspend ? 1.2 : 1.03;
+  // Nor does a move pay once only a checkpoint or the walk for a trace is left, unless room has run out.
+  const bool is_ending = (searched || survey.suspend) && !recovering;
+  const double tolerance = is_ending ? HUGE_VAL : recovering ? 1.2 : 1.03;
   plan.owners = balance(capacities, costs, tolerance);
   plan.keepers = survey.copies ? choose_keepers(plan.owners, domains_of(survey), logged_by, costs)
                                : std::vector<std::vector<uint32_t>>(plan.owners.size());
@@ -231,7 +233,8 @@ EpochPlan make_plan(const MemberSetup& setup, const Knowledge& known, const Surv
                  .layout = start.layout,
                  .suspending = survey.suspend,
                  .distrust_memory = survey.distrust_memory,
-                 .wipe_logs = afresh};
+                 .wipe_logs = afresh,
+                 .harried = survey.harried};
   plan.level = start.level;
   plan.origin = start.origin;
   plan.saved_level = saved_level(survey, start);

@@ -17,7 +17,8 @@ struct SurveyResult {
   uint32_t partitions = 0;  // For a search from level 0, if not the usual number.
   bool by_memory = false;   // Share the partitions out by their sizes alone, whatever the members' speeds.
   bool suspend = false;
-  bool copies = true;  // A calm fleet does not copy the checkpoint of a short job that it suspends.
+  bool copies = true;    // A calm fleet does not copy the checkpoint of a short job that it suspends.
+  bool harried = false;  // As in EpochPlan.
   bool distrust_memory = false;
   std::vector<Inventory> inventories;  // One for each participant.
 };
@@ -26,6 +27,8 @@ struct SurveyResult {
 // `afresh`, from level 0. The ledger must have the rows of the inventories.
 EpochPlan make_plan(const MemberSetup& setup, const Knowledge& known, const SurveyResult& survey,
                     bool afresh);
+
+inline constexpr double kSlowSpeed = 1.0 / 3;
 
 // The speed of each member, as a multiple of the median. It is 1 if it is unknown, or within the noise.
 std::vector<double> relative_speeds(const SurveyResult& survey);

@@ -88,13 +88,14 @@ double Checkpoints::worth_us() const {
 }
 
 void Checkpoints::measure() {
-  next_bytes_ = overflowed_bytes_ = whole_bytes_ = 0;
+  next_bytes_ = overflowed_bytes_ = frontier_bytes_ = whole_bytes_ = 0;
   for (const uint32_t partition : share_.partitions) {
     const Shard& shard = share_.shard;
     const uint64_t frontier_bytes = shard.frontier_bytes(partition);
     const uint64_t whole_bytes = share_.describe(partition).live.count * shard::kFingerprintBytes +
                                  frontier_bytes + share_.waypoints.stored_bytes(partition);
     whole_bytes_ += whole_bytes;
+    frontier_bytes_ += frontier_bytes;
     if (const LogManifest* base = share_.base_of(partition); base == nullptr) {
       next_bytes_ += whole_bytes;
       overflowed_bytes_ += shard.disk_bytes() == 0 || shard.unsaved_states(partition) ? 0 : whole_bytes;
@@ -125,7 +126,10 @@ void Checkpoints::add_to(RoundReport& report) {
       : room_bytes >= room_for(next_bytes_, 1) || room_bytes + log_->bytes() >= room_for(whole_bytes_, 1) ? 1
                                                                                                           : 0;
   const double byte_us = tuning.checkpoint_us_per_byte * (1 + most) / 2;
-  cost.us = tuning.checkpoint_us + byte_us * static_cast<double>(next_bytes_);
+  // A harried group will have to write each fingerprint once, so waiting saves it only the rest.
+  const uint64_t priced_bytes =
+      epoch_.plan.harried ? std::min(overflowed_bytes_ + frontier_bytes_, next_bytes_) : next_bytes_;
+  cost.us = tuning.checkpoint_us + byte_us * static_cast<double>(priced_bytes);
   cost.repeated_us = tuning.checkpoint_us + byte_us * static_cast<double>(overflowed_bytes_);
   report.checkpoint_worth_us = epoch_.leads() ? worth_us() : 0;
   // Waypoints may take only half of a disk, so they ask for more than they fill. Checkpoints ask for less
@@ -137,7 +141,8 @@ void Checkpoints::add_to(RoundReport& report) {
 }
 
 void Checkpoints::closed_round(const RoundReport& all) {
-  if (pending() && !all.checkpoint_pending) {
+  has_just_ended_ = pending() && !all.checkpoint_pending;
+  if (has_just_ended_) {
     copier_.reset();
     took_us_ = static_cast<double>(setup_.now_us() - began_us_);
     // A flawed checkpoint may still serve, but so does the last sound one, and the one that the epoch began
@@ -150,7 +155,8 @@ void Checkpoints::closed_round(const RoundReport& all) {
     } else if (level_ != epoch_.plan.level) {
       flawed_level_ = level_;
     }
-  } else if (log_ != nullptr && !pending() && !due_ && !epoch_.plan.suspending) {
+  }
+  if (log_ != nullptr && !pending() && !due_ && !epoch_.plan.suspending) {
     cost_ = all.checkpoint;
     const bool pays = share_.level > 0 && all.checkpoint_worth_us >= cost_.us;
     wanted_ = wanted_ || pays;
@@ -159,8 +165,11 @@ void Checkpoints::closed_round(const RoundReport& all) {
 }
 
 void Checkpoints::begin() {
+  if (has_just_ended_) {
+    return;
+  }
   due_ = failed_ = false;
-  if (log_ == nullptr) {
+  if (log_ == nullptr || (std::exchange(has_begun_, true) && level_ == share_.level)) {
     return;
   }
   level_ = share_.level;

@@ -32,7 +32,8 @@ class Checkpoints {
   void closed_round(const RoundReport& all);
   // Whether the group should begin one. All members agree on this, and on pending().
   bool due() const { return due_; }
-  // The share must be resumable.
+  // The share must be resumable. An epoch takes at most one of each level. In the round that ended the last,
+  // it only stays due, since a keeper that is still in that round would take its offer for part of the last.
   void begin();
   // The share must retire no states.
   bool writing() const { return writer_.has_value(); }
@@ -62,13 +63,16 @@ class Checkpoints {
   Statistics& statistics_;
   Log* log_;
 
-  // As last measured: the next checkpoint, its part that has overflowed, and one that builds on no other.
+  // As last measured: the next checkpoint, two parts of it, and one that builds on no other.
   uint64_t next_bytes_ = 0;
   uint64_t overflowed_bytes_ = 0;
+  uint64_t frontier_bytes_ = 0;
   uint64_t whole_bytes_ = 0;
   double measured_us_ = 0;
   bool due_;
-  bool wanted_;  // The job has taken one, or would have if it had room.
+  bool has_just_ended_ = false;
+  bool has_begun_ = false;  // One, in this epoch.
+  bool wanted_;             // The job has taken one, or would have if it had room.
 
   uint32_t level_;                       // Of the last one that began.
   uint64_t began_us_ = setup_.now_us();  // Or when the epoch did.
