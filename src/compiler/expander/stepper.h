@@ -90,7 +90,12 @@ class Stepper {
     return status;
   }
 
-  void forget(uint64_t* state) { expect_finished(kernel->forget(state, coverage().data(), 0, nullptr)); }
+  void forget(uint64_t* state) {
+    if (const int64_t status = kernel->forget(state, coverage().data(), 0, nullptr); status != kTaken)
+        [[unlikely]] {
+      expect_finished(status);
+    }
+  }
 
   // Takes steps for their outcomes, and forgets nothing. It holds all that it needs, so that a loop can keep
   // that in registers. Its calls count as work only once they are passed to count_calls().

@@ -69,7 +69,7 @@ class Replacer {
   // The entries that it applies to must pass `tests`.
   void in_queue(const Queue& queue, std::vector<std::pair<Part, RangeTest>> tests,
                 const std::function<Value(Value)>& applies) const {
-    code_.when(queue.size(code_), [&] {
+    code_.when(queue.size(code_) && replacement_.low <= replacement_.high, [&] {
       const Range& held = queue.range(Part::kValue);
       if (held.has(source_.values.low) && held.has(source_.values.high)) {
         tests.emplace_back(Part::kValue, RangeTest{replacement_.low, replacement_.high});

@@ -129,11 +129,13 @@ Value Emitter::noted(int64_t slot) {
 }
 
 Value Emitter::confined(Value value, uint64_t most) {
-  const Value spills = most == UINT64_MAX ? 0 : below(static_cast<int64_t>(most), value);
+  const bool is_mask = (most & (most + 1)) == 0;
+  const Value spills =
+      is_mask ? value & static_cast<int64_t>(~most) : below(static_cast<int64_t>(most), value);
   if (!spills.is(0)) {
     note(kSpillSlot, noted(kSpillSlot) | spills);
   }
-  return select(spills, 0, value);
+  return is_mask ? value & static_cast<int64_t>(most) : select(spills, 0, value);
 }
 
 Value Emitter::trailing_zeros(Value bits) {

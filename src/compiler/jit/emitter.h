@@ -101,7 +101,7 @@ class Emitter {
   void count_work();
   void note(int64_t slot, Value value);
   Value noted(int64_t slot);
-  // Gives a value from 0 to `most` as it is. Any other gives 0, and sets the note kSpillSlot.
+  // Gives a value from 0 to `most` as it is. Any other gives one of those, and sets the note kSpillSlot.
   static constexpr int64_t kSpillSlot = 0;
   Value confined(Value value, uint64_t most);
   void reach(uint32_t point);

@@ -20,16 +20,16 @@ class MarkedExpander final : public RecordByRecord<Expander> {
 
   Expansion resume() override {
     constexpr size_t kMostWordsOfACall = 32 << 10;
-    successors_.clear();
+    written_ = 0;
     findings_.clear();
     origins_.clear();
     work_ = sum_ = 0;
     const auto has_more = [&] { return record_ * words_ < records_.size(); };
-    while (has_more() && work_ < Stepper::kSliceWork && successors_.size() < kMostWordsOfACall) {
+    while (has_more() && work_ < Stepper::kSliceWork && written_ < kMostWordsOfACall) {
       is_inside_ ? take(inner_->resume()) : open_record();
       record_ += is_inside_ ? 0 : 1;
     }
-    return {successors_, findings_, has_more(), work_, origins_, {}, sum_};
+    return {{successors_.data(), written_}, findings_, has_more(), work_, origins_, {}, sum_};
   }
 
   std::optional<Suspect> suspect() const override { return std::nullopt; }
@@ -64,15 +64,14 @@ class MarkedExpander final : public RecordByRecord<Expander> {
                   : task_ == Task::kCheck ? inner_->check_states(state)
                                           : inner_->take_steps(state));
     }
-    give(at_once);
+    give(at_once, sum_of(at_once));
     for (size_t step = 0; task_ == Task::kTakeSteps && step * native_words_ < at_once.size(); ++step) {
       origins_.push_back({record_, pulled_step_id(step)});
     }
   }
 
   void take(const Expansion& part) {
-    check_own_work(sum_of(part.records) == part.sum, "a successor changed before it got its marks");
-    give(part.records);
+    give(part.records, part.sum);
     for (const Finding& finding : part.findings) findings_.push_back({record_, finding.kind, finding.step});
     for (const Origin& origin : part.origins) origins_.push_back({record_, origin.step});
     work_ += part.work;
@@ -83,15 +82,18 @@ class MarkedExpander final : public RecordByRecord<Expander> {
     }
   }
 
-  void give(std::span<const uint64_t> states) {
+  // Their sum is passed on as it was first taken, so one check covers their whole way.
+  void give(std::span<const uint64_t> states, uint64_t sum) {
+    sum_ += sum;
     for (size_t at = 0; at < states.size(); at += native_words_) {
       const Marks& marks = marker_->marks_after(&states[at]);
       if (native_words_ + marks.all.size() >= words_) raise_alarm();
-      successors_.resize(successors_.size() + words_);
-      const std::span<uint64_t> record = std::span(successors_).last(words_);
+      if (written_ + words_ > successors_.size()) successors_.resize(2 * written_ + words_);
+      const std::span<uint64_t> record = std::span(successors_).subspan(written_, words_);
+      written_ += words_;
       std::copy_n(&states[at], native_words_, record.begin());
       if (native_words_ + marks.all.size() < words_) marks.pack(record.subspan(native_words_));
-      sum_ += sum_of(record);
+      sum_ += sum_of(record.subspan(native_words_, std::min(1 + marks.all.size(), words_ - native_words_)));
       work_ += words_;
     }
   }
@@ -112,6 +114,7 @@ class MarkedExpander final : public RecordByRecord<Expander> {
 
   // Of the current call.
   std::vector<uint64_t> successors_;
+  size_t written_ = 0;
   std::vector<Finding> findings_;
   std::vector<Origin> origins_;
   uint64_t work_ = 0;

@@ -8,16 +8,22 @@ namespace {
 class RaceSearch {
  public:
   RaceSearch(const MarkTable& table, const uint64_t* state, const Marks& marks)
-      : table_(table), model_(table.model), state_(state), marks_(marks) {}
+      : table_(table), model_(table.model), state_(state), marks_(marks) {
+    for (const Mark mark : marks.all) marked_ |= bit_of_word(mark.word);
+  }
 
   void check_packets(EndId end, const Queue& queue) {
     const std::vector<uint32_t>& targets = model_.pulls.directions[end].targets;
-    for (uint32_t at = queue.read_size(state_); at-- > 0;) {
+    const uint32_t size = queue.read_size(state_);
+    if (size == 0) return;
+    const Column addresses = queue.column(Part::kAddress);
+    for (uint32_t at = size; at-- > 0;) {
+      const uint32_t word = targets[addresses.read(state_, at)];
+      if (word == kNone || !may_race(word, table_.bit_of_end[end])) continue;
       const Item kind = table_.kind_of(end, queue, state_, at);
       const bool is_known = kind == Item::kWord || kind == Item::kUpdate;
       if (!is_known && kind != Item::kSource && kind < Item::kAtomic) continue;
-      const uint32_t word = targets[queue.read(state_, at, Part::kAddress)];
-      if (word == kNone || !table_.is_marked[table_.array_of(word)] || is_denied(end, queue, at)) continue;
+      if (!table_.is_marked[table_.array_of(word)] || is_denied(end, queue, at)) continue;
       const int64_t value = queue.read(state_, at, Part::kValue);
       check_order(word, table_.bit_of_end[end], kNone);
       if (kind == atomic_item(Verb::kFetchAdd) && static_cast<uint64_t>(value) < Mark::kValues) {
@@ -34,7 +40,7 @@ class RaceSearch {
     const Queue& stores = model_.layout.threads[id].stores;
     for (uint32_t at = stores.read_size(state_); at-- > 0;) {
       const uint32_t word = pulled.stored[stores.read(state_, at, Part::kAddress)];
-      if (word == kNone || !table_.is_marked[table_.array_of(word)]) continue;
+      if (word == kNone || !may_race(word, facts.bit) || !table_.is_marked[table_.array_of(word)]) continue;
       check_order(word, facts.bit, facts.reader);
       check_value(word, stores.read(state_, at, Part::kValue), facts.reader);
     }
@@ -76,6 +82,14 @@ class RaceSearch {
     uint64_t sum = 0;
   };
 
+  static uint64_t bit_of_word(uint32_t word) { return uint64_t{1} << word % 64; }
+
+  // False only if neither check below could find a race.
+  bool may_race(uint32_t word, uint64_t source) const {
+    return (marked_ & bit_of_word(word)) != 0 ||
+           (marks_.early & table_.contested[table_.array_of(word)] & ~source) != 0;
+  }
+
   Changes& changes_of(uint32_t word) {
     const auto found = std::ranges::find(changes_, word, &Changes::word);
     return found != changes_.end() ? *found : changes_.emplace_back(Changes{word});
@@ -116,6 +130,7 @@ class RaceSearch {
   const NativeModel& model_;
   const uint64_t* state_;
   const Marks& marks_;
+  uint64_t marked_ = 0;  // The bit_of_word() each mark.
   boost::container::small_vector<Changes, 4> changes_;
 };
 

@@ -90,7 +90,7 @@ EndId DeferredPolls::end_of(uint32_t action, const uint64_t* state, std::span<co
     ids_.push_back(direction.completions.read(state, entry, Part::kId));
   }
   bool ends_unsignaled = false;
-  for (uint32_t entry = 0; entry < direction.requests.read_size(state); ++entry) {
+  for (uint32_t entry = 0, size = direction.requests.read_size(state); entry < size; ++entry) {
     ends_unsignaled = direction.requests.read(state, entry, Part::kSignaled) == 0;
     if (!ends_unsignaled && direction.requests.read(state, entry, Part::kLast) != 0) {
       ids_.push_back(direction.requests.read(state, entry, Part::kId));

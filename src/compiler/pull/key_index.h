@@ -16,13 +16,9 @@ class Key {
  public:
   explicit Key(uint64_t* room) : first_(room), end_(room) {}
 
-  static uint64_t mixed(uint64_t hash, uint64_t word) {
-    return (std::rotl(hash, 29) ^ word) * 0x9e3779b97f4a7c15;
-  }
-
   void add(uint64_t word) {
     *end_++ = word;
-    hash_ = mixed(hash_, word);
+    hash_ = (std::rotl(hash_, 29) ^ word) * 0x9e3779b97f4a7c15;
   }
   void add(const BitSet& bits, const uint64_t* from) {
     for (const auto& [index, mask] : bits.words()) {

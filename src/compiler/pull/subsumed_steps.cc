@@ -1,7 +1,5 @@
 #include "compiler/pull/subsumed_steps.h"
 
-#include "compiler/pull/key_index.h"
-
 namespace ringcheck::compiler {
 namespace {
 
@@ -12,7 +10,7 @@ constexpr size_t kMostSiblingsFollowed = 2;
 
 uint64_t outline_of(const BitSet& bits, const uint64_t* state) {
   uint64_t hash = 0;
-  for (const auto& [index, mask] : bits.words()) hash = Key::mixed(hash, state[index] & mask);
+  for (const auto& [index, mask] : bits.words()) hash = 3 * hash + (state[index] & mask);
   return hash;
 }
 
@@ -42,7 +40,7 @@ size_t SubsumedSteps::keep_others(const uint64_t* state, std::span<uint64_t> suc
   for (size_t index = 0; index * words < successors.size(); ++index) {
     const uint64_t* successor = &successors[index * words];
     outlines_.push_back(outline_of(lasting_, successor));
-    if (!table_.thread_bits.differ_in(state, successor) || !is_subsumed(successors.data(), index))
+    if (!is_subsumed(successors.data(), index) || !table_.thread_bits.differ_in(state, successor))
       kept_.push_back(index);
   }
   for (size_t place = 0; place < kept_.size(); ++place) {
@@ -59,6 +57,7 @@ inline bool SubsumedSteps::is_subsumed(const uint64_t* first, size_t index) {
     if (outlines_[index - back] != outlines_[index]) continue;
     const uint64_t* own = first + index * stepper_.words;
     const uint64_t* other = own - back * stepper_.words;
+    if (std::equal(own, own + stepper_.words, other)) return true;
     if (lasting_.differ_in(other, own) || !has_no_less_under_way(other, own)) continue;
     if (leads_to(other, own)) return true;
     if (++followed == kMostSiblingsFollowed) break;

@@ -11,7 +11,7 @@ namespace ringcheck::stretch {
 namespace {
 
 constexpr size_t kStatesPerBatch = 256;
-constexpr size_t kWordsPerBatch = 16 << 10;
+constexpr size_t kWordsPerBatch = 2 << 10;  // More successors would push the tape out of the cache.
 constexpr uint64_t kWorkPerSuccessorWord = 8;
 constexpr uint64_t kWorkPerProbe = 64;  // Of a table, for each successor.
 
