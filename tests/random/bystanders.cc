@@ -126,12 +126,26 @@ Variant variant_with_bystanders(uint64_t seed, const BystanderTheme& theme) {
 
 }  // namespace
 
+// Some seeds keep to statements that show a mistake only together.
 Variant random_bystanders(uint64_t seed) {
-  return variant_with_bystanders(seed, seed % 4 < 2    ? bystanders_of_revocations()
-                                       : seed % 4 == 2 ? bystanders_of_explicit_steps()
-                                                       : bystanders_of_loads());
+  BystanderTheme theme = seed % 4 < 2    ? bystanders_of_revocations()
+                         : seed % 4 == 2 ? bystanders_of_explicit_steps()
+                                         : bystanders_of_loads();
+  if (seed % 16 == 1) {
+    theme.on_a = {"read(q, b.x, got, key = 0);", "await (go != 0); note(poll(q) == OK);"};
+    theme.first_on_b = {"revoke(w); write(side, a.go, 1);"};
+  }
+  return variant_with_bystanders(seed, theme);
 }
 
-Variant random_credits(uint64_t seed) { return variant_with_bystanders(seed, bystanders_of_credits()); }
+Variant random_credits(uint64_t seed) {
+  BystanderTheme theme = bystanders_of_credits();
+  if (seed % 8 == 0) {
+    theme.first_on_a = {"await (go == 0); write(q, b.t, 1); write(q, b.z, 1);",
+                        "await (go == 0); write(q, b.n[1], 2); write(side, b.n[1], 1); write(q, b.n[0], 1);"};
+    theme.first_on_b = {"choose { when (z > 0) { note(1); } when (n[0] > 0) { note(2); } }"};
+  }
+  return variant_with_bystanders(seed, theme);
+}
 
 }  // namespace ringcheck
