@@ -84,10 +84,13 @@ class RaceSearch {
 
   static uint64_t bit_of_word(uint32_t word) { return uint64_t{1} << word % 64; }
 
+  bool has_early_rival(uint32_t word, uint64_t source) const {
+    return (marks_.early & table_.contested[table_.array_of(word)] & ~source) != 0;
+  }
+
   // False only if neither check below could find a race.
   bool may_race(uint32_t word, uint64_t source) const {
-    return (marked_ & bit_of_word(word)) != 0 ||
-           (marks_.early & table_.contested[table_.array_of(word)] & ~source) != 0;
+    return (marked_ & bit_of_word(word)) != 0 || has_early_rival(word, source);
   }
 
   Changes& changes_of(uint32_t word) {
@@ -106,7 +109,7 @@ class RaceSearch {
 
   // `reader` is the one that touches the word, if any. What it does itself is ordered with its marks.
   void check_order(uint32_t word, uint64_t source, uint32_t reader) {
-    if ((marks_.early & table_.contested[table_.array_of(word)] & ~source) != 0 &&
+    if (has_early_rival(word, source) &&
         (table_.trust.by_word[table_.array_of(word)]
              ? std::ranges::any_of(marks_.on(word), [&](Mark mark) { return mark.reader != reader; })
              : reader == kNone)) {
