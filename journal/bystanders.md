@@ -37,6 +37,17 @@ A stored state that steps of the fabric lead to from another stored state adds n
 
 Looking for subsumed steps takes 1 to 6% of a state, and for credits up to 4%. So `duplex-credits` and `srd-reorder` gain nothing.
 
+## Whole jobs
+
+`check --workers 1`, in seconds of processor time with compiling and the opening. 066c9e1f and the new build ran alternately on one core. The new build also has [other changes](../CHANGELOG.md). Every run was `safe`, and each build repeated its count and digest.
+
+| job | states before | after | seconds before | after |
+|---|---|---|---|---|
+| `faa-revoke`, 10 slots, window 1, 40 messages | 3,964,800 | 931,754 | 14.3, 11.8, 12.6 | 4.9, 6.1, 5.8 |
+| `cursor-rewind`, 12 slots, window 4, 32 messages | 5,185,936 | 1,605,677 | 16.9, 13.6, 15.7 | 6.8, 6.6, 7.3 |
+| the same with a death, 6 slots, window 3, 24 messages | 5,530,372 | 2,583,084 | 15.0, 17.6, 15.5 | 11.4, 11.4, 10.1 |
+| `duplex-credits`, 3 slots, 4 replies, 24 messages | 4,181,360 | 4,139,631 | 11.4, 13.1, 13.1 | 11.0, 13.1, 13.1 |
+
 ## Options that lost
 
 | option | why not |

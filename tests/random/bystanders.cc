@@ -13,8 +13,14 @@ struct BystanderTheme {
   Texts first_on_b;
   Texts on_b;
   Texts beside;  // Of a second thread on b.
-  Texts fabrics;
-  Texts properties;
+  Texts fabrics = {"", "", "", "cpu = sc;", "loss = 1;", "loss = 1;", "cpu = arm;"};
+  Texts properties = {"",
+                      "",
+                      "",
+                      "final b.z != 2 || b.t != 1;",
+                      "final b.z != 1;",
+                      "final b.x != 1;",
+                      "process waiter on b { await (z != 0); }"};
 };
 
 BystanderTheme bystanders_of_revocations() {
@@ -79,17 +85,14 @@ BystanderTheme bystanders_of_credits() {
           {"", "", "note(t);", "note(z);", "await (z > 1);", "close(q);", "note(has_notice(q));", "recv(q);",
            "write(side, a.got, 1); if (poll(side) != OK) { note(z); }"},
           {"", "", "", "", "note(z);", "await (z == 1); note(1);", "await (z > 1); note(1);", "z = 0;"},
-          {"nic_failures = 1;"},
-          {"invariant b.t == 0 || b.z != 0;", "cover \"behind\": b.t == 1 && b.z == 1;", "final b.n[1] != 2;",
+          {"", "", "", "cpu = sc;", "loss = 1;", "cpu = arm;", "nic_failures = 1;"},
+          {"", "", "", "final b.z != 1;", "invariant b.t == 0 || b.z != 0;",
+           "cover \"behind\": b.t == 1 && b.z == 1;", "final b.n[1] != 2;",
            "process taker on b { await (z > 1); }"}};
 }
 
 Variant variant_with_bystanders(uint64_t seed, const BystanderTheme& theme) {
   generator::Dice dice(seed);
-  const auto or_of_theme = [&](BystanderTheme::Texts usual, const BystanderTheme::Texts& more) {
-    usual.insert(usual.end(), more.begin(), more.end());
-    return dice.among(usual);
-  };
   const auto some_of = [&](const BystanderTheme::Texts& first, const BystanderTheme::Texts& later) {
     std::string text = dice.among(first);
     for (int count = dice.between(1, 2); count > 0; --count) text += " " + dice.among(later);
@@ -112,15 +115,12 @@ Variant variant_with_bystanders(uint64_t seed, const BystanderTheme& theme) {
       "}\n"
       "region w on b { x, m }\nregion v on b { y }\n"
       "qp q: a <-> b { depth = 8; $2 }\nqp side: a <-> b { depth = 8; }\n$3$4$5process idle on a { }\n$6",
-      {or_of_theme({"", "", "", "cpu = sc;", "loss = 1;", "loss = 1;", "cpu = arm;"}, theme.fabrics),
+      {dice.among(theme.fabrics),
        dice.one_of({"", "", "placement = any;", "atomics = ordered;", "arrival = any; placement = any;",
                     "unplaced = 1;", "landing = ordered;"}),
        thread("sender", "a", some_of(theme.first_on_a, theme.on_a)),
        thread("receiver", "b", some_of(theme.first_on_b, theme.on_b)),
-       thread("onlooker", "b", dice.among(theme.beside)),
-       or_of_theme({"", "", "", "final b.z != 2 || b.t != 1;", "final b.z != 1;", "final b.x != 1;",
-                    "process waiter on b { await (z != 0); }"},
-                   theme.properties)});
+       thread("onlooker", "b", dice.among(theme.beside)), dice.among(theme.properties)});
   return {{{"random.ring", text}}, {}};
 }
 
@@ -134,6 +134,9 @@ Variant random_bystanders(uint64_t seed) {
   if (seed % 16 == 1) {
     theme.on_a = {"read(q, b.x, got, key = 0);", "await (go != 0); note(poll(q) == OK);"};
     theme.first_on_b = {"revoke(w); write(side, a.go, 1);"};
+  } else if (seed % 16 == 2) {
+    theme.on_a = {"poll(q); note(got);"};
+    theme.on_b = {"z = 3;"};
   }
   return variant_with_bystanders(seed, theme);
 }
@@ -144,6 +147,8 @@ Variant random_credits(uint64_t seed) {
     theme.first_on_a = {"await (go == 0); write(q, b.t, 1); write(q, b.z, 1);",
                         "await (go == 0); write(q, b.n[1], 2); write(side, b.n[1], 1); write(q, b.n[0], 1);"};
     theme.first_on_b = {"choose { when (z > 0) { note(1); } when (n[0] > 0) { note(2); } }"};
+    theme.on_b = {""};
+    theme.properties = {"invariant b.t == 0 || b.z != 0;", "final b.n[1] != 2;"};
   }
   return variant_with_bystanders(seed, theme);
 }
