@@ -225,6 +225,15 @@ class Futures {
     return model_.pulls.threads[thread].positions[model_.layout.threads[thread].position.read(state.data())];
   }
 
+  // A proof has placed that credit, so it holds up no acknowledgement or notice there.
+  bool waits_behind_a_credit(const compiler::PullTable::OfPosition& rest, const Words& state) const {
+    if (!model_.pulls.credits || !rest.eager || !is_on_end(rest.at->code)) return false;
+    return std::ranges::any_of(model_.pulls.credits->ends, [&](EndId giver) {
+      return model_.layout.directions[giver].placing.read(state.data()) != 0 &&
+             std::ranges::any_of(rest.at->pick.ids, [&](EndId end) { return end / 2 == giver / 2; });
+    });
+  }
+
   uint32_t index_of(Words state) {
     const auto [found, is_new] = indices_.try_emplace(state, states_.size());
     if (is_new) {
@@ -238,6 +247,7 @@ class Futures {
   Future label(const Words& state) const {
     for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
       const auto& rest = rest_of(thread, state);
+      if (waits_behind_a_credit(rest, state)) return {};
       const auto is_alike = [&](EndId end) {
         return likeness_of_atomics(model_.plan, end) != Likeness::kNoTwo;
       };
