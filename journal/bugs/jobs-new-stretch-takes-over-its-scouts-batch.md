@@ -13,3 +13,4 @@ It filed successors from below its range, searched on from them, and its audit c
 
 **Tests.** `tests/stretch/leftovers_test.cc` ends up to 40 epochs in a random graph of 1,046 states, whose batches take three calls and whose steps can pass several stretches. Without the fix, 203 of 300 seeds counted from 1,051 to 1,875 states. With it, 2,000 seeds give the count, digest, transitions and coverage of the search by levels.
 The planted bug `stretch-resumes-its-scout` undoes the fix.
+A throwaway copy of that test added drains, suspensions, cuts, damaged disks and lost messages. Its 5,000 seeds found nothing more.

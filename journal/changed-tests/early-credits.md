@@ -1,0 +1,8 @@
+# Waits behind a credit
+
+`compare_futures` demands that pulled steps can rest at each place where small steps can. Two of 600 mutants of the night's protocols failed that once proofs placed credits early: seeds 85 and 427 of `--protocols --pulled`.
+
+In seed 85, `unplaced` is 1, and a `poll` waits only because an earlier credit is unplaced. A proof has placed that credit, so its thread never rests there. No thread or property can tell, and with more room the engines agreed.
+
+So a proof with early credits need not rest at an eager step on a queue pair that gives credits and has something unplaced. Every other search is held to what it was, and so are a proof's violations, hangs and coverage.
+`tests/litmus/credit-holds-up-the-next-acknowledgement.ring` fails the old comparison.
