@@ -63,6 +63,5 @@ And only an end that itself resets can time out unjoined: the planted bug for it
 
 - A plain `abort` may give up after one fault. So it excuses a standby where nobody answers, or that is closed after the fault, behind its requests or by another thread. With both names each is a violation (`abort-names-what-it-gives-up-for.ring`).
 - A timer can fire while a healthy standby is only slow. With both names that is a violation, and a real run.
-- Under `srd`, a routine refusal behind a time-out on the same queue pair takes the excuse away, and no name helps. It has the events of a retry that is refused, so we err towards the violation. An `assume` can end that run (`abort-on-a-time-out-ahead-of-a-refusal.ring`).
-  To excuse whoever last polled a time-out would be a false `safe`: that thread can have retried since, and given up by a timer. A sound rule needs a bit for each request, which says that it was posted before the strike. We did not build it.
+- Under `srd`, a routine refusal behind a time-out has the events of a retry that is refused. [A counterfactual](bugs/verdicts-refusal-behind-a-time-out.md) tells them apart where it can.
 - A report shows the protocol's error, but proposes no names: the struck queue pairs are just those that would excuse a broken failover.

@@ -23,7 +23,7 @@
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "reference/checker/checker.h"
-#include "reference/checker/refusals.h"
+#include "reference/checker/past_refusals.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
 #include "report/weakenings.h"
@@ -176,7 +176,7 @@ ReferenceResult search_reference(const Semantics& semantics, bool numbered, cons
                                                       .numbered = numbered});
   if (found.cause == Cause::kStopped)
     found.cause = stopped_by == Cause::kNone ? Cause::kDepthLimit : stopped_by;
-  drop_doubtful_abort(semantics.fabric().program(), found);
+  settle_doubtful_abort(semantics.fabric().program(), options.max_states, found);
   return found;
 }
 

@@ -31,9 +31,10 @@ class Errands {
   WeighedMarks weigh_marks(const Search& proof) const;
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
-  // These two take as long as a search.
+  // These take as long as a search.
   CyclesJudged judge_cycles(const CycleRequest& request) const;
   SearchOutcome search_numbered(const Search& search) const;
+  PastRefusals search_past_refusals(const Search& search, uint64_t max_states) const;
 
   // No verdict rests on these two, so they give nothing if the variant passes a limit of the language, or if
   // the machine is too small for them even with no search beside them.

@@ -373,6 +373,12 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     next.kept->outcome.violation.value().minimal = false;
     return replay_kept(*next.kept, errands);
   }
+  if (replayed.cause == Cause::kMaybeExcused && !has_any_length(*job_)) {
+    PastRefusals past = errands.search_past_refusals(due_, options_.limits.max_states);
+    if (past.outcome.verdict == Verdict::kSafe) return after_literal_proof(std::move(past.outcome), errands);
+    if (past.other.violation) return violated(outcome, std::move(past.other));
+    if (!past.other.needs.empty()) replayed = std::move(past.other);
+  }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
@@ -414,6 +420,15 @@ JobPlan::Step JobPlan::after_misnumbered(Progress next, const Errands& errands) 
   if (next.kept) next.kept->outcome.violation.value().minimal = false;
   next.proofs.due = Proofs::kLevels;
   return go_on(next);
+}
+
+// The outcome stands for that of the search that is due, and has left nothing for a second search to see.
+JobPlan::Step JobPlan::after_literal_proof(SearchOutcome outcome, const Errands& errands) const {
+  JobPlan literal = *this;
+  literal.options_.second_search = false;
+  Step step = literal.after_search(std::move(outcome), errands);
+  if (auto* verdict = std::get_if<JobVerdict>(&step)) verdict->engine = Engine::kLiteral;
+  return step;
 }
 
 // The job has a violation, and all that is left is to find the shortest. `kept` is its verdict, if the search

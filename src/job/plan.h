@@ -136,6 +136,7 @@ class JobPlan {
   NextSearch after_lost_hope(Progress next) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   Step after_misnumbered(Progress next, const Errands& errands) const;
+  Step after_literal_proof(SearchOutcome outcome, const Errands& errands) const;
   Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
                  const Errands& errands) const;
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;

@@ -11,8 +11,10 @@
 #include "base/failed_check.h"
 #include "compiler/pull/spell_out.h"
 #include "job/loose_runs.h"
+#include "job/numbered_search.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
+#include "reference/checker/past_refusals.h"
 #include "reference/checker/refusals.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
@@ -262,6 +264,21 @@ Replayed rejected_for(const std::exception& error) {
               error.what())};
 }
 
+Replayed judge_trace(const Program& written, const Program& searched, const Trace& trace, bool minimal) {
+  if (std::string why = why_misnumbered(searched, trace); !why.empty())
+    return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
+  if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
+    return {.needs = std::move(needs)};
+  if (std::string why = why_abort_is_in_doubt(searched, trace); !why.empty())
+    return {.cause = Cause::kMaybeExcused, .obstacle = std::move(why)};
+  std::string file = write_trace(trace);
+  if (file.size() > kMaxTraceBytes)
+    return {.cause = Cause::kNoTrace,
+            .obstacle = fmt::format("its trace is larger than {} MiB", kMaxTraceBytes >> 20)};
+  Violated violation = violated_in(searched, trace, minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
+  return {std::move(violation), std::move(file)};
+}
+
 }  // namespace
 
 Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace) {
@@ -280,24 +297,18 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
     spell_out(searched, reductions, found.path, found.kind, std::ref(maker));
     const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
-    if (std::string why = why_misnumbered(searched, trace); !why.empty())
-      return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
-    if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
-      return {.needs = std::move(needs)};
-    if (std::string why = why_abort_is_in_doubt(searched, trace); !why.empty())
-      return {.cause = Cause::kMaybeExcused, .obstacle = std::move(why)};
-    std::string file = write_trace(trace);
-    if (file.size() > kMaxTraceBytes)
-      return {.cause = Cause::kNoTrace,
-              .obstacle = fmt::format("its trace is larger than {} MiB", kMaxTraceBytes >> 20)};
-    Violated violation =
-        violated_in(searched, trace, found.minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
-    return {std::move(violation), std::move(file)};
+    return judge_trace(written, searched, trace, found.minimal);
   } catch (const ReplayError& error) {
     return rejected_for(error);
   } catch (const FailedCheck& error) {
     return rejected_for(error);
   }
+}
+
+PastRefusals judge_past_refusals(const Program& written, const Program& searched, uint64_t max_states) {
+  const ReferenceResult found = search_past_refusals(searched, max_states);
+  return {outcome_of(found),
+          found.traces.empty() ? Replayed() : judge_trace(written, searched, found.traces[0], false)};
 }
 
 }  // namespace ringcheck

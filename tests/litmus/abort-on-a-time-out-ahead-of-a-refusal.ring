@@ -1,5 +1,5 @@
 // Under `srd` the sender retries refusals, and gives up on a time-out. With two requests out, the other can be refused
-// behind that time-out.
+// behind that time-out. Only a whole job judges that case, so tests/cli/test_late_refusals.py has it.
 // expect with ENDS=BY_ASSUMPTION: safe
 // expect with OUT=1: safe
 // expect with POSTED=2: safe

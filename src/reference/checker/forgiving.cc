@@ -39,27 +39,16 @@ bool Forgiving::is_abort(const State& state, Step step) const {
 }
 
 // A forgiven notice has taken no receive, so the one that is posted in its place may be too many.
-Outcome Forgiving::apply(const State& before, Step step, State& after) const {
-  Outcome outcome = fabric_.apply(after = before, step);
+Outcome Forgiving::apply(const State& before, Step step, State& after, Observer* observer) const {
+  Outcome outcome = fabric_.apply(after = before, step, observer);
   for (uint32_t pool = 0; pool < program_.pools.size(); ++pool) {
     if (outcome.kind != Outcome::kViolation || outcome.violation.kind != ViolationKind::kOverflow) break;
     if (before.receives[pool] == 0) continue;
     rules::Move move{fabric_, program_, after = before, nullptr};
     rules::take_receive(move, program_.pools[pool].ends[0]);
-    outcome = fabric_.apply(after, step);
+    outcome = fabric_.apply(after, step, observer);
   }
   return outcome;
-}
-
-void Forgiving::expand(const State& state, const Visitor& visit) const {
-  std::vector<Step> steps;
-  fabric_.list_all(state, steps);
-  State next;
-  for (const Step step : steps) {
-    const Outcome outcome = apply(state, step, next);
-    visit(step, outcome, next);
-    if (is_late_refusal(state, step)) visit(step, {}, forgive(state, step));
-  }
 }
 
 }  // namespace ringcheck

@@ -1,16 +1,12 @@
 // The runs in which late refusals are forgiven, as refusals.h explains. Immutable once built.
 #pragma once
 
-#include <functional>
-
 #include "reference/fabric/fabric.h"
 
 namespace ringcheck {
 
 class Forgiving {
  public:
-  using Visitor = std::function<void(Step, const Outcome&, const State&)>;
-
   explicit Forgiving(const Program& program);
   Forgiving(const Forgiving&) = delete;
 
@@ -24,12 +20,10 @@ class Forgiving {
   // The state after that step, but with no mistake noted.
   State overlook(State state, Step step) const;
   bool is_abort(const State& state, Step step) const;
-  // Visits each literal step, and a late refusal once more as forgiven.
-  void expand(const State& state, const Visitor& visit) const;
+  // As Fabric::apply(), in a run that has forgiven something.
+  Outcome apply(const State& before, Step step, State& after, Observer* observer = nullptr) const;
 
  private:
-  Outcome apply(const State& before, Step step, State& after) const;
-
   const Program program_;
   const Fabric fabric_{program_};
 };

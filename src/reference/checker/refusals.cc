@@ -32,10 +32,14 @@ bool may_give_up(const Forgiving& forgiving, const State& start) {
   for (State state; !open.empty() && !gives_up && total < kMostForgivenBytes;) {
     decode(seen[open.back()], state);
     open.pop_back();
-    forgiving.expand(state, [&](Step step, const Outcome& outcome, const State& next) {
+    std::vector<Step> steps;
+    forgiving.fabric().list_all(state, steps);
+    for (State next; const Step step : steps) {
+      const Outcome outcome = forgiving.apply(state, step, next);
       if (outcome.ok()) add(next);
       gives_up |= outcome.kind == Outcome::kAborted && forgiving.is_abort(state, step);
-    });
+      if (forgiving.is_late_refusal(state, step)) add(forgiving.forgive(state, step));
+    }
   }
   return gives_up || !open.empty();
 }
@@ -93,18 +97,6 @@ std::string why_abort_is_in_doubt(const Program& program, const Trace& trace) {
         trace.violation.where.line, program.queue_pairs[pair].name);
   }
   return doubt;
-}
-
-void drop_doubtful_abort(const Program& program, ReferenceResult& found) {
-  std::erase_if(found.traces, [&](const Trace& trace) {
-    std::string why = why_abort_is_in_doubt(program, trace);
-    if (why.empty()) return false;
-    found.cause = Cause::kMaybeExcused;
-    found.reason = std::move(why);
-    return true;
-  });
-  if (found.cause == Cause::kMaybeExcused && found.traces.empty())
-    found.verdict = ReferenceResult::kIncomplete;
 }
 
 }  // namespace ringcheck

@@ -8,7 +8,7 @@
 
 #include <string>
 
-#include "reference/checker/checker.h"
+#include "reference/trace/trace.h"
 
 namespace ringcheck {
 
@@ -16,8 +16,5 @@ namespace ringcheck {
 // if, once they are forgiven, no run with the trace's faults gives up. Otherwise this is a reason that names
 // the doubt and the remedy. It can take seconds.
 std::string why_abort_is_in_doubt(const Program& program, const Trace& trace);
-
-// Takes such a trace out. With no other, the search is incomplete.
-void drop_doubtful_abort(const Program& program, ReferenceResult& found);
 
 }  // namespace ringcheck
