@@ -111,7 +111,7 @@ class LooseRuns {
       case kPoll: return poll(at);
       case kRecv: return receive(at);
       case kHasCompletion: case kHasNotice: case kHasRoom: case kFailed: case kDrained: return test(at);
-      case kQuiet: case kOutdated: case kRenew: give(at, 0); return give(at, 1);
+      case kQuiet: case kExpired: case kHasEvent: case kOutdated: case kRenew: give(at, 0); return give(at, 1);
       case kAny: return pick_any(at);
       case kChoose: for (const Pc arm : at.arms) { go_to(arm); } return;
       case kStore: store(at); break;
@@ -121,6 +121,7 @@ class LooseRuns {
       case kBeginRevoke: loose_.revoke(at.number); break;
       case kJump: case kReach: case kEnterLoop: case kRound: case kAwait: case kRetry: case kDate:
       case kBeginSettle: case kFinishSettle: case kFinishRevoke: case kPersist:
+      case kStartTimer: case kStopTimer: case kArm: case kGetEvent:
       case kFence: case kAwaitStores: case kLoadFence: case kStoreFence: break;  // These only lead on, or wait.
     }
     // clang-format on

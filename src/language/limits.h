@@ -19,6 +19,7 @@ inline constexpr int64_t kStreams = 256;
 inline constexpr int64_t kSharedQueues = 64;  // Completion queues; and pools.
 inline constexpr int64_t kRegions = 64;
 inline constexpr int64_t kLocks = 256;
+inline constexpr int64_t kTimers = 32;
 inline constexpr int64_t kElements = 16'384;  // Words of all hosts; and elements of all `var` arrays.
 inline constexpr int64_t kSpanWords = 64;
 inline constexpr int64_t kDepth = 4096;           // And the size of a pool or a completion queue.

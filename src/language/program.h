@@ -218,6 +218,26 @@ struct Doorbell {
   bool is_seen_out_of_turn = false;
 };
 
+struct DeclaredTimer {
+  std::string name;
+  uint32_t host = 0;
+  std::vector<uint32_t> outlasts;  // Also by way of others. They all come before it.
+};
+
+// The completions or the notices of some ends, which a thread arms. See signals.h.
+struct ArmedQueue {
+  std::vector<EndId> ends;  // Several only for a shared completion queue.
+  bool of_notices = false;
+  uint32_t event = 0;  // The signal that keeps an event once its entry may be gone.
+
+  // The signal that says how many entries at the end mean an event. It is 0 unless the queue is armed.
+  uint32_t due_at(EndId end) const { return event + 1 + (std::ranges::find(ends, end) - ends.begin()); }
+  bool loses_entries_by(Code code, EndId end) const {
+    return (code == Code::kReset || code == (of_notices ? Code::kRecv : Code::kPoll)) &&
+           std::ranges::count(ends, end) != 0;
+  }
+};
+
 // Arrays that share a key. As in a real key, only the lowest 8 bits can change.
 struct Region {
   static constexpr int64_t kKeys = 256;
@@ -505,6 +525,8 @@ struct Program {
   std::vector<SharedQueue> pools;
   std::vector<Doorbell> doorbells;
   std::vector<Region> regions;
+  std::vector<DeclaredTimer> timers;
+  std::vector<ArmedQueue> armed_queues;
   std::vector<Stream> streams;
   std::vector<Sequence> sequences;  // Empty unless the length is `any`.
   std::vector<Notation> notations;

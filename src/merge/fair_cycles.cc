@@ -19,7 +19,7 @@ bool gaps::has_contested_queue(const Program& program) {
   std::map<std::pair<EndId, bool>, const Thread*> users;  // By end, and whether it is as a receiver.
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
-      if (at.code == Code::kReset) return true;
+      if (at.code == Code::kReset || is_on_events(at.code)) return true;
       if (!is_on_end(at.code)) continue;
       const bool receives = at.code == Code::kRecv || at.code == Code::kHasNotice;
       for (const EndId end : at.pick.ids) {

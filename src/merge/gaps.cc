@@ -8,6 +8,7 @@ namespace ringcheck::gaps {
 namespace {
 
 constexpr const char* kAvoidableEnd = "a run can put off an `abort` or a false `assume`";
+constexpr const char* kArmsAQueue = "a thread arms a queue";
 constexpr const char* kAnyLength = "the length is `any`";
 
 // `why_not` gives null where there is no gap.
@@ -75,6 +76,7 @@ Gaps of_strays(const Plan& plan) {
 
 // A thread that has ended counts as one that will read nothing more.
 Gaps of_strays_and_restarts(const Plan& plan) {
+  if (!plan.program.armed_queues.empty()) return {{kArmsAQueue}};  // An entry counts though nobody takes it.
   return plan.program.crashes > 0 && std::ranges::any_of(plan.program.threads, &Thread::recovers)
              ? Gaps{{"a crash can start a `recover` block"}}
              : of_strays(plan);
@@ -95,6 +97,8 @@ Gaps of_dead_values(const Plan& plan) {
 }
 
 Gaps of_pulled_steps(const Plan& plan) {
+  if (!plan.program.armed_queues.empty()) return {{kArmsAQueue}};
+  if (!plan.program.timers.empty()) return {{"a timer orders threads that share no word or queue"}};
   if (Gaps gaps = of_strays(plan); !gaps.empty()) {
     return gaps;
   }

@@ -37,6 +37,13 @@ class ModelLimits {
            "the `atomic` blocks of a host that name no lock share one lock");
     add_if(has_step(program_, Code::kQuiet),
            "a timer that waits for `quiet()` outlasts all that is under way");
+    add_if(std::ranges::any_of(program_.timers,
+                               [](const DeclaredTimer& timer) { return !timer.outlasts.empty(); }),
+           "a timer that `outlasts` another also outlasts the thread that stops that one");
+    add_if(!program_.armed_queues.empty(),
+           "an armed queue gives its event at once and only for a new entry, and holds one at most");
+    add_if(!program_.timers.empty() || !program_.armed_queues.empty(),
+           "`arm`, `start` and `stop` are fences where another thread can tell their effect");
     add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
     return std::move(phrases_);
   }

@@ -55,3 +55,7 @@ def test_three_rises_of_an_answer_pass_one_load_on_arm(steps):
     path = ROOT / "tests/litmus/arm-answer-turns-often.ring"
     [result] = run_json("check", path, "-DNOTICES=3", "-DRISES=3", *steps, status=1)
     assert result["violation"]["kind"] == "assertion"
+
+
+def test_the_field_bug_that_is_too_large_for_literal_steps():
+    run("test", ROOT / "tests/cli/new-leader-ignores-the-last-proposal.ring", status=0)

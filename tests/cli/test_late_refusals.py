@@ -58,7 +58,7 @@ def test_a_refusal_is_blamed_though_a_further_fault_could_lead_to_the_same_abort
 
 def test_an_abort_in_doubt_hides_no_deeper_violation(tmp_path):
     text = NEWS_BY_PACKET + """
-        process late on rx { for (n in 1..30) { var x: bool = any(0, 1); if (x) { return; } } assert(dead); }"""
+        process p on rx { for (n in 1..30) { var x: bool = any(0, 1); if (x) { return; } } assert(dead); }"""
     assert check(tmp_path, text, "--exhaustive", status=1)["violation"]["kind"] == "assertion"
 
 

@@ -37,6 +37,7 @@
 #include "random/races.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
+#include "random/signals.h"
 #include "random/small_programs.h"
 #include "random/strays.h"
 #include "random/ticket_draws.h"
@@ -105,6 +106,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--pieces", random_pieces, "the events of `srd` and `ud`"},
     {"--rails", random_rails, "what a dead rail leaves behind"},
     {"--strays", random_strays, "copies and old answers that outlive a reset"},
+    {"--signals", random_signals, "timers and armed queues"},
     {"--handshakes", random_handshakes, "resets that name their connections"},
     {"--doorbells", random_doorbells, "news of a receive that can outrun it"},
     {"--failures", random_failure, "the completions and the words of failed requests"},

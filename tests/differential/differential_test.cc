@@ -17,6 +17,7 @@
 #include "random/pieces.h"
 #include "random/reorderings.h"
 #include "random/rests.h"
+#include "random/signals.h"
 #include "random/strays.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
@@ -101,6 +102,15 @@ TEST_P(RandomVariants, EnginesAgreeOnExcusesAndGoals) {
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnTimersAndArmedQueues) {
+  constexpr int kSeeds = 3;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const Variant variant = random_signals(seed);
+    EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "")
+        << variant.files[0].text;
   }
 }
 

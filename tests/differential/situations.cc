@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "reference/fabric/signal_rules.h"
 #include "reference/merged/forget.h"
 #include "reference/merged/step_builder.h"
 
@@ -37,6 +38,7 @@ void SituationRecorder::expand(const State& state, Observer* observer, const Tra
   for (uint32_t address = 0; address < state.memory.size(); ++address) {
     run.state.memory[address] *= plan_.usage.arrays[fabric().array_of(address)].read ? 1 : 0;
   }
+  for (const ArmedQueue& queue : plan_.program.armed_queues) rules::note_new_entry(run.state, queue);
   for (EndState& end : run.state.ends) {
     const bool error = end.error;
     end = {};

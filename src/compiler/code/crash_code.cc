@@ -3,6 +3,7 @@
 
 #include "compiler/code/native_rule.h"
 #include "language/crashes.h"
+#include "language/signals.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -81,6 +82,10 @@ void fire_crash(const Writing& at, Value /*choice*/) {
   }
   for (uint32_t array = 0; array < program.arrays.size(); ++array) {
     if (program.arrays[array].host == host) lose_array(at, array);
+  }
+  for (uint32_t id = 0; const SignalPlace& signal : signals_of(program)) {
+    if (signal.host == host) at.layout.signals[id].set(at.code, 0);
+    ++id;
   }
   at.layout.crashes.add(at.code, -1);
   at.code.when(at.layout.crashes.get(at.code) == 0, [&] { blank_durable_words(at); });

@@ -6,6 +6,7 @@
 #include "compiler/code/crash_code.h"
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
+#include "compiler/code/signal_code.h"
 #include "compiler/code/thread_writer.h"
 #include "language/rounds.h"
 #include "merge/counters.h"
@@ -267,7 +268,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kFinishSettle: for_picked(pc, [&](EndId end) { wait_if(directions_[peer_of(end)].is_settling(id_), pc); }); break;
     case Code::kReset:
       wait_if(state_.stores.size(code_), pc);
-      for_picked(pc, [&](EndId end) { see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); wake(reset_end(directions_, end, at.value == kNone ? Value(0) : value(at.value))); }); break;
+      for_picked(pc, [&](EndId end) { keep_events(codegen_, at.code, end); see_doorbells(codegen_, end); drop_buffered_calls(codegen_, end); wake(reset_end(directions_, end, at.value == kNone ? Value(0) : value(at.value))); }); break;
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);
@@ -283,6 +284,13 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
     case Code::kAcquire: write_acquire(at); break;
     case Code::kPersist: write_back(codegen_, at.word.array, value(at.word.index)); break;
+    case Code::kStartTimer: start_timer(codegen_, at.number); break;
+    case Code::kStopTimer: codegen_.layout.signals[at.number].set(code_, 0); break;
+    case Code::kExpired: set(at.variable, can_expire(codegen_, at.number)); break;
+    case Code::kArm: for_picked(pc, [&](EndId end) { arm_queue(codegen_, at, end); }); break;
+    case Code::kHasEvent: for_picked(pc, [&](EndId end) { set(at.variable, has_event(codegen_, at, end)); }); break;
+    case Code::kGetEvent:
+      for_picked(pc, [&](EndId end) { wait_if(state_.stores.size(code_) || !has_event(codegen_, at, end), pc); take_event(codegen_, at, end); }); break;
     case Code::kDate: write_date(at); break;
     case Code::kOutdated: case Code::kRenew: set(at.variable, DateCode(codegen_, id_).check_old_answer(at, value(at.index))); break;
     case Code::kAny: write_any(at); break;

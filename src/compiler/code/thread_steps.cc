@@ -4,6 +4,7 @@
 #include "compiler/code/date_code.h"
 #include "compiler/code/memory_code.h"
 #include "compiler/code/scan_code.h"
+#include "compiler/code/signal_code.h"
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "compiler/code/wide_code.h"
@@ -180,6 +181,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
 void ThreadWriter::write_poll(Pc pc, EndId end) const {
   const DirectionCode& direction = directions_[end];
   wait_if(!direction.has_completion() || hidden_from(codegen_, id_, Code::kPoll, end), pc);
+  keep_events(codegen_, Code::kPoll, end);
   buffer_call(codegen_, id_, Code::kPoll, end,
               codegen_.layout.directions[end].completions.get(code_, 0, Part::kPlaces));
   const auto [status, id] = direction.take_completion();
@@ -195,6 +197,7 @@ void ThreadWriter::write_poll(Pc pc, EndId end) const {
 void ThreadWriter::write_recv(Pc pc, EndId end) const {
   const DirectionCode& arriving = directions_[peer_of(end)];
   wait_if(!arriving.has_notice() || hidden_from(codegen_, id_, Code::kRecv, end), pc);
+  keep_events(codegen_, Code::kRecv, end);
   set(thread_.code[pc].variable, arriving.take_notice());
   arriving.give_back_receives(!buffer_call(codegen_, id_, Code::kRecv, end, 1));
   wake(arriving.wake_self());

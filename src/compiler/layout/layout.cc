@@ -11,6 +11,7 @@
 #include "language/doorbells.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
+#include "language/signals.h"
 #include "language/tables/stages.h"
 #include "language/traverse.h"
 
@@ -665,6 +666,9 @@ Layout::Layout(const Plan& plan)
   place_counter(nic_failures, program.nic_failures, packer, faults);
   place_counter(crashes, program.crashes, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
+  const std::vector<SignalPlace> places = signals_of(program);
+  signals.resize(places.size());
+  for (size_t id = 0; id < places.size(); ++id) place_counter(signals[id], places[id].most, packer, faults);
   erred.resize(program.queue_pairs.size());
   for (size_t pair = 0; pair < erred.size(); ++pair) {
     const QueuePair& queue_pair = program.queue_pairs[pair];

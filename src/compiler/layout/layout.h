@@ -244,8 +244,9 @@ struct Layout {
   Column link_failures;
   Column nic_failures;
   Column crashes;
-  Column fault_fired;         // Only where that can excuse an `abort`.
-  std::vector<Column> erred;  // By queue pair.
+  Column fault_fired;           // Only where that can excuse an `abort`.
+  std::vector<Column> erred;    // By queue pair.
+  std::vector<Column> signals;  // See language/signals.h.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
 

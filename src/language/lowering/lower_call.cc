@@ -22,13 +22,19 @@ bool names_cpu_atomic(std::string_view name) {
   return code && is_cpu_atomic(*code);
 }
 
+std::optional<Code> call_on_signal(std::string_view name) {
+  const std::optional<Code> code = kInstructions.find(name);
+  return code && (is_on_timer(*code) || is_on_events(*code)) ? code : std::nullopt;
+}
+
 std::vector<std::string> builtin_names() {
   std::vector<std::string> names;
   for (const Verb verb : kVerbs) {
     names.emplace_back(name_of(verb));
   }
   for (const Code code : kInstructions) {
-    if (kInstructions[code].on == InstructionRow::kCall || is_cpu_atomic(code)) {
+    if (kInstructions[code].on == InstructionRow::kCall || is_cpu_atomic(code) ||
+        call_on_signal(kInstructions[code].name)) {
       names.emplace_back(kInstructions[code].name);
     }
   }
@@ -93,6 +99,9 @@ void Lowering::call_statement(const Node& call) {
     inline_routine(*routine, call, false);
   } else if (const std::optional<Code> code = call_on_end(name); code && !is_test(*code)) {
     step_on_end(*code, call);
+  } else if (const std::optional<Code> step = call_on_signal(name);
+             step && kInstructions[*step].gives == InstructionRow::kNothing) {
+    step_on_signal(*step, call);
   } else if (names_cpu_atomic(name)) {
     cpu_atomic(call);
   } else if (name == "post_recv") {
@@ -150,6 +159,10 @@ ExprId Lowering::call_value(const Node& call) {
   }
   if (names_cpu_atomic(name)) {
     return cpu_atomic(call);
+  }
+  if (const std::optional<Code> step = call_on_signal(name);
+      step && kInstructions[*step].gives != InstructionRow::kNothing) {
+    return step_on_signal(*step, call);
   }
   if (name == "suspects") {
     expect_arguments(call, 1, 1);
@@ -318,6 +331,11 @@ ExprId Lowering::step_on_end(Code code, const Node& call) {
     out_.emit({.code = Code::kFinishSettle, .where = call.where, .pick = pick});
   }
   return result == kNone ? kNone : out_.read(result, call.where);
+}
+
+ExprId Lowering::step_on_signal(Code code, const Node& call) {
+  expect_arguments(call, 1, is_on_timer(code) ? 1 : 2);
+  return is_on_timer(code) ? step_on_timer(code, call) : step_on_events(code, call);
 }
 
 ExprId Lowering::cpu_atomic(const Node& call) {

@@ -36,15 +36,6 @@ WordRef mark_named_by(ProgramBuilder& builder, const Scope& scope, const Node& c
   return {needed_crash_mark(builder.program, builder.element(host, scope, Symbol::kHost), host.where)};
 }
 
-// Whether the call stands where its being false cannot make the condition true.
-bool only_helps(const Node& condition, const Node& call) {
-  const bool joins = (condition.kind == Node::kOperator || condition.kind == Node::kQuantifier) &&
-                     (condition.op == Op::kAnd || condition.op == Op::kOr);
-  return &condition == &call || (joins && std::ranges::any_of(condition.children, [&](const Node& part) {
-                                   return only_helps(part, call);
-                                 }));
-}
-
 // With the old numbers, a new connection could answer a flush whose writes the crash has lost.
 void check_reconnect(const Program& program, const Instruction& reset) {
   for (const EndId end : reset.pick.ids) {
@@ -121,11 +112,7 @@ ExprId Lowering::crashed(const Node& call) {
 
 // A thread can be slow to take an open arm, and that stands for the time that a failure detector needs.
 ExprId Lowering::suspects(const Node& call) {
-  if (!out_.in_guard || out_.guard_call || !only_helps(*latest_guard_, call)) {
-    refuse(call.where,
-           "'suspects' can only be waited for: it must stand in an 'await' or a 'when', joined to the rest "
-           "by '&&' or '||'");
-  }
+  check_only_waited_for(call);
   const uint32_t result = out_.temporary();
   out_.emit({.code = Code::kLoad,
              .where = call.where,

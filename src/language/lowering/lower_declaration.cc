@@ -9,6 +9,7 @@
 #include "language/lowering/transport.h"
 
 #include "language/lowering/lower_crashes.h"
+#include "language/lowering/lower_signals.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -99,6 +100,8 @@ class Declarations {
         return declare_region(builder_, declaration);
       case Declaration::kLock:
         return declare_lock(builder_, declaration);
+      case Declaration::kTimer:
+        return declare_timer(builder_, declaration);
     }
   }
 
@@ -112,6 +115,7 @@ class Declarations {
              "use an invariant or an assert");
     }
     connect_shared_queues(program_);
+    connect_signals(program_);
     check_crashes(builder_, budget_of_crashes_);
     drop_needless_lock_fences(program_);
     for (QueuePair& pair : program_.queue_pairs) {

@@ -5,6 +5,18 @@
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
+namespace {
+
+// Whether the call stands where its being false cannot make the condition true.
+bool only_helps(const Node& condition, const Node& call) {
+  const bool joins = (condition.kind == Node::kOperator || condition.kind == Node::kQuantifier) &&
+                     (condition.op == Op::kAnd || condition.op == Op::kOr);
+  return &condition == &call || (joins && std::ranges::any_of(condition.children, [&](const Node& part) {
+                                   return only_helps(part, call);
+                                 }));
+}
+
+}  // namespace
 
 void Lowering::await(const Statement& statement) {
   out_.in_guard = true;
@@ -54,6 +66,15 @@ void Lowering::guard(const Node& condition, Pc retry_at, Location where) {
   out_.finish({.code = Code::kRetry, .where = where, .next = retry_at});
   out_.in_guard = false;
   out_.place(passed);
+}
+
+void Lowering::check_only_waited_for(const Node& call) const {
+  if (!out_.in_guard || out_.guard_call || !only_helps(*latest_guard_, call)) {
+    refuse(call.where,
+           "'{}' can only be waited for: it must stand in an 'await' or a 'when', joined to the rest "
+           "by '&&' or '||'",
+           call.name.text);
+  }
 }
 
 // The engines also rely on this: `quiet()` can tell that the fabric has come to rest, never that it has not.

@@ -103,6 +103,7 @@ class Lowering {
   void choose(const Statement& statement);
   void guard(const Node& condition, Pc retry_at, Location where);
   void check_in_guard(const Statement& statement);
+  void check_only_waited_for(const Node& call) const;
   ExprId quiet(const Node& call);
   void unrolled_loop(const Statement& statement);
 
@@ -174,6 +175,9 @@ class Lowering {
   Pick completions(const Node& node, bool may_change);  // An end, or a completion queue.
   ExprId step_on_end(Code code, const Node& call);
   ExprId cpu_atomic(const Node& call);
+  ExprId step_on_signal(Code code, const Node& call);
+  ExprId step_on_timer(Code code, const Node& call);
+  ExprId step_on_events(Code code, const Node& call);
   // lower_crashes.cc
   ExprId crashed(const Node& call);
   ExprId suspects(const Node& call);

@@ -21,7 +21,8 @@ std::optional<Symbol::Kind> passed_by_name(const TypeSyntax& syntax, const Scope
   static const std::map<std::string, Symbol::Kind> kKinds = {
       {"host", Symbol::kHost},     {"stream", Symbol::kStream},
       {"receives", Symbol::kPool}, {"completions", Symbol::kCompletionQueue},
-      {"region", Symbol::kRegion}, {"lock", Symbol::kLock}};
+      {"region", Symbol::kRegion}, {"lock", Symbol::kLock},
+      {"timer", Symbol::kTimer}};
   const auto found =
       syntax.kind == TypeSyntax::kEnum ? kKinds.find(syntax.operands[0].name.text) : kKinds.end();
   // These words are not reserved, so a variant's own type of that name wins.

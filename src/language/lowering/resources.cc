@@ -31,7 +31,7 @@ void connect_step(const Program& program, Instruction& at) {
   } else if (at.code == Code::kPostRecv && program.pools[at.number].ends.empty()) {
     refuse(at.where, "no queue pair uses '{0}'; give one the setting 'receives = {0};'",
            program.pools[at.number].name);
-  } else if (needs(at.code, of(Condition::kCompletion))) {
+  } else if (needs(at.code, of(Condition::kCompletion)) && !(is_on_events(at.code) && at.number != 0)) {
     for (const EndId end : at.pick.ids) {
       if (const uint32_t queue = program.completion_queue_of(end); queue != kNone) {
         refuse(at.where, "the completions of '{0}' go to '{1}', so write {2}({1})",

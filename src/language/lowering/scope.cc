@@ -22,7 +22,7 @@ std::string_view describe(Symbol::Kind kind) {
   constexpr std::array kNames = {
       "a constant",         "an enum",  "a host",   "a word",    "a variable",         "a queue pair",
       "a queue pair",       "a stream", "a thread", "a routine", "a completion queue", "a region",
-      "a pool of receives", "a record", "a lock"};
+      "a pool of receives", "a record", "a lock",   "a timer"};
   return kNames[kind];
 }
 

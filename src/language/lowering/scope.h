@@ -31,6 +31,7 @@ struct Symbol {
     kPool,
     kRecord,
     kLock,
+    kTimer,
   };
   Kind kind = kConstant;
   int64_t value = 0;            // Of a constant,

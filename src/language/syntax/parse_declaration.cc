@@ -9,9 +9,9 @@ namespace {
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
-      "import", "param",    "const",       "enum",    "require", "fabric",    "host",
-      "qp",     "stream",   "process",     "service", "fn",      "invariant", "final",
-      "cover",  "receives", "completions", "region",  "struct",  "lock",      "recover"};
+      "import",      "param",   "const",   "enum", "require",   "fabric", "host",  "qp",
+      "stream",      "process", "service", "fn",   "invariant", "final",  "cover", "receives",
+      "completions", "region",  "struct",  "lock", "timer",     "recover"};
   return kWords;
 }
 
@@ -102,15 +102,13 @@ Declaration Parser::declaration() {
       break;
     case Declaration::kReceives:
     case Declaration::kCompletions:
-      owned_head(result);
-      expect(":");
-      result.value = expression();
-      if (result.kind == Declaration::kReceives && accept("=")) {
-        result.posted = expression();
-      }
+      shared_queue(result);
       break;
     case Declaration::kLock:
       owned_head(result);
+      break;
+    case Declaration::kTimer:
+      timer(result);
       break;
     case Declaration::kInvariant:
     case Declaration::kFinal:
@@ -129,6 +127,20 @@ void Parser::parameter(Declaration& declaration) {
   expect("=");
   binding.value = expression();
   declaration.bindings.push_back(std::move(binding));
+}
+
+void Parser::shared_queue(Declaration& declaration) {
+  owned_head(declaration);
+  expect(":");
+  declaration.value = expression();
+  if (declaration.kind == Declaration::kReceives && accept("=")) {
+    declaration.posted = expression();
+  }
+}
+
+void Parser::timer(Declaration& declaration) {
+  owned_head(declaration);
+  while (accept(declaration.outlasts.empty() ? "outlasts" : ",")) declaration.outlasts.push_back(element());
 }
 
 void Parser::members(Declaration& declaration) {

@@ -59,6 +59,8 @@ class Parser {
   // Declarations.
   Declaration declaration();
   void parameter(Declaration& declaration);
+  void shared_queue(Declaration& declaration);
+  void timer(Declaration& declaration);
   void members(Declaration& declaration);
   void host(Declaration& declaration);
   void record(Declaration& declaration);

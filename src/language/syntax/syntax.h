@@ -136,6 +136,7 @@ struct Declaration {
     kRegion,       // name, index, count, hosts, members
     kRecord,       // name, bindings
     kLock,         // name, index, count, hosts
+    kTimer,        // name, index, count, hosts, outlasts
     kRecover,      // Only a keyword: it gives a kProcess or a kService.
   };
   Kind kind = kImport;
@@ -149,6 +150,7 @@ struct Declaration {
   bool crashes = false;   // Of a host.
   bool recovers = false;  // Of a thread.
   std::vector<Node> hosts;
+  std::vector<Node> outlasts;
   std::vector<Name> members;
   std::vector<Binding> bindings;
   std::vector<Setting> settings;

@@ -61,8 +61,16 @@ enum class Code : uint8_t {
   // buffer holds an unlock. If that is even, `word` |= `value`. See language/locks.h.
   kAcquire,
   kPersist,  // Makes `word` durable, as it stands in memory. It lies between two kFence.
-  kAny,      // variable = any of `value`..`last`, which is not empty.
-  kChoose,   // To any one of `arms`, each the start of a guard.
+  // On the timer `number`.
+  kStartTimer,
+  kStopTimer,
+  kExpired,
+  // On the completions of `pick`, or on its notices if `number` is 1.
+  kArm,
+  kHasEvent,
+  kGetEvent,
+  kAny,     // variable = any of `value`..`last`, which is not empty.
+  kChoose,  // To any one of `arms`, each the start of a guard.
 };
 
 struct InstructionRow {
@@ -89,6 +97,32 @@ struct InstructionRow {
 constexpr InstructionRow cpu_atomic_row(std::string_view name, std::string_view told) {
   return {.name = name, .gives = InstructionRow::kWord, .waits_for = of(Condition::kStoresCommitted), .words = {Access::kOperand, Access::kOperand},
           .enables = of(), .disables = of(), .commutes = Commutes::kUnlessTheyClash, .told = told};
+}
+
+constexpr InstructionRow signal_row(Code code) {
+  using enum Code;
+  using enum Condition;
+  using enum Commutes;
+  using enum InstructionRow::On;
+  using enum InstructionRow::Gives;
+  const auto on_timer = [](std::string_view name, InstructionRow::Gives gives, std::string_view told) {
+    return InstructionRow{.name = name, .gives = gives, .words = kNoWords, .enables = of(), .disables = of(),
+                          .commutes = kOffItsQueuePair, .told = told};
+  };
+  // Each counts a queue's entries, so it can tell that one has yet to come.
+  const auto on_events = [](std::string_view name, InstructionRow::Gives gives, Guards waits_for, std::string_view told) {
+    return InstructionRow{.name = name, .on = kAnEnd, .gives = gives, .waits_for = waits_for, .tests = of(kCompletion, kNotice),
+                          .words = kNoWords, .enables = of(), .disables = of(), .commutes = kOffItsQueuePair, .told = told};
+  };
+  switch (code) {
+    case kStartTimer: return on_timer("start", kNothing, "starts the timer");
+    case kStopTimer: return on_timer("stop", kNothing, "stops the timer");
+    case kExpired: return on_timer("expired", kTruth, "tests");
+    case kArm: return on_events("arm", kNothing, of(), "arms");
+    case kHasEvent: return on_events("has_event", kTruth, of(), "looks for an event of");
+    case kGetEvent: return on_events("get_event", kNothing, of(kStoresCommitted), "takes the event of");
+    default: return {};
+  }
 }
 
 constexpr InstructionRow instruction_row(Code code) {
@@ -176,6 +210,7 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(), .disables = of(), .commutes = kUnlessTheyClash};
     case kPersist: return {.name = "persist", .words = {Access::kOperand, 0},
         .enables = of(), .disables = of(), .commutes = kUnlessTheyClash, .told = "persists"};
+    case kStartTimer: case kStopTimer: case kExpired: case kArm: case kHasEvent: case kGetEvent: return signal_row(code);
     case kAny: return own("any", kChoice, "picks any value");
     case kChoose: return own("choose", kNothing, "tries a guard");
   }
@@ -192,10 +227,14 @@ static_assert(std::ranges::all_of(kInstructions, [](Code code) {
 
 constexpr bool is_step(Code code) { return code >= Code::kLoad; }
 constexpr bool is_on_old_answer(Code code) { return code == Code::kOutdated || code == Code::kRenew; }
-constexpr bool is_test(Code code) { return kInstructions[code].tests != 0; }
+constexpr bool is_test(Code code) {
+  return kInstructions[code].tests != 0 && kInstructions[code].on == InstructionRow::kCall;
+}
 constexpr bool is_on_end(Code code) { return kInstructions[code].on >= InstructionRow::kAnEnd; }
 constexpr bool is_on_stream(Code code) { return kInstructions[code].on == InstructionRow::kStream; }
 constexpr bool is_on_region(Code code) { return code == Code::kBeginRevoke || code == Code::kFinishRevoke; }
+constexpr bool is_on_timer(Code code) { return code >= Code::kStartTimer && code <= Code::kExpired; }
+constexpr bool is_on_events(Code code) { return code >= Code::kArm && code <= Code::kGetEvent; }
 constexpr bool is_undeclared(Code code) { return kInstructions[code].commutes == Commutes::kNever; }
 constexpr bool reads_word(Code code) { return (kInstructions[code].words.reads & Access::kOperand) != 0; }
 constexpr bool writes_word(Code code) { return (kInstructions[code].words.writes & Access::kOperand) != 0; }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "language/crashes.h"
+#include "language/signals.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -63,6 +64,10 @@ void crash(Move& move, Step step) {
   }
   for (uint32_t adapter = 0; adapter < state.device_queues.size(); ++adapter) {
     if (move.fabric.adapters()[adapter].host == host) state.device_queues[adapter].clear();
+  }
+  for (uint32_t id = 0; const SignalPlace& signal : signals_of(program)) {
+    if (signal.host == host) state.signals[id] = 0;
+    ++id;
   }
   lose_memory(move, host);
   if (--state.crashes == 0) state.durable.clear();

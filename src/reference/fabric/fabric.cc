@@ -7,6 +7,7 @@
 
 #include "language/crashes.h"
 #include "language/length/length.h"
+#include "language/signals.h"
 #include "language/traverse.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
@@ -102,6 +103,7 @@ Outcome Fabric::start(State& state, Observer* observer) const {
            .nic_failures = program_.nic_failures,
            .crashes = program_.crashes,
            .failed_paths = std::vector<uint8_t>(program_.paths.size())};
+  state.signals.resize(signals_of(program_).size());
   state.keys.resize(program_.regions.size());
   state.completion_orders.resize(program_.old.fewer_orders ? program_.completion_queues.size() : 0);
   state.device_queues.resize(std::ranges::any_of(program_.arrays, &Array::device) ? adapters_.size() : 0);

@@ -318,6 +318,7 @@ struct State {
   // For each of Program::doorbells: so many of the newest receives may have yet to reach their adapter.
   std::vector<uint32_t> unseen_receives;
   std::vector<DurableWord> durable;  // By address. Empty unless a crash can still come.
+  std::vector<int64_t> signals;      // See language/signals.h.
   bool operator==(const State&) const = default;
 };
 

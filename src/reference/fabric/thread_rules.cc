@@ -12,6 +12,7 @@
 #include "reference/fabric/names.h"
 #include "reference/fabric/round_counter.h"
 #include "reference/fabric/rules.h"
+#include "reference/fabric/signal_rules.h"
 
 namespace ringcheck::rules {
 namespace {
@@ -128,6 +129,7 @@ class ThreadRun {
     if (is_on_end(at.code)) note_call(move_, at, id);
     for (const ChoreMark mark : chore_marks(move_.program, index_, at, id))
       move_.outcome.chores.push_back(mark);
+    keep_events(move_.program, state_, at.code, id);
     // clang-format off
     switch (at.code) {
       case Code::kAssign: assign(at); break;
@@ -162,6 +164,12 @@ class ThreadRun {
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAcquire: acquire(at); break;
       case Code::kPersist: write_back(move_, address(at.word)); break;
+      case Code::kStartTimer: start_timer(move_.program, state_, at.number); break;
+      case Code::kStopTimer: state_.signals[at.number] = 0; break;
+      case Code::kExpired: give(at, can_expire(move_.program, state_, at.number)); break;
+      case Code::kArm: arm_queue(move_.program, state_, at, id); break;
+      case Code::kHasEvent: give(at, has_event(move_.program, state_, at, id)); break;
+      case Code::kGetEvent: take_event(move_.program, state_, at, id); break;
       case Code::kDate: date(at); break;
       case Code::kOutdated: case Code::kRenew: set(at.variable, check_old_answer(move_, index_, value(at.index))); break;
       case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
@@ -497,6 +505,10 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
     if (!fabric.program().queue_pair_of(end).overflows) {
       return Wait::kForSendRoom;
     }
+  }
+  if (code == Code::kGetEvent &&
+      !has_event(fabric.program(), state, fabric.instruction(state, thread), end)) {
+    return Wait::kForOthers;
   }
   return is_step(code) ? Wait::kNot : Wait::kForEver;
 }

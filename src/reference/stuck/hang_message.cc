@@ -86,10 +86,11 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
     return fmt::format("waits at {} for room in the send queue of {} (the bound depth = {} blocks it)", place,
                        on, queue_pair.depth);
   }
-  const char* what = needs(code, of(Condition::kCompletion)) ? "for a completion on"
-                     : needs(code, of(Condition::kNotice))   ? "for a notice on"
-                     : needs(code, of(Condition::kSettled))  ? "to settle"
-                                                             : "on";
+  const char* what = code == Code::kGetEvent                   ? "for an event on"
+                     : needs(code, of(Condition::kCompletion)) ? "for a completion on"
+                     : needs(code, of(Condition::kNotice))     ? "for a notice on"
+                     : needs(code, of(Condition::kSettled))    ? "to settle"
+                                                               : "on";
   return fmt::format("waits at {} {} {}", place, what, on);
 }
 

@@ -173,7 +173,7 @@ class GuardProbe final : public Environment {
       set(at.variable, 0, word(address));
     } else if (at.code == Code::kQuiet) {
       set(at.variable, 0, 1);  // As a hang is.
-    } else if (is_test(at.code)) {
+    } else if (is_test(at.code) || at.code == Code::kHasEvent || at.code == Code::kExpired) {
       test(at);
     } else if (is_step(at.code)) {
       return kNone;
@@ -183,8 +183,9 @@ class GuardProbe final : public Environment {
 
   void test(const Instruction& at) {
     value(at.pick.index);
-    const std::string call =
-        fmt::format("{}({})", kInstructions[at.code].name, operand_name(fabric_, state_, index_));
+    const std::string call = fmt::format("{}({})", kInstructions[at.code].name,
+                                         is_on_timer(at.code) ? fabric_.program().timers[at.number].name
+                                                              : operand_name(fabric_, state_, index_));
     Effects effects;
     State after = state_;
     fabric_.apply(after, {StepKind::kThread, index_}, &effects);

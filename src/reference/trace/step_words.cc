@@ -22,6 +22,21 @@ std::string words_for_lock(const Program& program, const State& before, const In
   return named.empty() ? "enters an atomic block" : "takes the lock" + named;
 }
 
+void add_signal(const Fabric& fabric, const State& before, uint32_t thread, StepWords& words) {
+  const Instruction& at = fabric.instruction(before, thread);
+  if (is_on_timer(at.code)) {
+    const std::string& name = fabric.program().timers[at.number].name;
+    words.action += at.code == Code::kExpired ? fmt::format(" expired({})", name) : " " + name;
+    return;
+  }
+  const bool of_notices = at.number != 0;
+  words.action += fmt::format(" the {} of {}", of_notices ? "notices" : "completions",
+                              operand_name(fabric, before, thread));
+  if (at.code == Code::kArm && rules::holds(fabric, before, thread, fabric.picked(before, thread),
+                                            of_notices ? Condition::kNotice : Condition::kCompletion))
+    words.detail = ", but what is already there gives no event";
+}
+
 // What a thread's step works on, and what came of it.
 StepWords words_for_thread(const Fabric& fabric, const State& before, Step step, int64_t result,
                            std::string_view label, uint32_t notation) {
@@ -65,7 +80,9 @@ StepWords words_for_thread(const Fabric& fabric, const State& before, Step step,
   if (is_on_lock(program, at)) {
     return {words_for_lock(program, before, at, result)};
   }
-  if (is_on_end(at.code)) {
+  if (is_on_timer(at.code) || is_on_events(at.code)) {
+    add_signal(fabric, before, thread, words);
+  } else if (is_on_end(at.code)) {
     const std::string& name = operand_name(fabric, before, thread);
     words.action += is_test(at.code) ? fmt::format(" {}({})", row.name, name) : " " + name;
     if (at.code == Code::kReset && at.value != kNone) {

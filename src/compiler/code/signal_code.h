@@ -1,0 +1,16 @@
+// Timers and armed queues: the twin of reference/fabric/signal_rules.h.
+#pragma once
+
+#include "compiler/code/codegen.h"
+
+namespace ringcheck::compiler {
+
+void start_timer(const Codegen& codegen, uint32_t timer);
+Value can_expire(const Codegen& codegen, uint32_t timer);
+
+void arm_queue(const Codegen& codegen, const Instruction& at, EndId end);
+Value has_event(const Codegen& codegen, const Instruction& at, EndId end);
+void take_event(const Codegen& codegen, const Instruction& at, EndId end);
+void keep_events(const Codegen& codegen, Code code, EndId end);
+
+}  // namespace ringcheck::compiler

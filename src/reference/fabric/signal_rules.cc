@@ -1,0 +1,67 @@
+#include "reference/fabric/signal_rules.h"
+
+#include "language/signals.h"
+
+namespace ringcheck::rules {
+namespace {
+
+int64_t entries_at(const State& state, const ArmedQueue& queue, EndId id) {
+  const EndState& end = state.ends[id];
+  return queue.of_notices ? std::ssize(end.notices) - end.delayed : std::ssize(end.completions);
+}
+
+bool has_new_entry(const State& state, const ArmedQueue& queue) {
+  return std::ranges::any_of(queue.ends, [&](EndId id) {
+    const int64_t due = state.signals[queue.due_at(id)];
+    return due != 0 && entries_at(state, queue, id) >= due;
+  });
+}
+
+}  // namespace
+
+void note_new_entry(State& state, const ArmedQueue& queue) {
+  if (!has_new_entry(state, queue)) return;
+  state.signals[queue.event] = 1;
+  for (const EndId end : queue.ends) state.signals[queue.due_at(end)] = 0;
+}
+
+void start_timer(const Program& program, State& state, uint32_t timer) {
+  state.signals[timer] = kTimerRuns;
+  for (const uint32_t shorter : program.timers[timer].outlasts) {
+    if (state.signals[shorter] != 0) state.signals[shorter] |= holding_back(timer);
+  }
+}
+
+bool can_expire(const Program& program, const State& state, uint32_t timer) {
+  return state.signals[timer] != 0 &&
+         std::ranges::none_of(program.timers[timer].outlasts, [&](uint32_t shorter) {
+           return (state.signals[shorter] & holding_back(timer)) != 0;
+         });
+}
+
+void arm_queue(const Program& program, State& state, const Instruction& at, EndId end) {
+  const ArmedQueue& queue = *armed_queue_of(program, end, at.number != 0);
+  note_new_entry(state, queue);
+  for (const EndId each : queue.ends) state.signals[queue.due_at(each)] = entries_at(state, queue, each) + 1;
+}
+
+bool has_event(const Program& program, const State& state, const Instruction& at, EndId end) {
+  const ArmedQueue& queue = *armed_queue_of(program, end, at.number != 0);
+  return state.signals[queue.event] != 0 || has_new_entry(state, queue);
+}
+
+void take_event(const Program& program, State& state, const Instruction& at, EndId end) {
+  const ArmedQueue& queue = *armed_queue_of(program, end, at.number != 0);
+  note_new_entry(state, queue);
+  state.signals[queue.event] = 0;
+}
+
+void keep_events(const Program& program, State& state, Code code, EndId end) {
+  for (const ArmedQueue& queue : program.armed_queues) {
+    if (!queue.loses_entries_by(code, end)) continue;
+    note_new_entry(state, queue);
+    if (int64_t& due = state.signals[queue.due_at(end)]; due != 0) due = code == Code::kReset ? 1 : due - 1;
+  }
+}
+
+}  // namespace ringcheck::rules
