@@ -37,7 +37,7 @@ struct MemberSetup {
             std::clamp<size_t>(config.memory_bytes / 64, 128 << 10, ShardOptions().table_bytes),
             std::min<size_t>(config.memory_bytes / 48, ShardOptions().candidate_bytes),
             environment.scratch,
-            std::min<size_t>(config.memory_bytes / 2048, config.tuning.window_bytes / 2)};
+            std::min<size_t>(config.memory_bytes / 2048, config.tuning.window_bytes * 3 / 2)};
   }
 };
 
