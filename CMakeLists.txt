@@ -25,6 +25,8 @@ endif()
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Werror)
 if(RINGCHECK_SANITIZE)
   add_compile_options(-fsanitize=${RINGCHECK_SANITIZE} -fno-sanitize-recover=all -O1 -g1)
+  # That check reads a mark before each function that is called, which generated code lacks.
+  add_compile_options(-fno-sanitize=function)
   add_compile_definitions(RINGCHECK_SANITIZED)
   add_link_options(-fsanitize=${RINGCHECK_SANITIZE})
 endif()

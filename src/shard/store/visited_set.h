@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -36,9 +37,9 @@ class VisitedSet {
 
   // Of what slice_for() and a probe will read. It reads a line itself, but takes no branch on that.
   [[gnu::always_inline]] void prefetch(Progress progress) const {
-    const auto* entry = reinterpret_cast<const char*>(recent_[progress % recent_.size()]);
+    const Entry* entry = recent_[progress % recent_.size()];  // It may be null, so its address is added to.
     __builtin_prefetch(entry);
-    __builtin_prefetch(entry + kCacheLineBytes);
+    __builtin_prefetch(std::bit_cast<const void*>(std::bit_cast<uintptr_t>(entry) + kCacheLineBytes));
   }
 
   // Null if a new one is needed and there is no memory. It lasts until it is retired or split.
