@@ -34,9 +34,16 @@ A rehearsal then failed that check: `cursor-rewind` with `ADAPTER_FAILURES=1` at
 The analysis of dead values passes its budget at these lengths, though I did not find which of its limits makes this step. The check stays exact, and that sweep is now 32, 40 and 48. A longer sweep could cross another such step.
 Each of the 25 shapes was also sampled at its longest length, over its first 25 to 1,250 messages. None showed steep growth, but such samples cannot rule out a slow one.
 
-One short sweep still fails the check in local searches, for a cause that I did not find. `faa-revoke` with `SLOTS=6 WINDOW=1 FAULTS=2` has 7,606,030 states at 36 messages, 22,197,644 at 48 and 28,351,352 at 60. At 54 it has 25,271,030, which is 3,468 below the line through its neighbours.
+A second short sweep failed the check. `faa-revoke` with `SLOTS=6 WINDOW=1 FAULTS=2` had 7,606,030 states at 36 messages, 22,197,644 at 48 and 28,351,352 at 60. No state was lost: the longer jobs merged fewer.
+I first suspected the ranges of its types, and then the runs that choose marks. Wider types left the counts as they were, and marks were chosen alike at all lengths. The cause is which variables the producer's flow follows within its budget:
 
-## Sampling the time on one thread
+| messages | it followed | a message adds |
+|---|---|---|
+| 42 | `sent`, and the status of `poll` | 240,592 |
+| 44 | `sent`, but no status | 512,000 |
+| 1,764 | only `gen` | about the same |
+| 8,000, where `sent` is too wide to try | all small variables | not counted |
 
-A first sampler timed one second from each job's 60,000th state, and put the night at 1,780,000 s. That would have tripled the efficiency. It had timed compilation, and a search by levels that `cursor-rewind` gives up after up to 17 s.
-It now starts at 500,000 states, and in a long job only once that goes by stretches. With 4 s for each shape, it gave 649,000 s on a loaded machine, in one run.
+`sent` is wanted, since it decides which request is signaled, and every try with the small variables had it too. Now the narrow ones are tried without it.
+That gives 13,387,174 states at 60 messages. With `SLOTS=10 WINDOW=1` at 2,000, a message adds 122,000 states in place of about 317,000.
+A few lengths from 44 on, where `sent` fits by itself, still have twice the states. The sweep is now 72, 84 and 96, whose counts differ by 2,887,104 twice, as do those at 24 and 36.
