@@ -6,3 +6,5 @@ In seed 85, `unplaced` is 1, and a `poll` waits only because an earlier credit i
 
 So a proof with early credits need not rest at an eager step on a queue pair that gives credits and has something unplaced. Every other search is held to what it was, and so are a proof's violations, hangs and coverage.
 `tests/litmus/credit-holds-up-the-next-acknowledgement.ring` fails the old comparison.
+
+The first change left such states out on both sides, and failed 21 of about 800 further mutants. A proof may store only the state in which the word is unplaced, and that state stood for those behind it. So such a rest is now allowed, but not demanded.

@@ -143,9 +143,13 @@ class Futures {
       }
     }
     parents.resize(states_.size());
+    if (owed_.empty()) note_owed(parents, futures);
     pass_back(parents, futures);
     return futures;
   }
+
+  // The part of the first futures that pulled steps must have. They may have the rest.
+  const Future& owed(size_t index) const { return owed_[index]; }
 
   // From now on, a state that small steps have reached also counts as those that its deferred polls lead to,
   // after any steps of the fabric that move no thread.
@@ -234,6 +238,17 @@ class Futures {
     });
   }
 
+  void note_owed(const std::vector<std::vector<uint32_t>>& parents, const std::vector<Future>& own) {
+    owed_ = own;
+    for (size_t index = 0; index < owed_.size(); ++index) {
+      for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
+        if (waits_behind_a_credit(rest_of(thread, states_[index]), states_[index]))
+          owed_[index] &= ~label(states_[index]);
+      }
+    }
+    pass_back(parents, owed_);
+  }
+
   uint32_t index_of(Words state) {
     const auto [found, is_new] = indices_.try_emplace(state, states_.size());
     if (is_new) {
@@ -247,7 +262,6 @@ class Futures {
   Future label(const Words& state) const {
     for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
       const auto& rest = rest_of(thread, state);
-      if (waits_behind_a_credit(rest, state)) return {};
       const auto is_alike = [&](EndId end) {
         return likeness_of_atomics(model_.plan, end) != Likeness::kNoTwo;
       };
@@ -291,6 +305,7 @@ class Futures {
   std::vector<std::pair<uint32_t, const Instruction*>>
       polling_at_;                // The thread and `choose` of each polling arm.
   std::vector<Future> deferred_;  // By state.
+  std::vector<Future> owed_;      // Likewise.
   std::vector<Words> states_;
   std::map<Words, uint32_t> indices_;
 };
@@ -336,7 +351,7 @@ Compared compare_futures(const Model& model, uint64_t max_states) {
   futures.take_deferred_polls();
   const std::optional<std::vector<Future>> pulled = futures.by(*model.expander());
   for (size_t index = pulled ? small->size() : 0; index-- > 0;) {
-    Future differs = (*small)[index] ^ (*pulled)[index];
+    Future differs = (futures.owed(index) & ~(*pulled)[index]) | ((*pulled)[index] & ~(*small)[index]);
     // A step that fails can hide what would have come after it, but for a hang.
     if ((*small)[index][kAnyViolation] && (*pulled)[index][kAnyViolation]) {
       differs &= Future().set(static_cast<size_t>(ViolationKind::kStuck));
