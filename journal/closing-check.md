@@ -78,3 +78,27 @@ In seed 11 the whole cluster was killed, and one coordinator again just as all c
 The campaign gave up with the third still down, so it could read no job at the end, and its checks for lost jobs and traces failed.
 
 251 of 636 recoveries from a crash took over 5 s, and 31 of 141 from a silence over 15 s.
+
+## The known bugs of 0.4.0, once more
+
+Each case ran once, on a machine with a load of up to 130. The scripts ran on 066c9e1f. The variants, the nights and the second tries ran on a draft of 7d10f196.
+
+| check | outcome |
+|---|---|
+| The variants with wrong answers, and the long trace | 29 of 29 as expected, in 252 s |
+| The scripts for wrong answers and losses | 10 of 10 gone |
+| The two scripts for missing answers | 1 gone, 1 could not tell |
+| The 104 scripts for the bugs of 0.3.0 | 100 gone, 4 could not tell |
+| The examples' night, on three local workers | 22 of 22 as expected |
+| The coupled night, likewise | 24 answers and none wrong, in 183 s |
+
+Those five scripts were tried again:
+
+| script | why it could not tell | then |
+|---|---|---|
+| reports-04 | It needs a variant that the cluster refuses, and 8,000 words now fit a state. | Gone, in a copy whose variant has 4,096 writes of 64 words in a queue. No second reader has seen that change. |
+| store-17 | The program lay outside a checkout. | Gone. |
+| store-12 | It needs 0.2.0. | Gone, with 0.3.0 in its place. |
+| store-13, move-during-upgrade | They need an older program. | With 0.3.0 they still cannot tell, since only 0.4.0 can now be upgraded in turn. They were not run with 0.4.0. |
+
+The one false violation that was still known is [fixed](bugs/verdicts-refusal-behind-a-time-out.md). Of the five variants with no answer, the reconnect and the ring of 130 slots are `safe`. Nine loads on Arm end `incomplete`, and the spin count and the endless probe had no verdict after a minute.
