@@ -32,6 +32,10 @@ def test_an_abort_that_needs_no_refusal_is_excused(tmp_path, text, options):
     assert check(tmp_path, text, *options, status=0)["aborts_reached"]
 
 
+def test_a_sender_that_retries_refusals_may_abort_plainly(tmp_path):
+    assert check(tmp_path, RETRIES_REFUSALS, "-DENDS=PLAINLY", status=0)["aborts_reached"]
+
+
 @pytest.mark.parametrize("after_the_retry", [
     "choose { when (true) { abort(data); } when (has_notice(side)) { } }",
     "if (poll(data) == OK) { send(side, 0); } abort(data);",

@@ -298,14 +298,17 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
 }
 
 // Sure steps leave out only rests, so a bound that held up the way to one is all that they may fail to name.
+// With early credits that can be any bound, but no fault, missed receive or stray.
 void expect_all_points(const Program& program, std::span<const uint8_t> levels,
-                       std::span<const uint8_t> proof) {
+                       std::span<const uint8_t> proof, bool places_credits) {
   std::set<uint32_t> spared;
-  if (program.cpu == Cpu::kArm)
+  if (places_credits || program.cpu == Cpu::kArm)
     spared.insert(Points::kStoresFull);  // A write there can push out an old value.
   for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) spared.insert(point);
   for (uint32_t pair = 0; pair < program.queue_pairs.size(); ++pair) {
     spared.insert(program.points.full(pair, Points::kPlacementQueue));
+    for (uint32_t queue = 0; places_credits && queue < Points::kEmptyPool; ++queue)
+      spared.insert(program.points.full(pair, static_cast<Points::Queue>(queue)));
   }
   for (uint32_t point = 0; point < levels.size(); ++point) {
     expect(spared.contains(point) || levels[point] == proof[point], "sure steps differ on point {}", point);
@@ -349,7 +352,6 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   const std::shared_ptr<const Model> model = compile(program, {waiving});
   const bool keeps_steps = (own_rows & ~bit_of(Reduction::kSubsumedSteps) &
                             ~bit_of(Reduction::kEarlyCredits)) == bit_of(Reduction::kSureSteps);
-  const bool keeps_waits = keeps_steps && !native(*model).pulls.credits;
   if (keeps_steps) compare_futures(*model, max_states);
   const NativeSearch levels(*usual, usual->expander(), true);
   const NativeSearch proof(*model, model->expander(), true);
@@ -359,7 +361,8 @@ bool compare_proof(const Program& program, Reductions reductions, uint64_t max_s
   if (proof.kind) return false;
   const std::vector<bool> reached(levels.coverage().begin(), levels.coverage().end());
   expect_same_points(program, reached, proof.coverage(), "a proof's");
-  if (keeps_waits) expect_all_points(program, levels.coverage(), proof.coverage());
+  if (keeps_steps)
+    expect_all_points(program, levels.coverage(), proof.coverage(), native(*model).pulls.credits.has_value());
   if (std::ranges::equal(levels.coverage(), proof.coverage())) return true;
   const std::shared_ptr<const Model> roomier =
       compile(with_more_room(program, proof.coverage()), {reductions});
