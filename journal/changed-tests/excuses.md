@@ -38,3 +38,7 @@ Changed with [named aborts](../named-aborts.md), and read by a second reader (a 
 
 The rule asked for was "the last error that its thread saw", with timers judged as before. The second reader agrees with the departure: that rule excuses a broken failover whenever a timer or another thread gives up.
 The plain rule is laxer in one way, since a later fault on the same queue pair replaces an error that the thread saw. The run without that fault is searched too. The price is that correct variants with routine errors need names.
+
+## A refusal behind a time-out
+
+Two `expect` lines of `abort-on-a-time-out-ahead-of-a-refusal.ring`, and one expected failure, recorded [a false violation](../bugs/verdicts-refusal-behind-a-time-out.md). `tests/cli/test_late_refusals.py` now demands `safe` of all three.

@@ -10,6 +10,7 @@ process sender on tx {
   send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, rx.dead, true); }
 }
 service listener on rx { await (dead); abort(data); }"""
+NEVER_REFUSED = NEWS_BY_PACKET.replace("2 = 0", "2 = 2")
 SECOND_SENDER = PAIRS + """
 process sender[i in 2] on tx { send(data, 0); if (poll(data) == RETRY_EXC) { abort; } }"""
 DRAINS_FIRST = PAIRS + """
@@ -26,8 +27,8 @@ def check(tmp_path, text, *options, status):
 
 
 @pytest.mark.parametrize("options", [["--workers=2"], ["--literal"]])
-@pytest.mark.parametrize("text", [RETRIES_REFUSALS, NEWS_BY_PACKET, SECOND_SENDER],
-                         ids=["retries", "packet", "second-sender"])
+@pytest.mark.parametrize("text", [RETRIES_REFUSALS, NEWS_BY_PACKET, NEVER_REFUSED, SECOND_SENDER],
+                         ids=["retries", "packet", "never-refused", "second-sender"])
 def test_an_abort_that_needs_no_refusal_is_excused(tmp_path, text, options):
     assert check(tmp_path, text, *options, status=0)["aborts_reached"]
 
