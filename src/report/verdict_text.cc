@@ -283,7 +283,8 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     }
     const bool known = std::ranges::count(field(job.at("coverage"), "unknown"), "waited") == 0;
     if (!known) waited.emplace_back(waited.empty() ? "it is not known which" : "perhaps others");
-    std::string text = (waited.empty() ? "none" : listed(waited, 8)) + " made a step wait.";
+    std::string text =
+        waited.empty() ? "none made a step of this search wait." : listed(waited, 8) + " made a step wait.";
     if (job.contains("raised")) {
       const bool only_copies =
           std::ranges::all_of(job.at("raised").get<json::object_t>(),

@@ -214,7 +214,7 @@ def test_a_result_names_its_method_and_claims_nothing_that_it_cannot_tell(page, 
                           job_of(LANES, {"LANES": 4, "STATES": 100}))
     page.sign_in().go(f"job/{small}")
     page.expect("#job", "Searched breadth-first")
-    assert "No bound made a step wait." in page.texts(".covered li")
+    assert "No bound made a step of this search wait." in page.texts(".covered li")
     page.go(f"job/{large}")
     page.expect("#job", "As 4 independent parts")
     page.screenshot("method")

@@ -33,7 +33,7 @@ function covered({ coverage, done_reached: done, progress_reached: progress, bou
     ...wrapped.map((mod) => `A wrap of \`${mod.name}\`.`),
     !coverage.mods && coverage.mod_wrapped && "A `mod` value wrapping.",
     ...coverage.covers.filter((cover) => cover.reached).map((cover) => `The cover "${cover.name}".`),
-    bounds.waited.length === 0 && known("waited") && "No bound made a step wait.",
+    bounds.waited.length === 0 && known("waited") && "No bound made a step of this search wait.",
   ].filter(Boolean);
 }
 
