@@ -5,6 +5,7 @@
 
 #include "language/flow_graph.h"
 #include "merge/counters.h"
+#include "merge/eager.h"
 #include "merge/plan.h"
 
 namespace ringcheck {
@@ -136,10 +137,7 @@ std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t i
              !usage.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
             !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
   });
-  // So can a call behind them that others need not wait for.
-  const bool calls_tell = std::ranges::any_of(thread.buffered_calls, [&](const BufferedCall& call) {
-    return call.is_shared || plan.program.queue_pair_of(call.end).rnr_fails;
-  });
+  const bool calls_tell = buffered_calls_tell(plan.program, id);
   std::vector<bool> after_seen_store(thread.code.size());
   std::vector<bool> before_telling_step(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
@@ -160,6 +158,27 @@ std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t i
 }
 
 }  // namespace
+
+bool buffered_posts_only_enable(const Plan& plan, uint32_t thread) {
+  const Program& program = plan.program;
+  const auto only_waits = [&](EndId end) {
+    return !program.queue_pair_of(end).has_pieces() && program.completion_queue_of(end) == kNone &&
+           std::ranges::all_of(plan.usage.ends[end].uses, [](const auto& use) {
+             return (use.second.two_way & ~of(Condition::kNotice)) == 0;
+           });
+  };
+  return std::ranges::all_of(plan.buffered_posts[thread], [&](Pc pc) {
+    const Instruction& at = program.threads[thread].code[pc];
+    return program.doorbells.empty() && is_unseen(program, plan.usage, plan.can_fail, thread, at) &&
+           std::ranges::all_of(at.pick.ids, only_waits);
+  });
+}
+
+bool buffered_calls_tell(const Program& program, uint32_t thread) {
+  return std::ranges::any_of(program.threads[thread].buffered_calls, [&](const BufferedCall& call) {
+    return call.is_shared || program.queue_pair_of(call.end).rnr_fails;
+  });
+}
 
 std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_kinds) {
   const Sharing sharing(plan);

@@ -18,4 +18,9 @@ struct Plan;
 // For each thread. Of the plan, it reads `usage`, `can_fail` and `directions`.
 std::vector<std::set<Pc>> find_buffered_posts(const Plan& plan, bool keep_all_kinds);
 
+// Whether a post that leaves the thread's buffer sooner takes no run away.
+bool buffered_posts_only_enable(const Plan& plan, uint32_t thread);
+// Whether others can tell when its stores reach memory, by a call behind them that they need not wait for.
+bool buffered_calls_tell(const Program& program, uint32_t thread);
+
 }  // namespace ringcheck

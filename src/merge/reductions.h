@@ -19,6 +19,7 @@ enum class Reduction : uint8_t {
   kDeadValues,
   kPulledSteps,
   kFollowingSteps,
+  kGatedCommits,
   kDeferredPolls,
   kOutrunValues,
   kDueDeliveries,
@@ -127,6 +128,7 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
     case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts | Preserved::kFairCycles, .loses_cycles = gaps::has_contested_queue};
     case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
     case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
+    case kGatedCommits: return {"gated-commits", kVerdicts, bit_of(kFollowingSteps)};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
     case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
     case kDueDeliveries: return {"due-deliveries", kVerdicts, bit_of(kPulledSteps), gaps::of_due_deliveries};

@@ -71,3 +71,27 @@ def test_eager_deliveries_rule_out_a_shorter_hang_with_no_further_search(tmp_pat
     deliveries = " ".join(f"deliver(s, {n});" for n in range(1, 9))
     found = check(tmp_path, LATE_HANG % deliveries, "--exhaustive", "--max-states=2", status=1)["violation"]
     assert (found["kind"], found["minimal"]) == ("stuck", True)
+
+
+# The peer reads the cursor only once it has an answer, which is posted behind the stores.
+CURSOR = """fabric { stores = 30; } host a { mem seen: 0..8; mem credit: 0..8; }
+host b { mem cursor: 0..8; mem asked: bool; }
+qp q: a <-> b { depth = 8; unplaced = 8; } qp answers: a <-> b;
+process keeper on b {
+  for (i in 1..8) { %s cursor = i; write(q, a.credit, i); if (asked) { break; } }
+  send(answers, 0);
+}
+process peer on a {
+  write(q, b.asked, true, signaled = false); recv(answers);
+  read(q, b.cursor, seen); poll(q); assert(seen >= credit);
+}"""
+
+
+def test_a_store_buffer_that_nobody_can_see_yet_does_not_lag(tmp_path):
+    lagging = check(tmp_path, CURSOR % "", "--without", "gated-commits")
+    assert check(tmp_path, CURSOR % "")["states"] < lagging["states"]
+
+
+def test_only_the_last_store_before_a_post_is_a_step(tmp_path):
+    one, three = (check(tmp_path, CURSOR % ("cursor = 0;" * n), "--without", "gated-commits") for n in (0, 2))
+    assert one["states"] == three["states"]

@@ -29,6 +29,7 @@
 #include "random/event_loops.h"
 #include "random/excuses.h"
 #include "random/failures.h"
+#include "random/gates.h"
 #include "random/generator.h"
 #include "random/handshakes.h"
 #include "random/idlers.h"
@@ -111,6 +112,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--doorbells", random_doorbells, "news of a receive that can outrun it"},
     {"--failures", random_failure, "the completions and the words of failed requests"},
     {"--consumers", random_consumers, "deliveries that only seem due"},
+    {"--gates", random_gates, "commits that only seem gated"},
     {"--idlers", random_idlers, "hangs in which threads go on moving"},
     {"--quitters", random_quitters, "loops that may or may not put off an `abort`"},
     {"--last-writes", random_last_writes, "ways out that depend on the order of racing writes"},

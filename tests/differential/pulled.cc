@@ -238,9 +238,27 @@ class Futures {
     });
   }
 
+  // Nor need a thread wait only for commits that may follow at once.
+  bool gated_commits_move_a_thread(Words state) const {
+    for (const uint32_t thread : model_.pulls.storers) {
+      if (!model_.pulls.gated_commits.can_apply_to(thread)) continue;
+      compiler::Stepper stepper(model_.table, state.size(), model_.program.points.count);
+      stepper.kernel = &model_.kernel();
+      for (Words next = state; model_.layout.threads[thread].stores.read_size(state.data()) != 0;
+           state = next) {
+        if (stepper.take(model_.pulls.threads[thread].commit.first, 0, state.data(), next.data()) !=
+                compiler::kTaken ||
+            masked(next, thread_bits_) != masked(state, thread_bits_))
+          return true;
+      }
+    }
+    return false;
+  }
+
   void note_owed(const std::vector<std::vector<uint32_t>>& parents, const std::vector<Future>& own) {
     owed_ = own;
     for (size_t index = 0; index < owed_.size(); ++index) {
+      if (gated_commits_move_a_thread(states_[index])) owed_[index] &= ~label(states_[index]);
       for (uint32_t thread = 0; thread < model_.layout.threads.size(); ++thread) {
         if (waits_behind_a_credit(rest_of(thread, states_[index]), states_[index]))
           owed_[index] &= ~label(states_[index]);

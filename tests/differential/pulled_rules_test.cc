@@ -10,6 +10,7 @@
 #include "language/frontend.h"
 #include "random/consumers.h"
 #include "random/event_loops.h"
+#include "random/gates.h"
 #include "random/idlers.h"
 #include "random/ticket_draws.h"
 #include "random/ways_out.h"
@@ -17,7 +18,7 @@
 namespace ringcheck {
 namespace {
 
-void expect_agreement(std::string (*text_of)(uint64_t), bool PulledRules::* rule) {
+void expect_agreement(std::string (*text_of)(uint64_t), bool PulledRules::*rule) {
   constexpr int kSeeds = 60;
   int reached = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {
@@ -47,6 +48,12 @@ TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
 TEST(PulledRules, DueDeliveriesPutOffNoViolation) {
   for (int seed = 1; seed <= 30; ++seed) {
     EXPECT_EQ(compare_pulled_steps(build_program(random_consumers(seed)), 5'000).disagreement, "") << seed;
+  }
+}
+
+TEST(PulledRules, GatedCommitsAgreeWithSmallSteps) {
+  for (int seed = 1; seed <= 20; ++seed) {
+    EXPECT_EQ(compare_pulled_steps(build_program(random_gates(seed)), 5'000).disagreement, "") << seed;
   }
 }
 

@@ -1,6 +1,7 @@
 #include "compiler/marks/mark_table.h"
 
 #include "compiler/pull/following.h"
+#include "merge/buffered_posts.h"
 #include "merge/eager.h"
 
 namespace ringcheck::compiler {
@@ -28,18 +29,7 @@ uint32_t most_outputs(const Readers& readers, const Instruction& at) {
 
 // But for the word that it writes.
 bool commits_only_enable(const Plan& plan, uint32_t id) {
-  const Program& program = plan.program;
-  const auto only_waits = [&](EndId end) {
-    return !program.queue_pair_of(end).has_pieces() && program.completion_queue_of(end) == kNone &&
-           std::ranges::all_of(plan.usage.ends[end].uses,
-                               [](const auto& use) { return use.second.two_way == 0; });
-  };
-  return program.threads[id].buffered_calls.empty() &&
-         std::ranges::all_of(plan.buffered_posts[id], [&](Pc pc) {
-           const Instruction& at = program.threads[id].code[pc];
-           return program.doorbells.empty() && is_unseen(program, plan.usage, plan.can_fail, id, at) &&
-                  std::ranges::all_of(at.pick.ids, only_waits);
-         });
+  return plan.program.threads[id].buffered_calls.empty() && buffered_posts_only_enable(plan, id);
 }
 
 bool loads_from(const Thread& thread, uint32_t array) {

@@ -323,10 +323,14 @@ void Backlog::read_commits(uint32_t thread) {
   const Shape& shape = shapes.find_or_add(key, [&](Shape& added) { describe_commits(thread, added); });
   use(table_.part_of_commits(thread), shape);
   const bool shows_call = can_commit_show_call(thread);
+  // While this store is not pulled, no older one's commit can send a post.
+  const Queue& posts = own.buffered.posts;
+  const uint32_t first_sender =
+      posts.read_size(state_) == 0 ? stores : posts.read(state_, 0, Part::kAhead) - 1;
   for (const WordUse& use : shape.uses) {
     put_last(use.event, use.word_in(state_));
     // A post that it sends has events of its own.
-    if (shows_call || own.buffered.posts.read_size(state_) != 0) {
+    if (shows_call || use.event - shape.lanes.all.first >= first_sender) {
       make_visible(use.event);
     }
     busy_ = busy_ || touches_[use.event].shown == stamp_;

@@ -243,10 +243,23 @@ bool Puller::take_follower(State state, uint32_t waiter, uint32_t followers) {
   return false;
 }
 
+// Likewise.
+bool Puller::take_gated_commit(State state, uint32_t followers) {
+  const auto gated_thread = [](const PullTable& table, const uint64_t* words, uint32_t, uint32_t) -> int64_t {
+    return table.gated_commits.thread_in(words);
+  };
+  const int64_t thread = tape_.ask(gated_thread, state, 0);
+  if (thread == kNone) return false;
+  const Tape::Taken commit = tape_.take({table_.threads[thread].commit.first, 0}, state);
+  go_on(commit.status, commit.next, kNone, followers + 1);
+  return true;
+}
+
 // `waiter` is a thread whose step so far could have been put off, or kNone.
 void Puller::go_on(int64_t status, State state, uint32_t waiter, uint32_t followers) {
   if (status != kTaken || followers >= kMostFollowers ||
-      (!tape_.add_last_step(state) && !take_follower(state, waiter, followers))) {
+      (!tape_.add_last_step(state) && !take_follower(state, waiter, followers) &&
+       !take_gated_commit(state, followers))) {
     tape_.add_step(status, state);
   }
 }

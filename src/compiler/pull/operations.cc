@@ -139,6 +139,7 @@ uint64_t Tape::perform_rare(const Call& call) {
           return 0;
         }
       }
+      if (table_.gated_commits.thread_in(state) != kNone && steps.size() < kMostStepsToFollow) return 0;
       stepper_.forget(add_run(steps, kTaken, call.offset));
       return 1;
     case Kind::kTraits:

@@ -194,6 +194,7 @@ PullTable::PullTable(const Plan& checked, const Layout& packed, const ActionTabl
   note_deaths();
   describe_arrays(coverage);
   if (reductions.applies(Reduction::kEarlyCredits) && credits.emplace(plan).ends.empty()) credits.reset();
+  gated_commits = GatedCommits(*this);
   std::ranges::copy_if(used_ends, std::back_inserter(used_parts),
                        [&](EndId end) { return !queue_pairs[end / 2].never_lazy; });
   if (!layout.devices.empty()) {

@@ -7,6 +7,7 @@
 #include "compiler/actions/actions.h"
 #include "compiler/pull/bit_set.h"
 #include "compiler/pull/event.h"
+#include "compiler/pull/gated_commits.h"
 #include "merge/alike_atomics.h"
 #include "merge/credits.h"
 
@@ -177,6 +178,7 @@ struct PullTable {
   BitSet buffered;                 // The sizes of all store buffers.
   BitSet thread_bits;              // The positions and scalars of all threads.
   std::optional<Credits> credits;  // If any may be placed early.
+  GatedCommits gated_commits;
 
  private:
   void describe_threads();

@@ -76,6 +76,7 @@ class Puller final : private Histories::Listener {
   // What follows a step at once (following.cc).
   void go_on(int64_t status, State state, uint32_t waiter, uint32_t followers);
   bool take_follower(State state, uint32_t waiter, uint32_t followers);
+  bool take_gated_commit(State state, uint32_t followers);
   bool follows(uint32_t thread, const PullTable::OfPosition& rest, const Tape::Taken& step, State state);
 
   // Steps (pulls.cc).

@@ -1,0 +1,68 @@
+// Finds the commits that can follow at once, because nothing can use their word first.
+//
+// Under `tso` all that a thread posts is behind its oldest buffered store. So a *gate*, an end on which only
+// that thread sends notices and has none under way, stays shut until that commit. A thread that must `recv`
+// at a shut gate before it uses the array cannot tell when the commit came. docs/design/pulling.md has the
+// argument. Immutable.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "compiler/layout/layout.h"
+#include "compiler/pull/bit_set.h"
+
+namespace ringcheck::compiler {
+
+struct PullTable;
+
+class GatedCommits {
+ public:
+  GatedCommits() = default;
+  explicit GatedCommits(const PullTable& table);
+
+  bool can_apply_to(uint32_t thread) const {
+    return std::ranges::count(storers_, thread, &Storer::thread) != 0;
+  }
+
+  // The first thread whose oldest commit follows, or kNone.
+  uint32_t thread_in(const uint64_t* state) const {
+    for (const Storer& storer : storers_) {
+      if (storer.commit_follows(state)) return storer.thread;
+    }
+    return kNone;
+  }
+
+ private:
+  struct Gate {
+    BitSet opens;                    // One with no ends never does.
+    std::vector<uint8_t> keeps_off;  // By position: each way to a use of the array passes it.
+  };
+
+  // Another thread that names the array.
+  struct User {
+    Column position;
+    std::vector<Gate> gates;
+  };
+
+  struct Uses {
+    BitSet under_way;  // The queues and buffers that can hold a use.
+    std::vector<User> users;
+  };
+
+  struct Storer {
+    bool commit_follows(const uint64_t* state) const;
+
+    uint32_t thread = 0;
+    const Queue* stores = nullptr;
+    std::vector<std::optional<Uses>> arrays;  // Nothing, where no commit follows.
+    std::vector<uint32_t> array_of;           // An index into those, for each address of a store.
+  };
+
+  static User describe_user(const PullTable& table, uint32_t storer, uint32_t user, uint32_t array);
+  static std::optional<Uses> find_uses(const PullTable& table, uint32_t storer, uint32_t array);
+
+  std::vector<Storer> storers_;
+};
+
+}  // namespace ringcheck::compiler
