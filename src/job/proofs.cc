@@ -21,6 +21,11 @@ bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
          has_reached_stop(proof.limits, outcome);
 }
 
+// An alarm that may be false passes for an assertion.
+bool is_real(const SearchOutcome& alarm) {
+  return !alarm.unordered && alarm.violation.value().kind != ViolationKind::kAssertion;
+}
+
 // By levels, each state empties its send queues, and each of those steps copies them. So it costs at least by
 // the square of their depth.
 uint64_t states_of_opening(const Program& program, const ProofOptions& options) {
@@ -58,7 +63,7 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_
   // The search by levels that follows a part is that of the whole.
   const bool is_part = proof.part != kNone && !has_any_length(*proof.program);
   if (has_alarm(proof, outcome)) {
-    due = over_approximates(proof) ? kCareful : kLevels;
+    due = over_approximates(proof) && !is_real(outcome) ? kCareful : kLevels;
     return due == kCareful || outcome.unordered || !is_part;
   }
   due = kLevels;  // Only they can say how deep the job has got within its limits.

@@ -18,7 +18,7 @@
 namespace ringcheck {
 namespace {
 
-void expect_agreement(std::string (*text_of)(uint64_t), bool PulledRules::*rule) {
+void expect_agreement(std::string (*text_of)(uint64_t), bool PulledRules::* rule) {
   constexpr int kSeeds = 60;
   int reached = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {

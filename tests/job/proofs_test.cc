@@ -205,6 +205,16 @@ TEST(Proofs, LevelsExplainAnAlarm) {
   EXPECT_EQ(tries.result, plain.result);
 }
 
+TEST(Proofs, OnlyAnAlarmThatMayBeFalseGetsASecondProof) {
+  const JobPlan plan = at_first_proof(plan_of_one_round());
+  const auto proves_again = [&](ViolationKind kind) {
+    const SearchOutcome alarm{.verdict = Verdict::kViolation, .violation = FoundViolation{.kind = kind}};
+    return plan.after(std::get<NextSearch>(plan.next(alarm, Errands()))).due().is_proof();
+  };
+  EXPECT_TRUE(proves_again(ViolationKind::kAssertion));
+  EXPECT_FALSE(proves_again(ViolationKind::kStuck));
+}
+
 // The searches that get as far as a violation, once random runs have met one beside the first.
 int full_searches(const std::string& file, const std::map<std::string, std::string>& defines,
                   uint64_t opening) {

@@ -38,7 +38,7 @@ GatePlot draw_gate_plot(Dice& dice) {
        .way_to_use = "await (w == 2); recv(g);",
        .neighbour = "x = 3; write(m, a.w, 2);"},
       {.neighbour = "mfence; write_from(q, a.v, x);"},
-      {.before_store = "close(p);", .behind_store = "send(p, 1); j = z; assert(has_completion(p));"},
+      {.behind_store = "write(tight, a.w, 2);", .neighbour = "mfence; k = has_room(tight) ? 1 : 0;"},
       {.neighbour = "close(p);"},
   });
   const auto deed = [&] {
@@ -63,6 +63,7 @@ Variant random_gates(uint64_t seed) {
       "host b $6 { mem x: 0..3 $3; mem y: 0..3; mem z: 0..3; mem never: 0..64 = 64; }\n"
       "qp g: a <-> b { path = 2; reliable = true; }\n"
       "qp p: a <-> b { path = 0; $4 }\n"
+      "qp tight: a <-> b { path = 4; reliable = true; depth = 1; frees = poll; }\n"
       "qp m: a <-> b { path = 3; reliable = true; }\n"
       "qp q: a <-> b { path = 1; reliable = true; }\n"
       "$5\n",

@@ -141,6 +141,20 @@ uint64_t mean_work(const std::string& text, int depth, bool undecided) {
   return judged.work / states;
 }
 
+// The first state of each reaches as many states, and only the second can get out at their end.
+TEST(Stuck, ALargeHangIsNotSearchedAgainForEachLinkOfItsChain) {
+  const auto work = [](const std::string& end) {
+    Judged judged;
+    for (const std::string last : {"20000", "21000", "22000", "23000"}) {
+      const auto model = model_of("host h { mem x: 0..30000; }\nprocess p on h { for (i in 1.." + last +
+                                  ") { x = " + last + " - i; mfence; } " + end + " }");
+      judge(*model->expander(), first_record(*model), judged);
+    }
+    return judged.work;
+  };
+  EXPECT_LT(work("await (x == 1);"), 5 * work(""));
+}
+
 // A search of its own for each state would take over 50 times as much.
 TEST(Stuck, ALongWayIsNotSearchedAgainFromEachState) {
   constexpr uint64_t kMostWork = 200'000;

@@ -9,12 +9,15 @@ constexpr size_t kLongLinkStates = 16;
 }  // namespace
 
 WayChain::WayChain(Stepper& stepper, std::span<const Action> actions, const Plan& plan)
-    : search_(stepper, actions, plan), answers_(stepper.words, kAnswerBytes) {}
+    : search_(stepper, actions, plan),
+      answers_(stepper.words, kAnswerBytes),
+      has_forms_(!plan.program.sequences.empty()) {}
 
 void WayChain::begin(std::span<const uint64_t> root, const Team& team, uint32_t number) {
   team_ = &team;
   team_number_ = number;
   links_.clear();
+  whole_ = has_forms_ ? Whole::kTried : Whole::kNotTried;
   next_way_ = follow(root);
 }
 
@@ -23,7 +26,8 @@ Way WayChain::resume(uint64_t stop_work) {
     if (next_way_ == Way::kNone && !search_.is_in_hang(links_.back().root)) {
       // One way led into a hang, but there may be others.
       next_way_ = Way::kUnfinished;
-      search_.begin(links_.back().root, *team_, UINT64_MAX);
+      if (whole_ == Whole::kNotTried && links_.size() > 1) whole_ = Whole::kUnderWay;
+      search_.begin((whole_ == Whole::kUnderWay ? links_.front() : links_.back()).root, *team_, UINT64_MAX);
     }
     if (next_way_ != Way::kUnfinished) {
       close_link(next_way_);
@@ -32,6 +36,12 @@ Way WayChain::resume(uint64_t stop_work) {
     const Way way = search_.resume(stop_work);
     if (way == Way::kUnfinished) {
       return way;
+    }
+    if (whole_ == Whole::kUnderWay) {
+      whole_ = Whole::kTried;
+      next_way_ = Way::kNone;
+      links_.front().is_long |= search_.states() >= kLongLinkStates;
+      continue;
     }
     links_.back().is_long |= search_.states() >= kLongLinkStates;
     if (way == Way::kHigher) {

@@ -40,6 +40,10 @@ class WayChain {
   std::vector<WayRoot> links_;
   Way next_way_ = Way::kUnfinished;  // That of the state after the last link, once it is known.
   AnswerCache answers_;              // Of long links.
+  // Once a link is stuck, all that follows the first root is searched. If that is a hang, it holds every
+  // link. Not so with forms, where a search goes only a little way past a raised count.
+  enum class Whole : uint8_t { kNotTried, kUnderWay, kTried } whole_ = Whole::kNotTried;
+  bool has_forms_;
 };
 
 }  // namespace ringcheck::compiler

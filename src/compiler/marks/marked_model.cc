@@ -77,7 +77,7 @@ class MarkedExpander final : public RecordByRecord<Expander> {
     work_ += part.work;
     is_inside_ = part.unfinished;
     if (!is_inside_ && inner_->suspect()) {
-      raise_alarm();
+      raise_alarm(inner_->suspect()->stuck ? ViolationKind::kStuck : ViolationKind::kAssertion);
       inner_->begin_levels(false);
     }
   }
@@ -98,7 +98,10 @@ class MarkedExpander final : public RecordByRecord<Expander> {
     }
   }
 
-  void raise_alarm() { findings_.push_back({record_, ViolationKind::kAssertion, 0}); }
+  // One that may be false passes for an assertion.
+  void raise_alarm(ViolationKind kind = ViolationKind::kAssertion) {
+    findings_.push_back({record_, kind, 0});
+  }
 
   const MarkTable& table_;
   size_t native_words_;

@@ -51,12 +51,12 @@ inline HangGraph::Deed deed_of(const Transition& transition) {
 // steps, and `cut` each thread that comes to an avoidable end instead, with the goals of that end.
 template <typename Visit, typename Cut>
 bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit,
-                  const Cut& cut) {
+                  const Cut& cut, Observer* observer = nullptr) {
   if (semantics.fabric().broken_invariant(state)) {
     return true;
   }
   bool progress = false;
-  semantics.expand(state, nullptr, [&](const Transition& transition) {
+  semantics.expand(state, observer, [&](const Transition& transition) {
     if (is_never_a_way(transition.steps[0].kind)) {
       return;
     }

@@ -35,12 +35,12 @@ class MergedClosure {
     State state;
     for (uint32_t node = 0; node < nodes_.size(); ++node) {
       take(node, state);
-      if (observer != nullptr) merged_->expand(state, observer, [](const Transition&) {});
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
         if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals, step.outcome.chores);
       };
-      if (any_progress(*merged_, state, goal, follow, std::bind_front(&HangGraph::add_cut, &graph, node))) {
+      if (any_progress(*merged_, state, goal, follow, std::bind_front(&HangGraph::add_cut, &graph, node),
+                       observer)) {
         return std::nullopt;
       }
     }
