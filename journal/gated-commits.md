@@ -38,7 +38,8 @@ They are off under marks. A store that is committed within its own step is in no
 
 **Tests.** The first random variants caught 3 of the 9 planted bugs that were run, and the second 2 of 7. Their threads ended, or waited for sums that could not come true, so all that they had seen was dead.
 And a gate can as well be passed early, unless its thread first writes a word that the storer loads. `--gates` now has a plot for each way round a gate.
-No variant needed the conditions on `arm`, crashes and device memory, in 200 seeds each. They stay out of caution, with no planted bug.
+Of 15 planted bugs, 11 are caught. Those that drop the conditions on `arm`, crashes, device memory and the time of a post survived 200 seeds, and the last one four plots of its own.
+No run is known that needs those four conditions. They stay, since they only turn the rule off, and their bugs are not listed.
 
 The comparison of futures no longer demands a state in which a thread waits only for such commits, since the rule leaves those out on purpose.
 
