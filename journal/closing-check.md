@@ -75,7 +75,7 @@ Six clusters ran side by side on a49497d2, with three faults at once and no gap.
 | 12 | 166 | 805 | **failed** the same check as seed 9 |
 
 In seed 11 the whole cluster was killed, and one coordinator again just as all came back. The other two refused jobs for 120 s and asked for `rejoin`, which is a [known issue](bugs/cluster-10-two-coordinators-wait-for-an-operator.md).
-The campaign gave up with the third still down, so it could read no job at the end, and its checks for lost jobs and traces failed.
+The campaign gave up with the third still down, so it could read no job at the end, and its checks for lost jobs and traces failed. [The campaign was at fault](changed-tests/store.md#the-fault-restore-waits-for-three-ready-coordinators-after-its-claim).
 
 251 of 636 recoveries from a crash took over 5 s, and 31 of 141 from a silence over 15 s.
 

@@ -1,5 +1,5 @@
 # One user's cancel of a sweep held up everyone's results
-State: partly fixed
+State: fixed
 
 Found by a tester of the clients (a model), with each coordinator on one core.
 
@@ -12,6 +12,6 @@ Found by a tester of the clients (a model), with each coordinator on one core.
 A tester of that fix (a model) found that early traces and the list of workers still waited behind all results. So another user's cancel of a job with an early trace took 35.5 s, and `drain --undo` exited with 4.
 Those now go with each user's first result.
 
-**Still open.** The 10,000 themselves took 36 s to end, where a cancel should act in 2. Saving more results in one write might shorten that, and was not tried.
+The 10,000 themselves took 36 s to end, and [now take under 2](../slowest-answers.md).
 
 **Tests.** `Blame.OneUsersCancelledSweepHoldsUpNoOtherUsersResult` and `Blame.ACancelledSweepHoldsUpNoEarlyTrace`. Only a clock shows the rest, so no test is expected to fail.

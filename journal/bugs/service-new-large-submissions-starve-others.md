@@ -17,7 +17,8 @@ so the scheduler left office and clients got no sign of life. Another user's sub
 **Not chosen.** A lane of its own for saving. Checked requests would queue for it, at 14 times the size of their bodies.
 
 **Left.** Such a load still slows the others. The heavier load of [the other bug](service-new-concurrent-submissions-pass-quota.md) failed no command either, but had one election in 260 s.
-There a `cancel` took up to 4.1 s, a `submit` 9 s and a `status` 49 s. Why was not looked into. With 1,000 ordinary jobs a request there was no election, and a `cancel` took up to 4.7 s.
+There a `cancel` took up to 4.1 s, a `submit` 9 s and a `status` 49 s. With 1,000 ordinary jobs a request there was no election, and a `cancel` took up to 4.7 s.
+[Since then](../slowest-answers.md) a `status` takes under 2 s there, but a `cancel` still up to 4.9 s.
 
 **Cost.** A tester (a model) measured about 30% less throughput for large requests. One user's large submissions share entries two at a time. While the store stalls, three users' large ones can hold all four turns, and others wait to be checked.
 

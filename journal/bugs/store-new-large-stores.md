@@ -8,8 +8,8 @@ Found by a review of the code against etcd (a model), and by trying large stores
 after 686 MiB, on its way past a coordinator's 4 GiB. Large writes are now spaced out with empty ones, to 64 KiB on average. The same load then held it near 0.6 GiB up to 460 MiB, where that run was
 stopped, and 3 GiB of writes of 60 KB, the worst case that is left, held it under 2 GiB. The spacing has since become [16 KiB](service-new-full-store-leaves-no-memory.md). The index's memory counts against the quota.
 
-**Time, open.** Each start reads the whole log, and etcd first reads its own. So a coordinator with a large store is ready later than the promised 20 s. The two others serve meanwhile, unless they are
-starting too. A saved copy of the index would mend it, but is one more thing that can be damaged or put back, and was not tried.
+**Time, partly fixed.** Each start read the whole log through etcd, so a coordinator with a large store was ready later than the promised 20 s, as the table shows.
+With a year's store it [now takes 12 s](../slowest-answers.md), and 18 to 22 for the last of three. A refill and a larger store were not timed again.
 
 Both stores were written straight into etcd, in the stored format. Each coordinator had one core, on a machine with a load of 50 to 100 on 32 cores. One run each.
 
