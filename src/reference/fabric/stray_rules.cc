@@ -92,7 +92,7 @@ void take_old_acknowledgement(Move& move, Step step) {
 }
 
 // What could be taken can always expire, so that it hides no hang behind a request that waits for ever.
-bool can_expire(const EndState& end) {
+bool strays_can_expire(const EndState& end) {
   return end.has_strays &&
          (!awaits_answers(end) || end.has_old_answers || std::ranges::any_of(end.copies, &Copy::is_live));
 }
@@ -240,7 +240,7 @@ constexpr auto kStrayTable = std::to_array<Rule>({
      .fire = take_old_acknowledgement,
      .track = [](Tracking& taken) { rule_of(StepKind::kAcknowledge).track(taken); }},
     {.kind = StepKind::kExpire,
-     .enabled = [](const Attempt& at) { return can_expire(at.end()); },
+     .enabled = [](const Attempt& at) { return strays_can_expire(at.end()); },
      .fire = [](Move& move, Step step) { expire(move.end(step)); },
      .request = newest_request},
 });
