@@ -42,6 +42,8 @@ I had guessed that decoding was the cost. But etcd's JSON gateway and its start 
 
 A saved index would be one more thing to damage or put back. The file needs no trust: each entry names the random id of the one before, so a chain is true if two members hold its last entry.
 It ends at the peer's high-water mark, since a member compares its mark with the log only when it is asked for that entry. A gap ends the chain, and etcd gives the rest.
+A reader (a model) found one exception: a marker has the id of its lost entry, which a free page may still hold. One coordinator could then apply the entry, and the others the marker. So the chain also ends where the file has two values with one id.
+That was shown with a made-up file only. It would be missed if this member's marker were damaged too, or lay beyond the 256 MiB that are read.
 The price is that a start with a long log no longer finds damage in a peer's early entries, or in its own database's tree. The scrubber still does.
 
 Half of what is left is etcd's opening of its database. A cold round pays that twice, since the third starts after the other two, which are ready some 6 s sooner.

@@ -673,11 +673,12 @@ TEST_F(LongStore, IsReadFromTheDatabasesFile) {
 
 TEST_F(LongStore, TakesNoEntryOnTheWordOfTheFileAlone) {
   Replica& own = *replicas_[2];
-  const auto read_with = [&](uint64_t first_false) {
+  const auto read_with = [&](uint64_t first_false, const std::optional<LogEntry>& marker = {}) {
     const auto visit_file = [&](const std::string&, const std::function<void(const KeyValue&)>& visit) {
       const auto id_of = [&](uint64_t number) { return number < first_false ? number : number + kEntries; };
       for (uint64_t number = 1; number <= kEntries; ++number)
         visit({entry_key(number), encode_entry({id_of(number), id_of(number - 1)}).value()});
+      if (marker) visit({entry_key(marker->id), encode_entry(*marker).value()});
     };
     const auto call = [&](int member, const nlohmann::json& request, Duration) {
       return replicas_.at(member)->replicas.answer(request);
@@ -687,6 +688,8 @@ TEST_F(LongStore, TakesNoEntryOnTheWordOfTheFileAlone) {
   };
   EXPECT_TRUE(read_with(700).empty());
   EXPECT_EQ(read_with(kEntries + 1).size(), kEntries - 1);
+  EXPECT_LT(read_with(kEntries + 1, LogEntry{.id = 900, .previous = 899, .lost = true}).size(), 900)
+      << "the entry lingers in a page that is no longer in use";
   own.high_water.reset({.entries = 700, .last_id = 1});
   EXPECT_TRUE(read_with(kEntries + 1).empty()) << "it has vouched for another entry there";
 }

@@ -220,7 +220,8 @@ std::array<LogReading, 2> Replicas::read_two(LogPosition after, Duration timeout
   }
 }
 
-// Pages that are no longer in use may hold other values of a key.
+// Pages that are no longer in use may hold other values of a key. A marker has the id of the entry that it
+// replaced, so only etcd can tell which of those counts.
 std::vector<StoredEntry> Replicas::entries_in_file(LogPosition after, uint64_t last) const {
   const KeyRange wanted = entries_after(after.length, last - after.length);
   std::vector<KeyValue> pairs;
@@ -233,6 +234,11 @@ std::vector<StoredEntry> Replicas::entries_in_file(LogPosition after, uint64_t l
   std::ranges::sort(pairs, {}, &KeyValue::key);
   std::vector<StoredEntry> entries;
   for (KeyValue& pair : pairs) {
+    if (!entries.empty() && pair.key == entries.back().stored.key &&
+        pair.value != entries.back().stored.value && is_entry(pair.value, after.last_id)) {
+      entries.pop_back();
+      break;
+    }
     const auto head = pair.key == entry_key(after.length + 1) ? head_of_entry(pair.value) : std::nullopt;
     if (!head || head->previous != after.last_id) continue;
     after = {after.length + 1, head->id};
