@@ -30,14 +30,15 @@ void Events::list_device_clashes(EventId id, std::vector<EventId>& list) const {
   }
 }
 
+// kNone if its word is not in the queue.
 uint32_t Events::choice_of_drain(EventId drain, Tape::State state) const {
   const auto find = [](const PullTable& table, const uint64_t* words, uint32_t adapter,
                        uint32_t word) -> int64_t {
-    uint32_t entry = 0;
-    while (table.queued_word(adapter, entry, words) != word) {
-      ++entry;
+    const uint32_t size = table.layout.devices.at(adapter).queue.read_size(words);
+    for (uint32_t entry = 0; entry < size; ++entry) {
+      if (table.queued_word(adapter, entry, words) == word) return entry;
     }
-    return entry;
+    return kNone;
   };
   return tape_.ask_of_event(find, state, at(drain).actor, drain);
 }

@@ -287,6 +287,11 @@ bool Histories::advance(EventId id, State& state) {
     return false;
   }
   const uint32_t choice = choice_of(id, state);
+  // An error completion has come in place of the landing, so there is nothing to drain.
+  if (event.kind == ActionKind::kDrain && choice == kNone) {
+    mark_done(id, state);
+    return true;
+  }
   return run(id, {table_.directions[event.actor][event.kind].of(choice), choice}, state);
 }
 
