@@ -40,7 +40,7 @@ def test_a_protocol_is_proved_as_it_is_written(design):
 
 
 def test_count_and_digest_do_not_depend_on_the_threads():
-    variant = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DMESSAGES=any"]
+    variant = [ROOT / "bench/coupled-night/faa-revoke.ring", "-DMESSAGES=any", "-DSLOTS=4"]
     results = [run_json("check", *variant, "--workers", threads, status=0)[0] for threads in (1, 3)]
     assert len({(result["states"], result["digest"]) for result in results}) == 1
     assert results[1]["workers"] == 3

@@ -12,8 +12,10 @@ process sender on tx {
   write(q, rx.x, true);
   write(q, rx.x, true);
   if (failed(q)) { return; }
-  choose {
-    when (has_completion(q)) { if (poll(q) == RETRY_EXC) { poll(q); } }
-    when (true) { }
+  for (n in 1..24) {
+    choose {
+      when (has_completion(q)) { if (poll(q) == RETRY_EXC) { poll(q); } return; }
+      when (true) { }
+    }
   }
 }

@@ -7,6 +7,7 @@
 #include "language/frontend.h"
 #include "random/crashes.h"
 #include "random/reorderings.h"
+#include "random/signals.h"
 #include "reference/checker/checker.h"
 
 namespace ringcheck {
@@ -42,6 +43,7 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
     note(program_of(text));
   }
   for (uint64_t seed = 0; seed < 50; ++seed) note(build_program(random_crashes(seed)));
+  for (uint64_t seed = 0; seed < 50; ++seed) note(build_program(random_signals(seed)));
   EXPECT_EQ(verbs.size(), 7);
   for (auto code = static_cast<int>(Code::kLoad); code <= static_cast<int>(Code::kChoose); ++code) {
     EXPECT_TRUE(codes.contains(static_cast<Code>(code))) << code;

@@ -1,4 +1,5 @@
 // The fast engine's search for `stuck`: its answers owe nothing to history, and it does little work.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -146,8 +147,10 @@ TEST(Stuck, ALargeHangIsNotSearchedAgainForEachLinkOfItsChain) {
   const auto work = [](const std::string& end) {
     Judged judged;
     for (const std::string last : {"20000", "21000", "22000", "23000"}) {
-      const auto model = model_of("host h { mem x: 0..30000; }\nprocess p on h { for (i in 1.." + last +
-                                  ") { x = " + last + " - i; mfence; } " + end + " }");
+      const auto model =
+          model_of(fmt::format("host h {{ mem x: 0..30000; }}\n"
+                               "process p on h {{ for (i in 1..{0}) {{ x = {0} - i; mfence; }} {1} }}",
+                               last, end));
       judge(*model->expander(), first_record(*model), judged);
     }
     return judged.work;
