@@ -1,4 +1,8 @@
 """Old disks that have served meet the later ones, and no job that any of them holds is lost unasked."""
+import contextlib
+import signal
+import socket
+
 import pytest
 from local_cluster import COORDINATORS, eventually
 from test_bookmarks import await_refusal, back_up_all, bookmark_of, put_all_in
@@ -109,3 +113,29 @@ def test_only_the_operator_chooses_between_histories_that_both_have_jobs(start_c
     put_in(cluster, 1)
     start(cluster, 1)
     assert_everyone_has(cluster, job)
+
+
+def connect_during_a_restart(cluster):
+    """Has coordinator 0 start afresh, as when its disk gives way. Gives the last connections to it."""
+    address = ("127.0.0.1", cluster.address(0)["api_port"])
+    connections = []
+    with open(cluster.dir / "logs" / "coordinator-0.log") as log:
+        log.read()
+        cluster.signal("coordinator-0", signal.SIGUSR1)
+        with contextlib.suppress(ConnectionError):
+            while "serves the API" not in log.read():
+                connections.append(socket.create_connection(address, timeout=90))
+                if len(connections) > 800:
+                    connections.pop(0).close()
+    return connections
+
+
+def test_a_coordinator_that_starts_afresh_answers_or_closes_each_connection(start_cluster):
+    cluster = start_cluster(0)
+    for _ in range(10):
+        for connection in connect_during_a_restart(cluster):
+            with connection, contextlib.suppress(ConnectionError):
+                connection.sendall(b"GET / HTTP/1.0\r\n\r\n")
+                assert connection.recv(4) in (b"HTTP", b"")
+        eventually(lambda: cluster.api(0, "/api/v1/cluster")[0] == 200)
+    cluster.await_ready()
