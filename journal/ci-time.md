@@ -91,3 +91,24 @@ that had started CI exited, as [twice before](last-check.md). Start CI with `set
 before busy states were judged. `--small-steps` makes no use of that judgement, so that cost could go. That search now has no limit on time, as its second never had. The variant and the assertions are the same.
 
 **What is left.** The promises of time take about three minutes alone at the end. The CPU times add up to more than two cores do in 90 minutes, and two were not tried.
+
+## Sanitizers by clang
+
+AddressSanitizer's stage took half of all CPU time. One test of random variants took these seconds of user time on a busy machine, in one run each. It takes 2.4 s optimised.
+
+| build | seconds |
+|---|---|
+| g++ 12 | 10.5 |
+| the same, with shorter stacks for each allocation | 11.1 |
+| clang 19 | 7.7 |
+| the same, without the check of uses after a return, which g++ leaves off too | 6.1 |
+
+So both sanitized builds now use clang, which also found an offset added to a null pointer. The reference checker asks once for each state which ends are idle, and no longer for each kind of step.
+Together they took the stage from 10,975 CPU seconds to 7,276, though the second run had part of its build cached.
+
+**Five tests were mended** after a whole run. None is a fault test.
+
+- Two new tests of credits passed 120 s at a load of 140, since their chain of 50,000 levels takes 15 s on 32 idle threads and 1.3 s on one. They now use one. The slowness is a known issue.
+- `faa-revoke` at any length became too small to start three threads, so that test has four slots.
+- Random runs needed about 25,000 tries for a new litmus case, and get 20,000. Making a second fault likelier soon after a first gained nothing. The case now tries its guard 24 times, needs about 1,300, and still catches its planted bug.
+- The test that every instruction is generated lacked the source of timers and events.

@@ -44,3 +44,40 @@ On 1,000 workers, the small jobs that had no twin were checked only for their ve
 1. On 128 workers, with a long job of every shape: does each shape spread, and what does one wide, short job keep of a thread's speed?
 2. On 128: what do destroyed machines cost, which never come back? The first try only cut their power.
 3. Only if every shape spreads, on 1,000: does the whole night end, and when?
+
+**The night ended, in 508 s.** Each row is one run, on fresh machines unless it says otherwise.
+
+| program | workers | jobs | states | seconds | small jobs: 50, 95 and 99% |
+|---|---|---|---|---|---|
+| ea4da13e | 128 | 94 | 7.27e9 | 212.6 | 1.0, 3.3, 4.2 s |
+| ac477af6 | 128 | 94 | the same | 167.3 | 0.8, 2.4, 3.1 s |
+| ac477af6 | those 128, with faults | 94 | the same | 196.9 | 0.8, 2.7, 7.2 s |
+| a9ab4563 | 1,000 | 300 | 1.33e11 | 507.8 | 1.3, 3.7, 5.0 s |
+
+The second set of machines had newer processors than the first, so those rows show no gain of the program.
+
+Two things shortened the night. `duplex-credits` [now spreads](bugs/jobs-new-proofs-that-do-not-spread.md), and took 40% of the workers' time. And the same jobs have [under half the states](bystanders.md).
+The rate is that of the first try's early minutes. 995 workers were busy until the last 25 s, and no job had a recovery.
+
+**It is now smaller than its plan.** The plan asks for 2.6e11 states as searched, ten jobs of 2e9 or more, and half of the time in wide jobs. The largest had 1.8e9, and wide jobs took 23%.
+I kept the jobs, but for one sweep, so that the two tries can be compared. A night of 2.6e11 states would take about 16 minutes. The estimates in `night.json` are stale, and so is the total that `bench/sample-night` prints.
+
+**Efficiency** is 87% by samples of 4 s on 16 of the 125 machines, which differed by 1.6 times. By the planning machine's costs it is 53%. The same samples give 116% for the newer 128, so they say nothing of other machines.
+
+**Answers.** The judge found none wrong among the 300 and the 1,011 small jobs, of which 105 had a trace. It held 1,058 against a local search, and 253 against their sweep's line.
+All 427 jobs that ran with and without faults had the same counts, digests and traces. Between the runs on 128 and 1,000, [a reduction](gated-commits.md) landed: 319 of 343 common jobs agree, and 24 differ. So no one build has run on both sizes.
+The first row's record was too large to fetch, and was never judged.
+
+**Faults.** One machine was destroyed at 20 s, and four at 35 s. Five new ones joined from 87 to 109 s. Another was destroyed at 143 s, and the scheduler lost power at 153 s and stayed away. That took 1.18 times the calm run, with 46 recoveries.
+Adding machines held up the plan, so single machines went two minutes apart, and not one.
+
+**Wide, short jobs** ran alone on the newer 128.
+
+| job | outcome | sum of the machines' speeds in `check` | share |
+|---|---|---|---|
+| `duplex-credits SLOTS=4 MESSAGES=31` | 6.2e8 states in 40.7 s | 2.7e7, at 5 messages, with the start-up, which flatters the share | 56% |
+| `faa-revoke SLOTS=30 FAULTS=3 MESSAGES=60` | stopped at 240 s, with 5.5e8 | 1.3e7, in its first 35 s, when states may be cheaper | 18% |
+
+The second's result gave only the 8,077 states of its first search. An earlier one with 36 slots and two faults was stopped at 100 s.
+
+**What I got wrong.** One start was wasted, since my script made its token before the cluster was founded.

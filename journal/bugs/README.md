@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 389 entries: 353 fixed, 22 partly fixed, 14 open.
+Of 391 entries: 358 fixed, 22 partly fixed, 11 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -11,7 +11,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 |---|---|
 | It is a gap in testing, and no known bug. | [cluster-13](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced. | [cluster-12](cluster-12-four-unexplained-events.md) |
-| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [a cancelled sweep](service-new-cancelled-sweep-holds-up-results.md), [a stalled disk](jobs-new-job-waits-on-a-stalled-disk.md), [a part that is searched again](jobs-new-part-is-searched-again.md) |
+| Only a clock or the timing of faults shows it. | [cluster-08](cluster-08-no-headway-in-failing-fleet.md), [cluster-11](cluster-11-times-to-recover-are-missed.md), [large stores](store-new-large-stores.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled disk](jobs-new-job-waits-on-a-stalled-disk.md), [a part that is searched again](jobs-new-part-is-searched-again.md) |
 | It takes minutes or gigabytes to show. | [verdicts-34](verdicts-34-memory-grows-with-messages.md), [large submissions](service-new-large-submissions-starve-others.md), [a full store](service-new-full-store-leaves-no-memory.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [cluster-04](cluster-04-bad-machines-end-job.md) |
 
@@ -337,7 +337,7 @@ An open bug has a test that is expected to fail, which its file names. These hav
 | [jobs-new](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) | A job that only just fitted can lose its violation to a fault in the walk back | partly fixed |  |
 | [verdicts-new](verdicts-new-credit-outruns-efas-doorbell.md) | A credit on another path can outrun EFA's doorbell for a receive | fixed | yes |
 | [jobs-new](jobs-new-stalled-disk-ends-a-job.md) | One stall of a shared disk ended a healthy job | fixed | yes, and found a gap |
-| [service-new](service-new-cancelled-sweep-holds-up-results.md) | One user's cancel of a sweep held up everyone's results | partly fixed | yes, and found a gap |
+| [service-new](service-new-cancelled-sweep-holds-up-results.md) | One user's cancel of a sweep held up everyone's results | fixed | yes, and found a gap |
 | [store-new](store-new-unborn-log-beside-two-lost-disks.md) | Two lost disks beside one that saw no leader used job ids again | fixed | yes |
 | [verdicts-new](verdicts-new-false-hangs-without-late-receives.md) | Hangs whose way out needs a late receive, or a deeper store buffer, are called stuck | fixed | yes |
 | [verdicts-new](verdicts-new-forwarded-index-is-ordered.md) | Under `cpu = arm`, a load whose index came from the thread's own store was taken as ordered | fixed | yes |
@@ -441,7 +441,9 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [cluster](cluster-new-flipped-totals-give-false-safe.md) | A flipped bit in a proof's totals could give a false `safe` | fixed |
 | [jobs](jobs-new-move-restarts-a-young-proof.md) | A move to another worker began a young proof again | fixed |
 | [verdicts](verdicts-new-count-that-overflows-runs-out.md) | A count that overflows passed for one that runs out | fixed |
-| [verdicts](verdicts-refusal-behind-a-time-out.md) | Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away | open |
-| [jobs](jobs-new-member-stalls-with-no-fault.md) | A dealer reports a stalled member with no fault | open |
+| [verdicts](verdicts-refusal-behind-a-time-out.md) | Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away | fixed |
+| [jobs](jobs-new-member-stalls-with-no-fault.md) | A dealer reports a stalled member with no fault | partly fixed |
 | [jobs](jobs-new-proof-needs-the-workers-it-filled.md) | A proof came to need the workers whose memory it happened to fill | fixed |
-| [jobs](jobs-new-proofs-that-do-not-spread.md) | Some long proofs gain nothing from more workers, and still take them | open |
+| [jobs](jobs-new-proofs-that-do-not-spread.md) | Some long proofs gain nothing from more workers, and still take them | fixed |
+| [jobs](jobs-new-stretch-takes-over-its-scouts-batch.md) | A stretch that outlasted an epoch could count states twice | fixed |
+| [core](core-new-drain-of-a-result-that-never-landed.md) | A read into device memory before a `close` could make a search loop for ever | fixed |
