@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix.
 
-Of 391 entries: 358 fixed, 22 partly fixed, 11 open.
+Of 392 entries: 359 fixed, 22 partly fixed, 11 open.
 
 An open bug has a test that is expected to fail, which its file names. These have none:
 
@@ -447,3 +447,4 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [jobs](jobs-new-proofs-that-do-not-spread.md) | Some long proofs gain nothing from more workers, and still take them | fixed |
 | [jobs](jobs-new-stretch-takes-over-its-scouts-batch.md) | A stretch that outlasted an epoch could count states twice | fixed |
 | [core](core-new-drain-of-a-result-that-never-landed.md) | A read into device memory before a `close` could make a search loop for ever | fixed |
+| [service](service-new-restart-leaves-a-caller-waiting.md) | A coordinator that started afresh could leave a caller waiting | fixed |
