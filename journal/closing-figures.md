@@ -4,7 +4,7 @@ At 95386b6f the coupled night takes 1.26 times the processor time of 0.3.0, and 
 night takes under 0.60 times that of 0.3.0, and all its jobs end. No verdict was wrong.
 
 17 of the 42 jobs are slower than in 0.3.0 by more than 1.3 times and a second: wide 8, 14, 17, and coupled 4, 5, 6, 8, 9, 10, 11, 15, 16, 17, 21, 22, 23, 24.
-The held-out `locked-ring` takes 57 s, where [a580d032 took 23 s](cost-of-proofs.md) in a separate benchmark. The cause was not sought.
+The held-out `locked-ring` takes 57 s, where [a580d032 took 23 s](cost-of-proofs.md) in a separate benchmark. The cause was not sought. Most of it is older than 066c9e1f, which took 24.9 s on two busy threads beside the 28.3 s of 3fe785cc, for the same states.
 
 ## Method
 
