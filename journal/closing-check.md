@@ -1,7 +1,7 @@
 # The closing check of 0.5.0
 
 A model that wrote none of the release's last changes held `docs/promises.md` against `tests/campaign`, added what was missing, and ran it. **No run gave a wrong answer or lost anything.** Three failed a check, as told below.
-None ran on the release's last code. [The last campaign](#the-last-campaign) came later, and had three more failures.
+None ran on the release's last code. [The last campaign](#the-last-campaign) came later, and had three more failures. [The final runs](#the-final-runs) came after their fixes.
 
 ## What holds each promise
 
@@ -96,9 +96,49 @@ Those five scripts were tried again:
 
 | script | why it could not tell | then |
 |---|---|---|
-| reports-04 | It needs a variant that the cluster refuses, and 8,000 words now fit a state. | Gone, in a copy whose variant has 4,096 writes of 64 words in a queue. No second reader has seen that change. |
+| reports-04 | It needs a variant that the cluster refuses, and 8,000 words now fit a state. | Gone, in a copy whose variant has 4,096 writes of 64 words in a queue. |
 | store-17 | The program lay outside a checkout. | Gone. |
 | store-12 | It needs 0.2.0. | Gone, with 0.3.0 in its place. |
-| store-13, move-during-upgrade | They need an older program. | With 0.3.0 they still cannot tell, since only 0.4.0 can now be upgraded in turn. They were not run with 0.4.0. |
+| store-13, move-during-upgrade | They need an older program. | With 0.3.0 they still cannot tell, since only 0.4.0 can now be upgraded in turn. See [the final runs](#the-final-runs). |
 
 The one false violation that was still known is [fixed](bugs/verdicts-refusal-behind-a-time-out.md). Of the five variants with no answer, the reconnect and the ring of 130 slots are `safe`. Nine loads on Arm end `incomplete`, and the spin count and the endless probe had no verdict after a minute.
+
+## The final runs
+
+Another model, which wrote none of the code, ran these on 95386b6f, at a load of 60 to 180. They do not cover the later 9393dbd9 (drains of device memory) or c20dd2b4 (a coordinator's sockets at a restart).
+
+| check | outcome |
+|---|---|
+| `scripts/test-upgrade` from 0.4.0 | The first run was stopped to free the machine, with one plan passed. The second passed all five: 1,437 jobs, 2,043 results, 1,142 traces, 55 nights and 110 tokens. |
+| A store of 0.4.0 with over 2,700 entries | The first run was stopped likewise, while 0.4.0 filled it. In the second, all three coordinators gave the same 2,540 jobs, 20 traces and one revocation, after the upgrade and after a restart. Two took the entries from the database's file. Keys, tags and names had quotes, backslashes and letters outside ASCII. All but 40 jobs were cancelled ones. |
+| store-13 and move-during-upgrade with 0.4.0, majority-refuses-jobs, and the copy of reports-04 | All gone. |
+| The scripts for wrong answers and losses | 9 gone. bad-ram-false-safe could not tell: after 18 right answers, its job did not start within 60 s. |
+| bad-ram-false-safe again, with its logs kept | One run was stopped likewise. The next said gone, after 40 jobs. Its damaged worker was rested three times for 60 s, as designed. The script waits just that long, which probably explains the first run. |
+
+### The campaign
+
+`scripts/campaign run --faults 1000 --seed 7 --at-once 3 --clusters 6 --gap-s 0 --scale 0.3 --calm-s 0` ran once, in 16 minutes, beside the upgrade test. There was no wrong answer or loss among 5,391 results. **One cluster failed.**
+The kinds of fault have changed since the last campaign, so these seeds do not repeat its faults.
+
+| seed | faults | results | outcome |
+|---|---|---|---|
+| 7 | 167 | 838 | held |
+| 8 | 167 | 766 | **failed** `limits_are_kept`: a worker once held 307 MiB, with a limit of 300 |
+| 9 | 167 | 959 | held |
+| 10 | 167 | 929 | held |
+| 11 | 166 | 1,040 | held |
+| 12 | 166 | 859 | held |
+
+That worker had just failed one job, which had only 9 MiB to try larger bounds in. It began another 0.15 s later, passed its limit 0.4 s after that, and reported the new job out of memory within a further 50 ms. It stayed up.
+Which allocation went uncounted is not known. This is open, and has no test.
+
+282 of 674 recoveries from a crash took over 5 s, and the longest 169 s. 29 of 143 from a silence took over 15 s.
+
+### Changed tests, read a second time
+
+| change | judgement |
+|---|---|
+| The copy of reports-04 | As strict. Only its variant differs, and its control still demands the refusal. |
+| `test_late_refusals.py`, with the two cases that left the litmus file | `safe` is right, since that sender aborts only on a time-out. Of five broken variants written beside it, three were violations and two `incomplete`. The plain `abort` is not tried with `--literal`. |
+| Sweeps of 5,000 jobs | As strict. They still exceed the 2,048 results that are saved at once, and one gained an assertion. |
+| The limit on a cancel's body | As strict, at the new limit. Another test holds both sides of 30,000 ids. |
