@@ -129,7 +129,7 @@ The kinds of fault have changed since the last campaign, so these seeds do not r
 | 11 | 166 | 1,040 | held |
 | 12 | 166 | 859 | held |
 
-That worker had just failed one job, which had only 9 MiB to try larger bounds in. It began another 0.15 s later, passed its limit 0.4 s after that, and reported the new job out of memory within a further 50 ms. It stayed up.
+That worker had just failed one job, which had only 9 MiB to try larger bounds in. It began `wide-state.ring` 0.15 s later, passed its limit 0.4 s after that, just as it began to overflow to disk, and reported the new job out of memory within a further 50 ms. It stayed up.
 Which allocation went uncounted is not known. This is open, and has no test.
 
 282 of 674 recoveries from a crash took over 5 s, and the longest 169 s. 29 of 143 from a silence took over 15 s.
