@@ -1,5 +1,5 @@
-// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 4, the rules of 0.1.0 to
-// 0.4.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
+// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 5, the rules of 0.1.0 to
+// 0.5.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
 // fabric need to follow them.
 #pragma once
 
@@ -8,7 +8,7 @@
 namespace ringcheck {
 
 inline constexpr uint32_t kFirstFabric = 1;
-inline constexpr uint32_t kFabricVersion = 5;
+inline constexpr uint32_t kFabricVersion = 6;
 
 // All that the versions differ in, but for defaults, which are in the rows of tables/settings.h. Each switch
 // is off in the newest version. A rule that only adds violations needs none, since old traces still end in

@@ -51,7 +51,7 @@ def test_each_trace_replays_to_the_same_violation(traces, tmp_path):
 def test_a_replay_says_which_rules_it_follows(traces):
     trace = next(trace for trace in traces if "old-rules" in trace.name)
     assert OLDER_FABRIC in replay(trace)
-    assert "is tried on version 5" in replay(trace, "-DRULE=9")
+    assert "is tried on version 6" in replay(trace, "-DRULE=9")
 
 
 @pytest.fixture(scope="module")
@@ -93,5 +93,5 @@ def test_no_result_of_the_older_fabric_is_reused(cluster):
     assert OLDER_FABRIC in " ".join(row["findings"])
     job, = cluster.jobs(*night)
     assert job["job"] not in cluster.ids.values()
-    assert cluster.jobs("wait", job["job"])[0]["fabric_version"] == 5
+    assert cluster.jobs("wait", job["job"])[0]["fabric_version"] == 6
     assert cluster.jobs(*night)[0]["job"] == job["job"]
