@@ -47,6 +47,16 @@ struct OldRules {
   bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
   bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
   bool stale_packets_mix = false;        // Under `reuse = same`, they arrive in any order.
+  // On in versions 1 to 5.
+  bool signals_fence_as_written = false;  // An `arm` can be a fence, and dead code decides which calls are.
+  bool receives_pass_calls = false;       // A `post_recv` can show ahead of the `poll` or `recv` before it.
+  bool depth_states_receives = false;     // A stated `depth` also fixes the receives of an end with no pool.
+  bool gaps_end_discards = false;         // Under `arrival = any` too, a packet in order ends the discards.
+  bool stale_packets_help = false;        // Under `reuse = same` too, progress may count on a stale packet.
+  bool errors_keep_fences = false;        // No late acknowledgement lifts a fence.
+  bool connections_keep_order = false;    // A fresh connection stays behind what the old one has accepted.
+  bool timers_hold_for_ever = false;      // One that nobody stops still holds back those that outlast it.
+  bool ends_have_one_duty = false;        // In a fair run, newer requests can go on in place of late work.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -63,6 +73,9 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.receives_are_depth = old.stale_packets_mix = version <= 4;
   old.lock_is_fence = old.loads_have_no_dates = version <= 4;
   old.errors_complete_at_once = old.refusals_are_final = version <= 4;
+  old.signals_fence_as_written = old.receives_pass_calls = old.depth_states_receives = version <= 5;
+  old.gaps_end_discards = old.stale_packets_help = old.errors_keep_fences = version <= 5;
+  old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
   return old;
 }
 

@@ -192,9 +192,10 @@ struct QueuePair {
     return any_arrival || (delays_notices() && placement == Placement::kAny);
   }
   bool is_loopback() const { return hosts[0] == hosts[1]; }
-  // A reset adds to older stale requests only up to this many, with each `imm` as one more. Nor does an
-  // end that resets have more atomics that are accepted but have not run.
+  // A reset adds to older stale requests only up to this many, with each `imm` as one more.
   uint32_t most_stale() const { return states_stale ? stale_requests : std::max(2 * depth, stale_requests); }
+  // Of the atomics that are accepted but have not run. Those of two connections always fit.
+  uint32_t most_unexecuted() const { return std::max(2 * depth, stale_requests); }
 };
 
 // A `completions` declaration, which holds its ends' completions; or a pool of `receives`.
@@ -222,16 +223,21 @@ struct DeclaredTimer {
   std::string name;
   uint32_t host = 0;
   std::vector<uint32_t> outlasts;  // Also by way of others. They all come before it.
+  std::vector<uint32_t> holders;   // The threads that start or stop it, if another timer outlasts it.
 };
 
 // The completions or the notices of some ends, which a thread arms. See signals.h.
 struct ArmedQueue {
   std::vector<EndId> ends;  // Several only for a shared completion queue.
   bool of_notices = false;
-  uint32_t event = 0;  // The signal that keeps an event once its entry may be gone.
+  uint32_t event = 0;      // The signal that keeps an event once its entry may be gone.
+  bool is_shared = false;  // Several threads may use its events, so an `arm` can wait in a store buffer.
 
   // The signal that says how many entries at the end mean an event. It is 0 unless the queue is armed.
   uint32_t due_at(EndId end) const { return event + 1 + (std::ranges::find(ends, end) - ends.begin()); }
+  // These say how many buffered stores an `arm` waits behind, and whose they are. Both are 0 if none does.
+  uint32_t stores_ahead() const { return event + 1 + ends.size(); }
+  uint32_t armer() const { return stores_ahead() + 1; }
   bool loses_entries_by(Code code, EndId end) const {
     return (code == Code::kReset || code == (of_notices ? Code::kRecv : Code::kPoll)) &&
            std::ranges::count(ends, end) != 0;
@@ -324,10 +330,11 @@ struct Instruction {
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
   // Set, and unique in its thread but for copies, if this post, poll or `failed` is bound for a `progress`.
   uint32_t attempt = kNone;
-  bool is_fair = false;  // A kProgress whose goal must recur in every fair run.
-  bool reuses = false;   // A post on an end that its thread may have closed. See passes/excuses.cc.
-  bool lingers = false;  // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
-  bool is_late = false;  // A later store of its thread has passed it. See passes/late_loads.cc.
+  bool is_fair = false;      // A kProgress whose goal must recur in every fair run.
+  bool reuses = false;       // A post on an end that its thread may have closed. See passes/excuses.cc.
+  bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
+  bool is_late = false;      // A later store of its thread has passed it. See passes/late_loads.cc.
+  uint32_t left_timers = 0;  // A bit for each that its thread has left here. See passes/left_timers.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;
@@ -365,6 +372,8 @@ struct Thread {
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
+  bool buffers_arms = false;      // It arms a queue that is shared.
+  int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -420,9 +429,10 @@ struct Points {
     kLoss,
     kLinkFailure,
     kNicFailure,
-    kDrainedTrue,  // A `drained` test gave true.
-    kStoresFull,   // The bound `stores` made a store wait, a thread forget an old value, or a device queue
-                   // drain.
+    kNeededNumbers,  // A step was tried that only some sequence numbers allow.
+    kDrainedTrue,    // A `drained` test gave true.
+    kStoresFull,     // The bound `stores` made a store wait, a thread forget an old value, or a device queue
+                     // drain.
     kFixed,
   };
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
