@@ -2,13 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <thread>
 
 #include "base/durable_file.h"
@@ -28,14 +30,71 @@ namespace {
 constexpr double kGentleStopS = 1;
 constexpr double kDyingS = 30;  // The kernel may need this long to take back a large process's memory.
 
-// A dying process loses its command line before it gives up its ports and locks.
+// A dying process loses its command line before it gives up its ports and locks. Its pid may since have gone
+// to a thread of the kernel, which never has one.
 bool has_ended(pid_t pid) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  constexpr unsigned kKernelThreadFlag = 0x200000;
   std::error_code error;
   const bool one_thread = fs::hard_link_count(fmt::format("/proc/{}/task", pid), error) <= 3;
-  return line.empty() || (line.find(") Z ") != std::string::npos && (error || one_thread));
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  char state = 0;
+  int64_t other = 0;
+  unsigned flags = 0;
+  std::istringstream(line.substr(line.rfind(')') + 1)) >> state >> other >> other >> other >> other >>
+      other >> flags;
+  return line.empty() || (state == 'Z' && (error || one_thread)) || (flags & kKernelThreadFlag) != 0;
 }
+
+// Holds new processes back until it is opened. They end if it goes away first.
+class StartingGate {
+ public:
+  StartingGate() {
+    if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends_.data()) != 0) fail();
+  }
+  ~StartingGate() { std::ranges::for_each(ends_, close); }
+  StartingGate(const StartingGate&) = delete;
+  StartingGate& operator=(const StartingGate&) = delete;
+
+  pid_t add(std::vector<std::string> words, const fs::path& log) const {
+    std::vector<char*> pointers(words.size() + 1);
+    for (size_t i = 0; i < words.size(); ++i) pointers[i] = words[i].data();
+    const int output = ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    if (output < 0) throw std::system_error(errno, std::generic_category(), "Cannot write " + log.string());
+    const pid_t pid = fork();
+    if (pid == 0) wait_and_execute(pointers.data(), output);
+    close(output);
+    if (pid < 0) fail();
+    return pid;
+  }
+
+  // Returns once each has executed its program, and so closed its end.
+  void open() {
+    char byte = 0;
+    if (write(ends_[0], &byte, 1) != 1) fail();
+    close(std::exchange(ends_[1], -1));
+    std::ignore = read(ends_[0], &byte, 1);
+  }
+
+ private:
+  [[noreturn]] static void fail() {
+    throw std::system_error(errno, std::generic_category(), "Cannot start a node");
+  }
+
+  [[noreturn]] void wait_and_execute(char* const* words, int output) const {
+    close(ends_[0]);
+    setsid();
+    if (char byte = 0; recv(ends_[1], &byte, 1, MSG_PEEK) != 1) _exit(1);
+    dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
+    dup2(output, STDOUT_FILENO);
+    dup2(output, STDERR_FILENO);
+    close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+    execv(words[0], words);
+    _exit(1);
+  }
+
+  std::array<int, 2> ends_{};  // This process's, and theirs.
+};
 
 // A copy of a cluster's folder lists the original's nodes. One that was moved has no original any more.
 void disown_others(std::vector<LocalNode>& nodes, const fs::path& file) {
@@ -53,7 +112,12 @@ void disown_others(std::vector<LocalNode>& nodes, const fs::path& file) {
 }  // namespace
 
 bool LocalNode::running() const {
-  std::ifstream arguments(fmt::format("/proc/{}/cmdline", pid));
+  std::ifstream arguments;
+  for (const Stopwatch watch;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+    arguments = std::ifstream(fmt::format("/proc/{}/cmdline", pid));
+    if (arguments.peek() != EOF) break;
+    if (has_ended(pid) || watch.seconds() > kDyingS) return false;
+  }
   std::string previous;
   for (std::string argument; std::getline(arguments, argument, '\0'); previous = argument) {
     if (previous == "--dir" && argument == dir) return true;
@@ -101,27 +165,18 @@ void LocalCluster::save() const {
   write_durably(file(), json.dump(2) + "\n", 0644);
 }
 
-void LocalCluster::start(LocalNode& node, std::vector<std::string> arguments) const {
-  fs::create_directories(node.dir);
-  fs::create_directories(log(node).parent_path());
+void LocalCluster::start(const std::map<size_t, std::vector<std::string>>& arguments) {
   const std::string program = fs::read_symlink("/proc/self/exe");
-  arguments.insert(arguments.begin(), {program, node.role, "--cluster", file(), "--dir", node.dir});
-  std::vector<char*> pointers(arguments.size() + 1);
-  for (size_t i = 0; i < arguments.size(); ++i) pointers[i] = arguments[i].data();
-
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, 0, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, 1, log(node).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644);
-  posix_spawn_file_actions_adddup2(&files, 1, 2);
-  posix_spawn_file_actions_addclosefrom_np(&files, 3);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  const int error = posix_spawn(&node.pid, program.c_str(), &files, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "Cannot start " + node.name);
+  StartingGate gate;
+  for (auto [index, words] : arguments) {
+    LocalNode& node = nodes.at(index);
+    fs::create_directories(node.dir);
+    fs::create_directories(log(node).parent_path());
+    words.insert(words.begin(), {program, node.role, "--cluster", file(), "--dir", node.dir});
+    node.pid = gate.add(std::move(words), log(node));
+  }
+  save();
+  gate.open();
 }
 
 void note_if_keys_are_new(const fs::path& credentials, const std::vector<std::string>& made) {
@@ -130,15 +185,6 @@ void note_if_keys_are_new(const fs::path& credentials, const std::vector<std::st
 }
 
 bool holds_job_store(const fs::path& dir) { return fs::exists(dir / "etcd" / "member" / "wal"); }
-
-void await_end(const LocalNode& node) {
-  const auto dying = [&] {
-    return std::ifstream(fmt::format("/proc/{}/cmdline", node.pid)).peek() == EOF && !has_ended(node.pid);
-  };
-  for (const Stopwatch watch; dying() && watch.seconds() < kDyingS;) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-}
 
 size_t stop_nodes(const std::vector<LocalNode>& nodes) {
   std::vector<LocalNode> left;

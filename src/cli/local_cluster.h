@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ struct LocalNode {
   pid_t pid = 0;
   std::string dir;
 
-  // True if `pid` is still this node, and not some later process.
+  // True if `pid` is still this node, and not some later process. It waits for one that is dying, or is
+  // executing itself afresh.
   bool running() const;
 };
 
@@ -34,8 +36,9 @@ class LocalCluster {
   std::filesystem::path log(const LocalNode& node) const { return dir / "logs" / (node.name + ".log"); }
   void save() const;
 
-  // Runs this program in a session of its own, with the node's folder and these arguments.
-  void start(LocalNode& node, std::vector<std::string> arguments) const;
+  // Runs this program for some of `nodes`, each in a session of its own, with its folder and these arguments.
+  // None runs before its pid is saved, however this process ends.
+  void start(const std::map<size_t, std::vector<std::string>>& arguments);
 
   const std::filesystem::path dir;
   uint16_t port = 0;          // The first one; 0 for a new cluster.
@@ -57,9 +60,6 @@ void note_if_keys_are_new(const std::filesystem::path& credentials, const std::v
 
 // Whether a coordinator's etcd has ever started in that folder.
 bool holds_job_store(const std::filesystem::path& dir);
-
-// Gives a node that is no longer running() a moment to let go of its ports.
-void await_end(const LocalNode& node);
 
 // Returns once they are gone, with the number that were running.
 size_t stop_nodes(const std::vector<LocalNode>& nodes);

@@ -1,9 +1,13 @@
 """`credentials`, `up` and `down` on folders that are already in use."""
+import contextlib
 import json
 import shutil
+import signal
+import subprocess
+from pathlib import Path
 
 import pytest
-from local_cluster import LocalCluster, is_alive
+from local_cluster import RINGCHECK, LocalCluster, eventually, is_alive
 
 PORT = 26500
 
@@ -62,3 +66,41 @@ def test_nodes_whose_folder_was_moved_can_be_stopped(start_cluster, tmp_path):
     cluster.down()
     assert not any(map(is_alive, pids))
     cluster.up()
+
+
+def test_down_finds_a_node_that_is_executing_itself_afresh(start_cluster, tmp_path):
+    """These stand-ins do nothing else, so they have no command line for much of the time."""
+    cluster = start_cluster(0)
+    script = tmp_path / "again"
+    script.write_text('#!/bin/sh\nexec "$0" "$@"\n')
+    script.chmod(0o755)
+    cluster.down()
+    listing = json.loads(cluster.file.read_text())
+    for _ in range(8):
+        nodes = [subprocess.Popen([script, "--dir", cluster.dir / "node"]) for _ in range(8)]
+        cluster.children += nodes
+        listing["nodes"] = [{"name": "node", "role": "coordinator", "pid": node.pid, "dir": str(node.args[2])}
+                            for node in nodes]
+        cluster.write_listing(listing)
+        assert "Stopped 8 of 8" in cluster.run("down", "--dir", cluster.dir).stdout
+
+
+def is_named_by_a_process(file):
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if bytes(file) in (path / "cmdline").read_bytes():
+                return True
+    return False
+
+
+@pytest.mark.parametrize("how", [signal.SIGINT, signal.SIGKILL])
+def test_an_up_that_is_cut_short_leaves_no_node_that_down_misses(start_cluster, how):
+    cluster = start_cluster(0)
+    cluster.down()
+    flags = ["--dir", cluster.dir, "--workers", "12", "--worker-memory", "256M"]
+    with subprocess.Popen([RINGCHECK, "up", *flags]) as up:
+        while up.poll() is None and not (cluster.dir / "logs" / "worker-1.log").exists():
+            pass
+        up.send_signal(how)
+    cluster.down()
+    eventually(lambda: not is_named_by_a_process(cluster.file), 10)

@@ -194,7 +194,7 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
   const std::string token = read_input_file(file.credentials / "token", 4096);
   std::set<std::string> told;
   for (const Stopwatch watch;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
-    const size_t before = started.size();
+    std::map<size_t, std::vector<std::string>> missing;
     for (size_t i = 0; i < cluster.nodes.size(); ++i) {
       LocalNode& node = cluster.nodes[i];
       if (started.contains(i) && waitpid(node.pid, nullptr, WNOHANG) != 0) {
@@ -202,14 +202,13 @@ void start_and_await(LocalCluster& cluster, const UpOptions& options, std::set<s
                                              last_log_line(cluster.log(node)), cluster.log(node).string()));
       }
       if (started.contains(i) || node.running()) continue;
-      await_end(node);
       await_ports(cluster, i);
       node.dir = cluster.dir / node.name;
       if (i == 0) check_store_or_founding(cluster);
-      cluster.start(node, node_arguments(cluster, i, options));
+      missing[i] = node_arguments(cluster, i, options);
       started.insert(i);
     }
-    if (started.size() != before) cluster.save();
+    if (!missing.empty()) cluster.start(missing);
     const std::string lack = lacking(cluster, file, token.substr(0, token.find('\n')));
     if (lack.empty()) return;
     // It may name a command that only the operator can run.
@@ -238,7 +237,6 @@ ExitStatus run_up(const UpOptions& options) {
     start_and_await(cluster, options, started);
   } catch (const std::exception&) {
     if (was_down) stop_nodes(cluster.nodes);
-    if (!was_down) cluster.save();  // So that `down` finds those that were started.
     throw;
   }
   print_output(
