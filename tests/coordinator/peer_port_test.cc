@@ -47,5 +47,31 @@ TEST(PeerPort, CallsThatPileUpHoldUpNoOtherKindAndAreDroppedOnceGivenUp) {
   EXPECT_LT(begun, 20);
 }
 
+TEST(PeerPort, ServesOnlyTheProcessAtAMembersAddress) {
+  using nlohmann::json;
+  net::TestCluster cluster;
+  const std::string host = fmt::format("127.78.{}.{}", getpid() / 250 % 250, getpid() % 250 + 1);
+  const auto file_with_first_at = [&](uint16_t port) {
+    cluster.coordinators = {{host, 1, 1, port}, {host, 1, 1, 24991}, {host, 1, 1, 24992}};
+    std::filesystem::path file = cluster.credentials / fmt::format("{}.json", port);
+    std::ofstream(file) << json(static_cast<const ClusterFile&>(cluster));
+    return file;
+  };
+  const Folder old_folder(cluster.credentials / "old", 0);
+  const Folder new_folder(cluster.credentials / "new", 0);
+  const Folder folder(cluster.credentials / "1", 1);
+  PeerPort replaced(file_with_first_at(24990), 0, host, old_folder);
+  const std::filesystem::path file = file_with_first_at(24993);
+  PeerPort replacement(file, 0, host, new_folder);
+  PeerPort port(file, 1, host, folder);
+  port.handle("echo", 1, [](const json& request) { return request; });
+  for (PeerPort* each : {&replaced, &replacement, &port}) each->start();
+
+  while (!replacement.call(1, "echo", 1, 60s)) std::this_thread::sleep_for(10ms);
+  while (!replaced.is_disowned_by(1)) ASSERT_FALSE(replaced.call(1, "echo", 2, 60s));
+  EXPECT_EQ(replacement.call(1, "echo", 3, 60s), json(3));
+  EXPECT_FALSE(replacement.is_disowned_by(1));
+}
+
 }  // namespace
 }  // namespace ringcheck::coordinator

@@ -104,6 +104,13 @@ std::string Peers::problem() const {
   for (int member = 0; member < kCoordinatorCount; ++member) {
     const PeerStatus peer = status(member);
     if (peer.reachable && peer.running) continue;
+    if (port_.is_disowned_by(member)) {
+      return fmt::format(
+          "no majority of coordinators: coordinator {} does not find this one at its address for coordinator "
+          "{}; if this machine was replaced, turn it off, or else check that one's cluster.json and its way "
+          "to this `peer_port`",
+          member, index_);
+    }
     const CoordinatorAddress address = port_.address(member);
     missing.push_back(fmt::format("coordinator {} ({}:{}) {}", member, address.host, address.api_port,
                                   peer.too_old      ? "is too old to be upgraded in turn, so upgrade it now"

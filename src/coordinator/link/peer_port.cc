@@ -1,6 +1,8 @@
-// A message is one frame of JSON. The caller sends {"to", "call", "request", "timeout_ms"} and gets one
-// message back, any number of times. If the call is "etcd", which comes with "from", the link instead becomes
-// a pipe to that member's etcd.
+// A message is one frame of JSON. The caller sends {"to", "from", "process", "call", "request", "timeout_ms"}
+// and gets one message back, any number of times. If the call is "etcd", the link instead becomes a pipe to
+// that member's etcd. A message with "who" is answered with {"process"}, whoever sends it.
+//
+// Releases before 0.6.0 name no process, and ignore "who". Only the pipes of 0.5.0 have "from".
 #include "coordinator/link/peer_port.h"
 
 #include <netinet/tcp.h>
@@ -13,6 +15,7 @@
 
 #include "base/service_limits.h"
 #include "net/link.h"
+#include "net/secrets.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -29,6 +32,9 @@ constexpr size_t kPipeBytes = 64 << 10;
 constexpr Duration kGreetingTimeout = 3s;
 constexpr Duration kIdleTimeout = 30s;
 constexpr int kProbeIntervalS = 1;
+constexpr uint64_t kUnnamedProcess = 0;
+constexpr uint64_t kNoProcess = UINT64_MAX;
+constexpr std::string_view kDisowned = "disowned";  // In place of an answer. It is not JSON.
 
 // One thread serves all links, etcd's too, so answers are made and parsed on others. They can be long.
 std::string text_of_message(const json& message) {
@@ -177,8 +183,7 @@ class PeerPort::Impl {
   std::optional<json> call(int member, const std::string& name, const json& request, Duration timeout) {
     try {
       if (member == index_) return handlers_.at(name)(request);
-      const json message = {
-          {"to", member}, {"call", name}, {"request", request}, {"timeout_ms", timeout.count()}};
+      const json message = message_to(member, name, request, timeout);
       auto answer =
           asio::co_spawn(io_, exchange(member, text_of_message(message), timeout), asio::use_future);
       if (answer.wait_for(timeout) == std::future_status::ready) return json::parse(answer.get());
@@ -198,12 +203,19 @@ class PeerPort::Impl {
   static constexpr int kAnyPeer = kCoordinatorCount;
   std::atomic<int> partner = kAnyPeer;
   std::array<std::atomic<uint64_t>, kCoordinatorCount> ended_pipes{};
+  std::array<std::atomic<bool>, kCoordinatorCount> disowned_by{};
 
  private:
   struct SpareLink {
     PeerLink link;
     Clock::time_point since;
+    uint64_t process;
   };
+
+  json message_to(int member, const std::string& name, const json& request, Duration timeout) const {
+    return {{"to", member}, {"from", index_},     {"process", process_},
+            {"call", name}, {"request", request}, {"timeout_ms", timeout.count()}};
+  }
 
   awaitable<PeerLink> open(int member, Duration timeout) {
     auto link = std::make_shared<net::Link>(tcp::socket(io_), tls_);
@@ -216,40 +228,73 @@ class PeerPort::Impl {
   // gives up on them. When one fails the peer may have restarted, so the others go too.
   awaitable<std::string> exchange(int member, std::string message, Duration timeout) {
     std::vector<SpareLink>& spares = spare_links_.at(member);
-    std::erase_if(spares,
-                  [](const SpareLink& spare) { return Clock::now() - spare.since > kIdleTimeout / 2; });
-    PeerLink link;
-    if (spares.empty()) {
-      link = co_await open(member, timeout);
-    } else {
-      link = std::move(spares.back().link);
-      spares.pop_back();
-      link->expire_after(timeout);
-    }
+    const uint64_t process = processes_.at(member);
+    std::erase_if(spares, [&](const SpareLink& spare) {
+      return spare.process != process || Clock::now() - spare.since > kIdleTimeout / 2;
+    });
     try {
+      PeerLink link;
+      if (spares.empty()) {
+        link = co_await open(member, timeout);
+      } else {
+        link = std::move(spares.back().link);
+        spares.pop_back();
+        link->expire_after(timeout);
+      }
       co_await send_message(*link, message);
       std::string answer = co_await receive_message(*link);
       link->expire_never();
-      spares.push_back({std::move(link), Clock::now()});
+      spares.push_back({std::move(link), Clock::now(), process});
+      disowned_by.at(member) = answer == kDisowned;
+      if (answer == kDisowned) throw std::runtime_error("it does not find this process at its address");
       co_return answer;
     } catch (const net::LinkError&) {
+      disowned_by.at(member) = false;
       spares.clear();
       throw;
     }
   }
 
-  PipeGuard guard_of(int member) const {
-    return [this, member] {
+  // On a new link, since a spare one may lead to the member's last address.
+  awaitable<void> ask_who_is(int member) {
+    json message = message_to(member, "status", nullptr, kGreetingTimeout);
+    message["who"] = true;
+    const std::string text = text_of_message(message);
+    try {
+      const PeerLink link = co_await open(member, kGreetingTimeout);
+      co_await send_message(*link, text);
+      const std::string answer = co_await receive_message(*link);
+      processes_.at(member) = json::parse(answer).value("process", kUnnamedProcess);
+    } catch (const net::LinkError& error) {
+      spdlog::debug("cannot ask who coordinator {} is: {}", member, error.what());
+    }
+  }
+
+  awaitable<bool> recognise(int from, uint64_t process) {
+    for (int member = 0; member < kCoordinatorCount && !is_recognised(from, process); ++member) {
+      if (member != index_ && (member == from || from == kAnyPeer)) co_await ask_who_is(member);
+    }
+    co_return is_recognised(from, process);
+  }
+
+  bool is_recognised(int member, uint64_t process) const {
+    return member == kAnyPeer ? std::ranges::count(processes_, process) > 0
+                              : processes_.at(member) == process;
+  }
+
+  PipeGuard guard_of(int member, uint64_t process) const {
+    return [this, member, process] {
       const int allowed = partner;
-      return allowed == kAnyPeer || allowed == member;
+      return (allowed == kAnyPeer || allowed == member) && is_recognised(member, process);
     };
   }
 
   awaitable<void> carry(EtcdSocket etcd, int member) {
+    const PipeGuard guard = guard_of(member, processes_.at(member));
     const PeerLink link = co_await open(member, kGreetingTimeout);
-    const std::string message = text_of_message({{"to", member}, {"call", "etcd"}, {"from", index_}});
+    const std::string message = text_of_message(message_to(member, "etcd", nullptr, kGreetingTimeout));
     co_await send_message(*link, message);
-    join_pipe(link, std::move(etcd), guard_of(member), [this, member] { ++ended_pipes.at(member); });
+    join_pipe(link, std::move(etcd), guard, [this, member] { ++ended_pipes.at(member); });
   }
 
   // Calls that were given up would keep a backlog from ever ending.
@@ -263,11 +308,24 @@ class PeerPort::Impl {
     const auto link = std::make_shared<net::Link>(std::move(socket), tls_);
     link->expire_after(kGreetingTimeout);
     co_await link->accept(lobby_);
-    int from = kAnyPeer;  // 0.4.0 does not say.
+    int from = kAnyPeer;
+    uint64_t process = kUnnamedProcess;
     for (;;) {
       json message = json::parse(co_await receive_message(*link));
       if (message.at("to") != index_) co_return;
-      from = message.value("from", from);
+      if (message.contains("who")) {
+        const std::string answer = text_of_message({{"process", process_}});
+        co_await send_message(*link, answer);
+        continue;
+      }
+      from = message.value("from", message.at("call") == "gate" ? 0 : kAnyPeer);  // Only 0 runs rounds.
+      process = message.value("process", kUnnamedProcess);
+      link->expire_after(kIdleTimeout);
+      if (const bool is_member = co_await recognise(from, process); !is_member) {
+        if (message.at("call") == "etcd") co_return;
+        co_await send_message(*link, kDisowned);
+        continue;
+      }
       if (message.at("call") == "etcd") break;
       link->expire_never();
       asio::thread_pool& pool = pools_.at(message.at("call"));
@@ -278,10 +336,13 @@ class PeerPort::Impl {
     }
     EtcdSocket etcd(io_);
     co_await etcd.async_connect(own_etcd_, use_awaitable);
-    join_pipe(link, std::move(etcd), guard_of(from), [] {});
+    join_pipe(link, std::move(etcd), guard_of(from, process), [] {});
   }
 
   const int index_;
+  const uint64_t process_ = net::random_id();
+  // The one that last answered at each peer's address. Only the links' thread uses these.
+  std::array<uint64_t, kCoordinatorCount> processes_ = {kNoProcess, kNoProcess, kNoProcess};
   const EtcdSocket::endpoint_type own_etcd_;
   const net::Tls tls_;
   std::array<std::optional<PeerAddress>, kCoordinatorCount> addresses_;
@@ -305,6 +366,7 @@ void PeerPort::handle(const std::string& name, size_t threads, Handler handler) 
 CoordinatorAddress PeerPort::address(int member) const { return impl_->address(member); }
 void PeerPort::confine_etcd(std::optional<int> partner) { impl_->partner = partner.value_or(Impl::kAnyPeer); }
 uint64_t PeerPort::ended_pipes(int member) const { return impl_->ended_pipes.at(member); }
+bool PeerPort::is_disowned_by(int member) const { return impl_->disowned_by.at(member); }
 void PeerPort::start() { impl_->start(); }
 void PeerPort::stop() { impl_->stop(); }
 

@@ -4,6 +4,9 @@
 // port and handed to the etcd behind it. So etcd has no port of its own, and never learns an address that
 // could change.
 //
+// Two processes must never act as one member, as they would if a machine that was replaced booted again. So
+// each draws an id, and a caller is served only if it is the process that answers at its member's address.
+//
 // Thread-safe.
 #pragma once
 
@@ -40,6 +43,9 @@ class PeerPort {
   // From its return on, etcd has pipes only to that member, if it is one. With no value, to both peers again.
   void confine_etcd(std::optional<int> partner);
   uint64_t ended_pipes(int member) const;
+
+  // Whether that member refused the last call because it does not find this process at its address.
+  bool is_disowned_by(int member) const;
 
   // Nothing, if the call fails or is late. It may still take effect. A coordinator may call itself.
   std::optional<nlohmann::json> call(int member, const std::string& name, const nlohmann::json& request,

@@ -1,0 +1,36 @@
+"""A coordinator that was replaced has no say when its machine boots again."""
+import json
+import shutil
+import subprocess
+
+import pytest
+from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
+from test_gate import assert_everyone_has, save_job
+from test_operator import folder
+
+PORT = 23140
+
+
+@pytest.mark.parametrize("index", COORDINATORS)
+def test_it_stays_out_and_says_why(start_cluster, index):
+    cluster = start_cluster(0)
+    first = save_job(cluster, *COORDINATORS)
+    old = LocalCluster(cluster.dir, PORT)
+    old.file = cluster.dir / "old.json"
+    shutil.copy(cluster.file, old.file)
+    cluster.kill(index)
+    old_folder = folder(cluster, index).rename(cluster.dir / "old")
+    listing = json.loads(cluster.file.read_text())
+    listing["coordinators"][index].update(api_port=PORT + 10, worker_port=PORT + 11, peer_port=PORT + 12)
+    cluster.write_listing(listing)
+    cluster.start_coordinator(index)
+    cluster.await_ready()
+
+    etcd_log = (old_folder / "etcd.log").read_bytes()
+    flags = ["--cluster", old.file, "--dir", old_folder, "--index", str(index)]
+    cluster.children.append(subprocess.Popen([RINGCHECK, "coordinator", *flags]))
+    eventually(lambda: "if this machine was replaced" in str(old.api(index, "/api/v1/jobs")[1]), 20)
+    second = save_job(cluster, *COORDINATORS)
+    for job in first, second:
+        assert_everyone_has(cluster, job)
+    assert (old_folder / "etcd.log").read_bytes() == etcd_log
