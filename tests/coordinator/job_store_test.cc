@@ -54,10 +54,14 @@ struct Replica {
   KeptDatabases kept{folder};
   Replicas replicas;
   std::atomic<bool> third_is_older = false;
+  std::atomic<int> in_reach = 3;  // The first so many.
   JobLog log{etcd,
              replicas,
              {[] { return true; }, [] { return "no majority"; }, [] {},
-              [this](int member) { return member == 2 && third_is_older ? kOldestPeer : own_release(); },
+              [this](int member) -> std::optional<Release> {
+                if (member >= in_reach) return std::nullopt;
+                return member == 2 && third_is_older ? kOldestPeer : own_release();
+              },
               [] { return 0; }, [] {}}};
   JobStore store{etcd, replicas, log, {weakenings_of_variant, result_of_trace}, kQuotaBytes};
 };
@@ -507,6 +511,14 @@ TEST_F(Store, NoJobIsSavedBesideAnOlderCoordinatorNorAnythingElseThatWouldStopIt
   replicas_[0]->third_is_older = false;
   submit("k");
   EXPECT_EQ(format_of(2), 3);
+}
+
+TEST_F(Store, OnlyTwoUpgradedCoordinatorsLeaveTheThirdBehind) {
+  replicas_[0]->in_reach = 1;
+  std::this_thread::sleep_for(10s);
+  EXPECT_THROW(submit("k"), Upgrading);
+  replicas_[0]->in_reach = 2;
+  EXPECT_EQ(submit("k"), 1);
 }
 
 TEST_F(Store, TheScrubberGoesOnWhereItWasAfterARestart) {

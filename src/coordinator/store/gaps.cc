@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kGapReadTimeout = 10s;
 constexpr Duration kSalvageTimeout = 5min;  // It may read two whole databases.
 
+constexpr Release kFirstWithMarkers = {0, 5, 0};
+
 // For an entry that nothing names any more. Real ids are random.
 uint64_t id_in_want_of_one(uint64_t number) { return number; }
 
@@ -36,10 +38,15 @@ Gaps::Survey Gaps::survey(uint64_t first) const {
   const HighWaterMark mark = replicas_.mark();
   Survey found{.vouched = mark.entries};
   if (mark.entries >= first) found.ids[mark.entries] = mark.last_id;
+  const auto value_of = [&](uint64_t number) {
+    return replicas_.own_values({entry_key(number)}, kGapReadTimeout).at(0);
+  };
+  const std::optional<EntryHead> before = first == 1 ? EntryHead() : head_of_entry(value_of(first - 1));
   for (uint64_t number = first; number <= std::max(mark.entries, first + 1); ++number) {
-    const std::string value = replicas_.own_values({entry_key(number)}, kGapReadTimeout).at(0);
-    const std::optional<EntryHead> head = head_of_entry(value);
+    const std::string value = value_of(number);
+    std::optional<EntryHead> head = head_of_entry(value);
     if (number == first) {
+      if (head && before && head->previous != before->id) head.reset();  // Another entry, by a damaged key.
       found.is_sound = head.has_value();
       found.is_damaged = !head && !value.empty();
     }
@@ -57,15 +64,22 @@ nlohmann::json Gaps::answer(const nlohmann::json& request) const {
 
 std::optional<std::string> Gaps::salvage(uint64_t number, uint64_t id) const {
   const std::string key = entry_key(number);
-  for (const std::string& copy : kept_.salvage_entry(key)) {
-    if (!is_entry(copy, id)) continue;
-    replicas_.save_again({key, copy}, kGapReadTimeout);
-    return copy;
+  std::vector<std::string> copies = kept_.salvage_entry(key);
+  std::erase_if(copies, [&](const std::string& copy) { return !is_entry(copy, id); });
+  if (copies.empty()) {
+    kept_.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) {
+      if (copies.empty() && is_entry(stored.value, id)) copies.push_back(stored.value);
+    });
   }
-  return std::nullopt;
+  if (copies.empty()) return std::nullopt;
+  replicas_.save_again({key, copies[0]}, kGapReadTimeout);
+  return copies[0];
 }
 
-bool Gaps::narrow(LogPosition end) const {
+bool Gaps::narrow(const JobLog& log) const {
+  const LogPosition end = log.end();
+  // Before the surveys, so that entries which are appended meanwhile do not look like the far side of a gap.
+  const std::optional<LogPosition> last = log.end_of_gap();
   const uint64_t first = end.length + 1;
   std::vector<Survey> surveys;
   std::map<uint64_t, uint64_t> ids;
@@ -77,11 +91,15 @@ bool Gaps::narrow(LogPosition end) const {
     ids.insert(one.ids.begin(), one.ids.end());
   }
   if (surveys.empty()) return false;
-  // Without a mark that goes so far, a later entry may be one under a damaged key.
-  if (std::ranges::none_of(surveys, [&](const Survey& one) { return one.vouched >= first; })) {
+  std::erase_if(ids, [&](const auto& named) { return log.has_read(named.second); });  // By a damaged key.
+  if (log.end() != end) return false;
+  if (last) {
+    ids[last->length] = last->last_id;
+  } else if (std::ranges::none_of(surveys, [&](const Survey& one) { return one.vouched >= first; })) {
     if (!std::ranges::all_of(surveys, &Survey::is_damaged)) return false;
     ids.emplace(first, id_in_want_of_one(first));
   }
+  if (ids.empty()) return false;
   const auto [number, id] = *ids.begin();
   bool all_looked = surveys.size() == kCoordinatorCount;
   for (int member = 0; member < kCoordinatorCount; ++member) {
@@ -95,7 +113,7 @@ bool Gaps::narrow(LogPosition end) const {
 
 void Gaps::give_up(uint64_t number, uint64_t id, uint64_t previous) const {
   spdlog::error("no disk has a sound copy of {}, so a marker takes its place", entry_key(number));
-  const LogEntry marker{.id = id, .previous = previous, .release = own_release(), .lost = true};
+  const LogEntry marker{.id = id, .previous = previous, .release = kFirstWithMarkers, .lost = true};
   replicas_.save_marker({entry_key(number), encode_entry(marker).value()}, kGapReadTimeout);
 }
 

@@ -14,6 +14,7 @@
 #include <optional>
 #include <string>
 
+#include "coordinator/store/job_log.h"
 #include "coordinator/store/kept_databases.h"
 #include "coordinator/store/replicas.h"
 
@@ -30,12 +31,12 @@ class Gaps {
 
   nlohmann::json answer(const nlohmann::json& request) const;
 
-  // Saves that entry again if this member's other files hold it, and gives it.
+  // Saves that entry again if this member holds it in another file or under another key, and gives it.
   std::optional<std::string> salvage(uint64_t number, uint64_t id) const;
 
-  // Mends or gives up one entry of the gap after `end`, from the back. False if there is none, or it must
-  // wait for a member.
-  bool narrow(LogPosition end) const;
+  // Mends or gives up one entry of the gap at which `log` stops, from the back. False if there is none, or
+  // it must wait for a member.
+  bool narrow(const JobLog& log) const;
 
  private:
   struct Survey;

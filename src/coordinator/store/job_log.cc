@@ -27,6 +27,9 @@ constexpr int64_t kTokenEpochMs = 1'700'000'000'000;
 
 constexpr Duration kLossShownFor = 72h;
 
+// In entries. One that lies further from the last sound one is taken to have a damaged key.
+constexpr uint64_t kLongestGap = 10'000;
+
 Transaction appending_after(uint64_t length, const LogEntry& entry) {
   std::optional<std::string> bytes = encode_entry(entry);
   if (!bytes)
@@ -146,13 +149,14 @@ std::optional<int> JobLog::count_upgraded() {
   return count;
 }
 
-// Two coordinators must be able to take jobs, so one that stays away is left to stop when it returns.
+// Two coordinators must be able to take jobs, so one that stays away is left to stop when it returns. Two
+// that seem to be away may both be older, and be back in time to commit the entry.
 Release JobLog::release_for(const Change& change) {
   if (release_ == own_release()) return release_;
   const std::optional<int> upgraded = count_upgraded();
   if (upgraded == kCoordinatorCount) return own_release();
   if (!change.stops_older_releases()) return release_;
-  if (!upgraded || Clock::now() - older_seen_at_.load() < kWaitForOlder) throw Upgrading();
+  if (upgraded.value_or(0) < 2 || Clock::now() - older_seen_at_.load() < kWaitForOlder) throw Upgrading();
   return own_release();
 }
 
@@ -261,15 +265,39 @@ Change JobLog::restore_to_record() const {
 }
 
 // Every member that starts after a restore or a cold round knows of it, and answers nobody until the log does
-// too. After a restore, only its source knows how far the log goes: the two others have its damage and no
-// mark, and would agree that the log ends at a damaged entry.
+// too. After a restore, all three have the source's damage, and at most the source has a mark. So two may
+// agree that the log ends at a damaged entry.
 void JobLog::record_restore() {
+  const auto refuse = [&] {
+    throw EtcdError(entry_key(length_ + 1) + " is damaged or missing on both members that were asked");
+  };
   const auto plan = [&](const JobIndex& index) {
     if (index.last_restore().at_ms < replicas_.mark().restored_ms && length_ < outlook_.furthest_vouched())
-      throw EtcdError(entry_key(length_ + 1) + " is damaged or missing on both members that were asked");
+      refuse();
     return restore_to_record();
   };
-  if (!read(plan).empty()) append(plan);
+  if (read(plan).empty()) return;
+  if (end_of_gap()) refuse();
+  append(plan);
+}
+
+bool JobLog::has_read(uint64_t id) const {
+  return read([&](const JobIndex&) { return std::ranges::find(ids_, id) != ids_.end(); });
+}
+
+// A damaged key sorts anywhere, so what an entry names counts for more than where it lies.
+std::optional<LogPosition> JobLog::end_of_gap() const {
+  const LogPosition last = end();
+  for (std::optional<KeyValue> next = KeyValue{entry_key(last.length + 1), ""};
+       (next = replicas_.own_entry_after(next->key, kTries.back()));) {
+    const std::optional<EntryHead> head = head_of_entry(next->value);
+    if (!head || has_read(head->id)) continue;
+    if (head->previous == last.last_id) return LogPosition{last.length + 1, head->id};
+    const uint64_t number = std::strtoull(next->key.c_str() + kEntryPrefix.size(), nullptr, 10);
+    if (next->key == entry_key(number) && number <= last.length + kLongestGap && !has_read(head->previous))
+      return LogPosition{number - 1, head->previous};
+  }
+  return std::nullopt;
 }
 
 void JobLog::look_after_space() {
@@ -325,8 +353,10 @@ void JobLog::persist(const std::function<void(Duration)>& call) const {
       std::this_thread::sleep_for(timeout / 10);
     }
   }
+  if (!outlook_.majority_runs()) throw Refusal(kUnavailable, outlook_.problem());
+  // Not problem(), which may quote the last such refusal.
   throw Refusal(kUnavailable,
-                outlook_.majority_runs() ? fmt::format("{} ({})", problem(), cause) : problem());
+                fmt::format("{} ({})", is_stuck() ? kLogUnreadable : outlook_.problem(), cause));
 }
 
 void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {

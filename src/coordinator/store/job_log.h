@@ -104,6 +104,12 @@ class JobLog {
   // Of an entry that has been applied, or 0 for the number 0.
   uint64_t id_of(uint64_t number) const;
 
+  bool has_read(uint64_t id) const;  // Slow.
+
+  // If this member's database has a sound entry further on than the next, the last one that is missing before
+  // it. Throws EtcdError.
+  std::optional<LogPosition> end_of_gap() const;
+
   // Of the last entry whose loss would matter to anyone.
   Bookmark bookmark() const;
 

@@ -179,6 +179,13 @@ std::vector<std::string> Replicas::own_values(const std::vector<std::string>& ke
   return values;
 }
 
+std::optional<KeyValue> Replicas::own_entry_after(const std::string& key, Duration timeout) const {
+  const KeyRange rest = {key + '\0', std::string(kEntryPrefix) + '\xff', 1};
+  std::vector<KeyValue> found = etcd_.read_local({rest}, timeout).at(0);
+  if (found.empty() || found[0].key < rest.first || found[0].key >= rest.end) return std::nullopt;
+  return std::move(found[0]);
+}
+
 std::array<int, 2> Replicas::peers() const {
   const int peer = peer_;
   const int other = 0 + 1 + 2 - index_ - peer;

@@ -72,6 +72,9 @@ class Replicas {
   // The values of the first few keys, as this member has applied them so far. Empty for one that it lacks.
   std::vector<std::string> own_values(const std::vector<std::string>& keys, Duration timeout) const;
 
+  // What this member has applied under the next key of the job log, however far on that is.
+  std::optional<KeyValue> own_entry_after(const std::string& key, Duration timeout) const;
+
   // The keys on whose values two members agree, through Raft. Nobody may be writing them. It reads the first
   // few, and moves `range.first` past them.
   std::vector<KeyValue> agreed_values(KeyRange& range, Duration timeout) const;

@@ -68,7 +68,7 @@ Duration Scrubber::step() {
     checking_ = !replaced.empty();
     if (!log_.ready()) {
       if (!replaced.empty() && !log_.is_stuck()) return 50ms;  // Being shown as ready waits for the check.
-      if (log_.is_stuck() && gaps_.narrow(log_.end())) return 50ms;
+      if (log_.is_stuck() && gaps_.narrow(log_)) return 50ms;
     } else if (replaced.empty()) {
       go_on_slowly();
     } else {
