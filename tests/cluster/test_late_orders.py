@@ -4,6 +4,7 @@ import http.client
 import json
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import COORDINATORS, eventually, litmus_job
 
@@ -73,6 +74,44 @@ def test_orders_that_a_proxy_passes_on_late_overturn_no_later_ones(start_cluster
     assert worker_state(cluster, 0) == "idle"
     for path, body, *_ in orders:
         assert cluster.exchange(0, path, body, headers={"As-Of": "nan"})[0].status == 400
+
+
+def test_a_late_copy_of_a_revocation_or_of_its_undoing_is_refused(start_cluster):
+    cluster = start_cluster(1)
+    copies = []
+
+    def record(path, body, headers):
+        if path == "/api/v1/revoke":
+            copies.append((path, body, None, headers))
+        return True
+
+    def names_after(late):
+        assert cluster.exchange(1, *late)[0].status == 412
+        return cluster.call(0, "/workers")["revoked"]["names"]
+
+    with cluster.proxy(record) as options:
+        for flags in [], ["--undo"]:
+            assert cluster.run("revoke", "worker-0", *flags, *options).returncode == 0
+    assert names_after(copies[0]) == []
+    order(cluster, 2, "/revoke", {"workers": ["worker-0"]})
+    assert names_after(copies[-1]) == ["worker-0"]
+
+    never_sent = (*copies[-1][:3], {"As-Of": str(cluster.call(0, "/cluster")["time"])})
+    assert cluster.run("revoke", "worker-0").returncode == 0  # It changes nothing, and still comes later.
+    assert names_after(never_sent) == ["worker-0"]
+
+
+def test_a_write_that_is_saved_gets_its_answer_though_the_token_has_just_expired(start_cluster):
+    cluster = start_cluster(0)
+
+    def last_status(token):
+        while (status := cluster.api(0, "/api/v1/jobs", {"jobs": [litmus_job()]}, token)[0]) == 200:
+            pass
+        return status
+
+    with ThreadPoolExecutor(8) as pool:
+        for _ in range(3):
+            assert set(pool.map(last_status, [token_of(cluster, "ada", "--expires", "1s")] * 8)) == {401}
 
 
 def test_a_drain_that_was_refused_never_takes_effect(start_cluster, tmp_path):

@@ -78,20 +78,11 @@ def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp
     assert cluster.run("report", tmp_path / "night.json").returncode == 0
 
 
-def test_a_name_given_as_a_user_revokes_its_worker_unless_that_user_has_jobs(start_cluster):
-    cluster = start_cluster(1)
-    first = finished(cluster, *cluster.submit(0, ring_job(1)))
-    for name in "ada", "fresh":
-        start_worker(cluster, name)
-    eventually(lambda: state_of(cluster, "ada") == state_of(cluster, "fresh") == "idle")
-    token = cluster.run("token", "ada").stdout.strip()
-    assert cluster.api(0, "/api/v1/jobs", {"jobs": [{"key": "hers", **ring_job(1)}]}, token)[0] == 200
-    for name in "ada", "nobody":
-        assert cluster.api(0, "/api/v1/revoke", {"user": name}) == (200, {"user": name})
-    assert "So is the worker" in cluster.run("token", "fresh", "--revoke").stdout
-    assert cluster.api(0, "/api/v1/revoke", {"user": "worker-0"})[1]["workers"] == ["worker-0"]
-    assert cluster.call(0, "/workers")["revoked"]["names"] == ["fresh", "worker-0"]
-    assert names(finished(cluster, first)) == ["ada"]
+def test_revoking_a_users_tokens_leaves_a_worker_of_that_name_alone(lone_worker):
+    first = finished(lone_worker, *lone_worker.submit(0, ring_job(1)))
+    assert lone_worker.run("token", "worker-0", "--revoke").returncode == 0
+    assert lone_worker.call(0, "/workers")["revoked"] == {"names": [], "ids": []}
+    assert job(lone_worker, first["job"]) == first
 
 
 def test_it_comes_back_only_when_the_operator_says_so(start_cluster):

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/printable.h"
 #include "cli/options.h"
@@ -17,10 +18,22 @@ struct RevokeOptions {
   bool undo = false;
 };
 
+// With the time, a try that is held up on its way overturns no later order. Of two that cross, the revocation
+// prevails.
+nlohmann::json give_revocation(Client& client, const RevokeOptions& options) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    try {
+      return client.post("/revoke", {{"workers", options.workers}, {"undo", options.undo}},
+                         client.get("/cluster").at("time").dump());
+    } catch (const ApiError& error) {
+      if (error.code != "overtaken" || options.undo) throw;
+    }
+  }
+}
+
 ExitStatus run_revoke(const RevokeOptions& options) {
   Client client(options.client);
-  const nlohmann::json answer =
-      client.post("/revoke", {{"workers", options.workers}, {"undo", options.undo}});
+  const nlohmann::json answer = give_revocation(client, options);
   const char* state = options.undo ? "may join again, with an empty folder" : "is revoked";
   for (const std::string& worker : options.workers)
     print_output(fmt::format("{} {}\n", printable(worker), state));

@@ -26,12 +26,8 @@ ExitStatus run_token(const TokenOptions& options) {
   if (options.revoke) {
     Client client(options.client);
     // With the time, a try that is held up on its way voids no later token.
-    const nlohmann::json answer =
-        client.post("/revoke", {{"user", options.user}}, client.get("/cluster").at("time").dump());
+    client.post("/revoke", {{"user", options.user}}, client.get("/cluster").at("time").dump());
     print_output(fmt::format("All tokens made for {} until now are revoked.\n", options.user));
-    if (answer.contains("workers"))
-      print_output(fmt::format(
-          "So is the worker of that name, as no such user has a job. See `ringcheck revoke --help`.\n"));
     return ExitStatus::kOk;
   }
   if (options.client.cluster.empty()) throw InputError("Give --cluster PATH, or set RINGCHECK_CLUSTER.");

@@ -24,6 +24,7 @@ constexpr std::string_view kJobPath = "/api/v1/jobs/";
 constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
 constexpr Duration kDrainSavedWithin = 2s;
+constexpr Duration kMostClockSkew = 5min;
 constexpr const char* kRevoked = "this token was revoked";
 
 bool is_about_health(const Request& request) {
@@ -75,14 +76,14 @@ json serial_of_drain(const Request& request) {
   return {{"token", token}, {"orders", orders}};
 }
 
-int64_t time_of_revocation_ms(const Request& request) {
-  const int64_t now_ms = unix_time_ms();
-  if (request.as_of.empty()) return now_ms;
+// By any coordinator's clock. Nothing, if the request does not say.
+std::optional<int64_t> time_of_revocation_ms(const Request& request) {
+  if (request.as_of.empty()) return std::nullopt;
   std::istringstream text(request.as_of);
   double before_s = 0;
   if (!(text >> before_s) || before_s <= 0 || !text.eof())
     throw Refusal(kBadRequest, "`As-Of` must be the `time` of /cluster");
-  return std::llround(std::min(before_s, api_time(now_ms)) * 1000);
+  return std::llround(std::min(before_s, api_time(unix_time_ms() + kMostClockSkew.count())) * 1000);
 }
 
 void require_admin(const Caller& caller) {
@@ -257,19 +258,19 @@ Response Api::drain(const Request& request) {
 Response Api::revoke(const Request& request) {
   require_admin(request.caller);
   const json body = parse_body(request.body);
+  const std::optional<int64_t> given_ms = time_of_revocation_ms(request);
   if (body.contains("workers")) {
     const Fields fields(body, {"workers", "undo"});
     return revoke_workers(request, fields.texts("workers", kMaxWorkersInRequest),
-                          fields.flag("undo").value_or(false), json::object());
+                          fields.flag("undo").value_or(false), given_ms);
   }
   const std::string user = Fields(body, {"user"}).text("user", 1024).value_or("");
   check_user_name(user);
   // If the client is still there once the time is fixed, it has made no token since on the strength of
   // another coordinator's answer.
-  const Revocation revocation{user, time_of_revocation_ms(request)};
+  const Revocation revocation{user, std::min(given_ms.value_or(INT64_MAX), unix_time_ms())};
   request.check_wanted();
   store_.revoke(revocation);
-  if (names_only_a_worker(user)) return revoke_workers(request, {user}, false, {{"user", user}});
   return saved_response({{"user", user}});
 }
 

@@ -46,9 +46,8 @@ class Api final : public HttpService {
   Response drain(const Request& request);
   Response revoke(const Request& request);
   Response revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
-                          nlohmann::json answer);
+                          std::optional<int64_t> given_ms);
   Response swap_bar_list(const Request& request);
-  bool names_only_a_worker(const std::string& name);
   Response cluster(const Request& request);
   Response metrics(const Request& request);
   nlohmann::json cluster_object(const Caller& caller, bool confirmed) const;

@@ -35,22 +35,8 @@ WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdent
 
 }  // namespace
 
-// Whoever gives such a name as a user's distrusts that worker, and must not be told that all is done while
-// its verdicts stand. A worker that has taken the name of a user with jobs is left alone.
-bool Api::names_only_a_worker(const std::string& name) {
-  if (name == kAdministrator || log_.read([&](const JobIndex& index) { return index.has_jobs_of(name); }))
-    return false;
-  if (log_.read([&](const JobIndex& index) {
-        return std::ranges::count(index.known_workers(), name, &WorkerIdentity::name) > 0;
-      }))
-    return true;
-  // Tokens can be revoked while there is no scheduler.
-  const std::optional<json> told = leadership_.ask({{"ask", "identify"}, {"workers", {name}}});
-  return told && !told->value("identities", json::array()).empty();
-}
-
 Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
-                             json answer) {
+                             std::optional<int64_t> given_ms) {
   const json told = ask_scheduler({{"ask", "identify"}, {"workers", words}});
   if (!told.contains("identities"))
     throw Refusal(kUnavailable, "the scheduler is of an older release; upgrade all three coordinators first");
@@ -61,13 +47,12 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
     for (const std::string& word : words) orders.push_back(revocation_of(index, known, word, undo));
   });
   request.check_wanted();
-  store_.revoke(orders);
+  store_.revoke(orders, given_ms);
   const auto voided = log_.read([](const JobIndex& index) {
     return std::ranges::count_if(index.unfinished(),
                                  [&](JobId id) { return index.find(id)->voided != nullptr; });
   });
-  answer.update({{"workers", words}, {"undo", undo}, {"voided", voided}});
-  Response response = json_response(answer);
+  Response response = json_response({{"workers", words}, {"undo", undo}, {"voided", voided}});
   response.saved = true;
   return response;
 }

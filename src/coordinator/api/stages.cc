@@ -42,14 +42,15 @@ uint64_t Stages::room_for_answer(const std::string& user, Work work) const {
 }
 
 // The log holds a revocation before all that came after it, so a token that is still valid once an answer has
-// been read from the log was valid for all that the answer tells.
+// been read from the log was valid for all that the answer tells. A write that was saved under a valid token
+// gets its answer in any case.
 Response Stages::perform(const Request& request, const Response& stage, uint64_t room_bytes) const {
   try {
     request.check_wanted();
-    service_.check_caller(request.caller);
+    if (!stage.saved) service_.check_caller(request.caller);
     Response response = room_bytes > 0 ? stage.later() : Response();
     if (response.body.size() >= room_bytes) throw Refusal(kBusy, "too many answers are waiting to be read");
-    if (!response.saved) service_.check_caller(request.caller);
+    if (!stage.saved && !response.saved) service_.check_caller(request.caller);
     return response;
   } catch (const std::exception&) {
     return refusal_of_stage(stage);

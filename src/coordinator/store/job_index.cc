@@ -140,6 +140,7 @@ void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
       bars_.push_back({name, {some.begin(), some.end()}, false, at_ms});
     }
     revoked_workers_.ids.insert(ids.begin(), ids.end());
+    if (!name.empty()) last_order_ms_[name] = std::max(last_order_ms(name), at_ms);
     if (undo) revoked_workers_.names.erase(name);
     if (!undo && !name.empty()) revoked_workers_.names.insert(name);
   }
@@ -231,6 +232,11 @@ QueueLoad JobIndex::queue_of(const std::string& user) const {
 const SavedResult* JobIndex::reusable(const std::string& identity, std::string_view build) const {
   const auto found = by_identity_.find(paired(identity, build));
   return found == by_identity_.end() ? nullptr : &*find(found->second)->ending;
+}
+
+int64_t JobIndex::last_order_ms(const std::string& name) const {
+  const auto found = last_order_ms_.find(name);
+  return found == last_order_ms_.end() ? 0 : found->second;
 }
 
 Change JobIndex::revocations() const {

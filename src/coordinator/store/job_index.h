@@ -75,9 +75,6 @@ class JobIndex {
   const std::set<JobId>& unfinished() const { return unfinished_; }
   uint64_t memory_bytes() const { return memory_bytes_; }  // Roughly.
   QueueLoad queue() const { return queue_; }
-  bool has_jobs_of(const std::string& user) const {
-    return queue_of_user_.contains(user);
-  }  // Finished or not.
   QueueLoad queue_of(const std::string& user) const;
 
   // The unfinished jobs that were cancelled, and by whom.
@@ -92,6 +89,8 @@ class JobIndex {
   // All that have barred a worker, oldest first, whether undone or not. One with many ids is cut up, so that
   // a page of them fits in an entry.
   const std::vector<WorkerRevocation>& bars() const { return bars_; }
+  // When that name was last revoked or let in again, or 0.
+  int64_t last_order_ms(const std::string& name) const;
   // All that any ending has named.
   const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }
   // A job that had reused a `safe` which is now void does not run. It gets the new verdict of that job.
@@ -131,6 +130,7 @@ class JobIndex {
   std::map<RunName, RecordedRun> runs_;
   RevokedWorkers revoked_workers_;
   std::vector<WorkerRevocation> bars_;
+  std::map<std::string, int64_t> last_order_ms_;
   std::set<WorkerIdentity> known_workers_;
   std::set<JobId> follows_;
   std::multimap<JobId, JobId> followers_;  // By the job that they follow, or did until they were cancelled.

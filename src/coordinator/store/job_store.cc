@@ -407,20 +407,32 @@ void JobStore::revoke(const Revocation& revocation) {
   });
 }
 
-// The ids are written down, so that the log alone tells which results are void.
-void JobStore::revoke(const std::vector<WorkerRevocation>& revocations) {
+// The ids are written down, so that the log alone tells which results are void. So is an order that changes
+// nothing, since it too overtakes a contrary one. The times of a name's orders rise, whatever the clocks say.
+void JobStore::revoke(const std::vector<WorkerRevocation>& revocations, std::optional<int64_t> given_ms) {
+  const int64_t as_of_ms = given_ms.value_or(log_.read([&](const JobIndex& index) {
+    int64_t latest_ms = 0;
+    for (const WorkerRevocation& order : revocations)
+      latest_ms = std::max(latest_ms, index.last_order_ms(order.name));
+    return latest_ms;
+  }));
   log_.append([&](const JobIndex& index) {
     const RevokedWorkers& revoked = index.revoked_workers();
     Change change;
     for (WorkerRevocation order : revocations) {
-      order.at_ms = unix_time_ms();
+      const int64_t last_ms = index.last_order_ms(order.name);
+      if (last_ms > as_of_ms && revoked.names.contains(order.name) == order.undo) {
+        throw Refusal(kOvertaken,
+                      fmt::format("the worker {:.200} was {} after this order was given",
+                                  json(order.name).dump(), order.undo ? "revoked" : "let in again"));
+      }
+      order.at_ms = std::max({unix_time_ms(), as_of_ms + 1, last_ms + 1});
       const std::set<WorkerIdentity>& known = index.known_workers();
       for (auto next = known.lower_bound({order.name}); next != known.end() && next->name == order.name;
            ++next)
         order.ids.push_back(next->id);
-      if (order.undo && !revoked.names.contains(order.name)) continue;
-      std::erase_if(order.ids, [&](const std::string& id) { return revoked.ids.contains(id); });
-      if (order.undo || !order.ids.empty() || !(order.name.empty() || revoked.names.contains(order.name)))
+      std::erase_if(order.ids, [&](const std::string& id) { return order.undo || revoked.ids.contains(id); });
+      if (!order.ids.empty() || (!order.name.empty() && last_ms <= as_of_ms))
         change.revoked_workers.push_back(std::move(order));
     }
     return change;

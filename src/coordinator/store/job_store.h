@@ -54,8 +54,9 @@ class JobStore {
 
   // These two need a sync of the log just before, so that a refusal is final.
   void revoke(const Revocation& revocation);
-  // To each name it adds the ids that results have named with it.
-  void revoke(const std::vector<WorkerRevocation>& revocations);
+  // To each name it adds the ids that results have named with it. It refuses all if a contrary order for one
+  // of the names has been saved since they were given, which by default is now.
+  void revoke(const std::vector<WorkerRevocation>& revocations, std::optional<int64_t> given_ms = {});
 
   // True if `tenure`, whose token must be one above the newest, is now in force.
   bool claim(const Tenure& tenure);
