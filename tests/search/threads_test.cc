@@ -109,6 +109,17 @@ TEST(Threads, AnyNumberOfThreadsGivesTheSameAnswer) {
   }
 }
 
+TEST(Threads, EveryKindOfViolationPassesBetweenThem) {
+  for (size_t kind = 0; kind < kViolationNames.size(); ++kind) {
+    SCOPED_TRACE(kViolationNames[kind]);
+    const LanesOptions lanes = violating_lanes(static_cast<ViolationKind>(kind));
+    const SearchOutcome outcome = search_on_threads(
+        lanes_model(lanes), {.threads = 3, .memory_bytes = 256 << 20, .spread_after_states = 0});
+    EXPECT_EQ(outcome.verdict, Verdict::kViolation);
+    expect_same_answer(outcome, on_one_thread(lanes));
+  }
+}
+
 TEST(Threads, RunningOutOfMemoryIsIncomplete) {
   for (const uint32_t threads : {1, 2}) {
     const SearchOutcome outcome = search_on_threads(lanes_model({.lanes = 8, .length = 10}),

@@ -161,7 +161,7 @@ bool Knowledge::learn(const News& news, size_t state_words) {
   const std::optional<Trail>& trail = news.ending->trail;
   if (news.ending->levels > ledger.size() ||
       (trail && (trail->state.size() != state_words || trail->most_stride == 0 ||
-                 trail->kind > ViolationKind::kStuck ||
+                 static_cast<size_t>(trail->kind) >= kViolationNames.size() ||
                  trail->level + trail->steps.size() + 1 != news.ending->levels))) {
     return false;
   }

@@ -62,7 +62,8 @@ void RoundReport::merge(const RoundReport& other) {
 }
 
 bool RoundReport::fits(size_t state_words) const {
-  return (!finding || (finding->state.size() == state_words && finding->kind <= ViolationKind::kStuck)) &&
+  return (!finding || (finding->state.size() == state_words &&
+                       static_cast<size_t>(finding->kind) < kViolationNames.size())) &&
          (!suspect || suspect->state.size() == state_words) &&
          (!hop || hop->from.state.size() == state_words) && starts.size() % state_words == 0;
 }
