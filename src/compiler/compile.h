@@ -34,11 +34,6 @@ std::string generate_code(const Program& program, Reductions reductions, CodeEff
 
 // Stands in for generate_code(), and may throw InputError.
 using CodeSource = std::function<std::string(CodeEffort)>;
-// Gives the code from elsewhere if it can, and else from `own`.
-using CodeDetour = std::function<std::string(CodeEffort, const CodeSource& own)>;
-
-// Machines on which this is equal can run each other's code, if they have the same build.
-uint64_t processor_kind();
 
 // Throws InputError as check_state_width does. The model does not refer to `program`. Thread-safe.
 std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options = {},

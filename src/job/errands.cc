@@ -305,16 +305,10 @@ std::vector<ReductionOff> Errands::reductions_off(std::span<const Program> progr
   }
 }
 
-std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control,
-                                            CodeDetour detour) {
-  CodeSource source = code_from_child(recipe_of(search), control);
-  if (detour)
-    source = [own = std::move(source), detour = std::move(detour)](CodeEffort effort) {
-      return detour(effort, own);
-    };
+std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control) {
   try {
     const Interruptible analysis(control.stop);
-    return compile(*search.program, search.compile, std::move(source));
+    return compile(*search.program, search.compile, code_from_child(recipe_of(search), control));
   } catch (const Interrupted&) {
     throw ChildFailed("analysing the variant was stopped");
   }

@@ -59,8 +59,7 @@ class Errands {
 };
 
 // Throws as compile() and call_child() do. Model::optimise() heeds the same stop token.
-std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control,
-                                            CodeDetour detour = {});
+std::shared_ptr<const Model> compile_search(const Search& search, const ChildControl& control);
 
 // Adds the reductions that were off, and a profile if the verdict is incomplete at a limit of the search.
 void explain_cost(JobVerdict& verdict, const Errands& errands);

@@ -88,9 +88,8 @@ struct Hello {
   bool overflows = true;  // Its searches can move states to its disk.
   // What it would take if no other program held any; 0 if its limit is fixed.
   uint64_t most_memory_bytes = 0;
-  std::string secret;      // Its own, which only coordinators see.
-  std::string domain;      // As in MemberConfig.
-  uint64_t processor = 0;  // As from processor_kind().
+  std::string secret;  // Its own, which only coordinators see.
+  std::string domain;  // As in MemberConfig.
 };
 
 WorkerIdentity identity_of(const Hello& hello);
@@ -171,7 +170,6 @@ struct Start {
   MemberId member = 0;
   std::optional<SearchOutcome> found;  // From a Searched. The worker only makes the result.
   bool recruit = false;  // The Assign waits until it reports that it has compiled, and so it optimises first.
-  std::optional<Peer> code_source{};  // A member that has its native code, or soon will.
 };
 
 struct Group {

@@ -193,7 +193,6 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   worker.lasting_id = identity.id;
   worker.address = hello.address;
   worker.domain = hello.domain;
-  worker.processor = hello.processor;
   if (!state.shrunk(worker)) {
     worker.usual_memory_bytes = worker.memory_limit_bytes;
     worker.shrunk_ms = state.now_ms;

@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/wire.h"
 #include "report/result.h"
-#include "scheduler/code_sources.h"
 #include "shard/shard.h"
 
 namespace ringcheck::fleet {
@@ -234,10 +233,7 @@ void State::recruit(JobEntry& job, WorkerEntry& worker) {
   worker.recruit = {&job, next_number()};
   job.recruits.push_back(&worker);
   job.recruited_ms = now_ms;
-  order(worker, Start{.job = job.spec,
-                      .member = worker.recruit.member,
-                      .recruit = true,
-                      .code_source = take_code_source(job, worker)});
+  order(worker, Start{.job = job.spec, .member = worker.recruit.member, .recruit = true});
 }
 
 void State::dismiss_recruit(WorkerEntry& worker) {
@@ -372,13 +368,12 @@ void State::publish(JobEntry& job) {
   if (std::exchange(job.change, GroupChange::kNone) != GroupChange::kNone)
     job.unsent = job.members.empty() ? nullptr : next_group(job, losses);
   if (job.unsent == nullptr) return;
-  const bool shares_work = job.members.size() > 1 || job.only_describes() || job.has_shared_code;
+  const bool shares_work = job.members.size() > 1 || job.only_describes();
   const bool waits = shares_work && job.saved_names < job.note.searched_by.size();
   job.unsent->saved_names = job.saved_names;
   for (MemberEntry& member : job.members) {
     if (!member.started) {
-      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt, false,
-                                  take_code_source(job, *member.worker)});
+      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt});
       member.started = true;
     }
     if (!waits) order(*member.worker, Assign{job.id(), job.unsent, member.guest});

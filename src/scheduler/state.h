@@ -57,8 +57,7 @@ struct WorkerEntry {
   std::string name;
   std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
   std::string address;
-  std::string domain;  // These two are as in Hello.
-  uint64_t processor = 0;
+  std::string domain;  // As in Hello.
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
   uint64_t room_bytes = 0;          // For states, in memory and on disk. 0 if its size is unknown.
@@ -121,9 +120,8 @@ struct MemberEntry {
   bool guest = true;
   bool started = false;  // It has been sent the job.
   bool leaving = false;
-  int64_t compiled_ms = 0;   // When it was first seen to run.
-  TaskReport report;         // The latest.
-  uint32_t code_takers = 0;  // See code_sources.h.
+  int64_t compiled_ms = 0;  // When it was first seen to run.
+  TaskReport report;        // The latest.
 
   Peer peer() const { return {id, worker->id, worker->address}; }
   bool drains() const { return worker->drains(); }
@@ -200,7 +198,6 @@ struct SearchEntry {
   uint64_t progress_term = 0;   // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
   std::optional<SearchOutcome> found;  // It is over, and only its result is left to make.
-  bool has_shared_code = false;
 
   std::optional<int64_t> suspicion_ms;
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.

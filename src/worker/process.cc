@@ -115,8 +115,7 @@ class Process final : public WorkerHost {
                         .program_bytes = kProgramBytes,
                         .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0,
                         .secret = own_secret(options.dir),
-                        .domain = options.domain.empty() ? advertised.host : options.domain,
-                        .processor = processor_kind()};
+                        .domain = options.domain.empty() ? advertised.host : options.domain};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
@@ -186,11 +185,10 @@ class Process final : public WorkerHost {
     }).detach();
   }
 
-  Compiled compile(const JobSpec& job, std::stop_token stop, CodeDetour detour) override {
+  Compiled compile(const JobSpec& job, std::stop_token stop) override {
     const auto plan = std::make_shared<const JobPlan>(plan_of(job));
     const Search& search = plan->due();
-    const std::shared_ptr<const Model> model =
-        compile_search(search, patient(stop, false), std::move(detour));
+    const std::shared_ptr<const Model> model = compile_search(search, patient(stop, false));
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },

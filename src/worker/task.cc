@@ -36,9 +36,7 @@ Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
       fail_(std::move(fail)),
       tell_(std::move(tell)),
       found_(start.found),
-      started_us_(host.now_us()),
-      code_(std::make_shared<CodeShare>(Peer{self_, config.id, config.address}, start.code_source,
-                                        fmt::format("{} {}", identity_, config.processor))) {}
+      started_us_(host.now_us()) {}
 
 Task::~Task() {
   stop_.request_stop();
@@ -90,16 +88,9 @@ void Task::fail(Failed failed) {
 void Task::start(std::shared_ptr<const Model> earlier) {
   disk_ = host_.open_logs(job_->id);
   if (found_) return;
-  attempt([&host = host_, job = job_, code = code_, earlier = std::move(earlier), stop = stop_.get_token()] {
-    return host.compile(
-        *job, stop, [=](CodeEffort effort, const CodeSource& own) { return code->get(effort, own, stop); });
+  attempt([&host = host_, job = job_, earlier = std::move(earlier), stop = stop_.get_token()] {
+    return host.compile(*job, stop);
   });
-}
-
-void Task::pass_code() {
-  for (auto& [to, bytes] : code_->take_letters(reviewed_us_))
-    host_.send(to, {job_->id, self_, to.member, Envelope::kCode},
-               std::make_shared<const std::string>(std::move(bytes)));
 }
 
 void Task::begin(Compiled compiled) {
@@ -149,7 +140,6 @@ void Task::send(MemberId to, Message message) {
 
 void Task::receive(const Envelope& envelope, Message message) {
   if (envelope.to != self_) return;
-  if (envelope.kind == Envelope::kCode) return code_->receive(*message);
   if (member_ != nullptr) return member_->receive(envelope.from, message);
   if (early_.size() < kEarlyMessages) early_.emplace_back(envelope.from, std::move(message));
 }
@@ -161,7 +151,6 @@ void Task::link_reset(WorkerId peer) {
 }
 
 bool Task::work() {
-  pass_code();
   if (member_ == nullptr) return false;
   host_.entering(job_->id);
   const uint64_t before_us = host_.now_us();

@@ -9,7 +9,6 @@
 
 #include "hunt/hunt.h"
 #include "search/search_member.h"
-#include "worker/code_share.h"
 #include "worker/worker.h"
 
 namespace ringcheck::fleet {
@@ -64,7 +63,6 @@ class Task final : public MemberNetwork {
   void attempt(std::function<Product()> work);
   void fail(Failed failed);
   void begin(Compiled compiled);
-  void pass_code();
   bool hunt();
   void show(FoundViolation found);
   SearchLimits limits() const {
@@ -98,7 +96,6 @@ class Task final : public MemberNetwork {
   bool worked_ = false;
   std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.
 
-  const std::shared_ptr<CodeShare> code_;
   Compiled compiled_;
   std::unique_ptr<MemberDisk> disk_;
   std::unique_ptr<SearchMember> member_;

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "base/scratch.h"
-#include "compiler/compile.h"
+#include "compiler/model.h"
 #include "scheduler/protocol.h"
 #include "search/environment.h"
 #include "search/outcome.h"
@@ -29,8 +29,6 @@ struct Envelope {
   JobId job = 0;
   MemberId from = 0;
   MemberId to = 0;
-  enum Kind : uint64_t { kSearch, kCode };  // So wide that the struct has no padding.
-  Kind kind = kSearch;
 };
 
 // A job's variant, ready to search.
@@ -83,11 +81,11 @@ class WorkerHost : public MemberClock {
   virtual void offload(JobId job, std::function<void()> work, std::function<void()> then) = 0;
   // Called from offloaded work. Throws InputError if the variant does not compile. It, and the functions
   // that it gives, throw anything else if this machine fails them, and end early once `stop` is requested.
-  virtual Compiled compile(const JobSpec& job, std::stop_token stop, CodeDetour detour) = 0;
+  virtual Compiled compile(const JobSpec& job, std::stop_token stop) = 0;
   // As Compiled::describe, for a job that does not search here.
   virtual JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                            std::stop_token stop) {
-    return compile(job, std::move(stop), {}).describe(found, seconds);
+    return compile(job, std::move(stop)).describe(found, seconds);
   }
   // Called from offloaded work. Tries what every job needs, and says what is wrong, if anything.
   virtual std::string test_machine() { return ""; }
@@ -112,10 +110,9 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // These four are as in Hello.
+  uint64_t most_memory_bytes = 0;  // These three are as in Hello.
   std::string secret;
   std::string domain;
-  uint64_t processor = 0;
 };
 
 class Task;

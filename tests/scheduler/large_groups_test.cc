@@ -4,7 +4,6 @@
 #include <random>
 
 #include "base/error.h"
-#include "scheduler/code_sources.h"
 #include "scheduler/group_changes.h"
 #include "scheduler/model_fleet.h"
 #include "scheduler/scripted.h"
@@ -107,38 +106,6 @@ TEST_F(ScriptedProof, DoesNotComeToNeedTheMemoryThatItsSparesFill) {
   go_on();
   run_for(500);
   EXPECT_EQ(assignment.members.size(), 1);
-}
-
-TEST_F(ScriptedProof, NobodySearchesWithAnothersCodeUntilThatOnesNameIsSaved) {
-  grow();
-  ASSERT_EQ(placed.size(), 4);
-  ASSERT_EQ(placed.back().start.code_source.value().worker, 1);
-  for (const LinkId link : {1, 2, 3}) {
-    scheduler->receive(link, Goodbye{});
-    scheduler->closed(link);
-  }
-  scheduler->tick();
-  ASSERT_EQ(scheduler->status(job)->workers, 1);
-  EXPECT_EQ(task().term, 0);
-  run_for(300);
-  EXPECT_NE(task().term, 0);
-}
-
-TEST(CodeSources, MakeOneTreeForEachKindOfProcessor) {
-  std::deque<WorkerEntry> workers;
-  JobEntry job;
-  int compiles = 0;
-  for (uint64_t id = 1; id <= 300; ++id) {
-    workers.push_back({.processor = id % 3, .id = id, .link = id});
-    const std::optional<Peer> source = take_code_source(job, workers.back());
-    compiles += source ? 0 : 1;
-    EXPECT_EQ(source.value_or(Peer{id, id}).worker % 3, id % 3);
-    job.members.push_back({.worker = &workers.back(), .id = id, .started = true});
-  }
-  EXPECT_EQ(compiles, 3);
-  EXPECT_THAT(job.members, testing::Each(testing::Field(&MemberEntry::code_takers, testing::Le(8))));
-  job.note.crashes = 1;
-  EXPECT_EQ(take_code_source(job, workers.back()), std::nullopt);
 }
 
 class AbridgedGroups : public testing::Test {

@@ -199,7 +199,7 @@ void Machine::offload(JobId /*job*/, Action task, Action then) {
 }
 
 // Other nights share the model, so it is optimised before them or never.
-fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/, CodeDetour /*detour*/) {
+fleet::Compiled Machine::compile(const JobSpec& job, std::stop_token /*stop*/) {
   cluster_.names.see_search(job, identity_);
   const Search& search = cluster_.scenario.jobs.at(job.id - 1).specimen->search_at(job.stage.size());
   const auto spilled = std::make_shared<bool>();

@@ -78,7 +78,7 @@ class Machine final : fleet::WorkerHost {
   Scratch* scratch() override;
   void delete_logs(JobId job) override { disk.remove(job); }
   void offload(JobId job, Action task, Action then) override;
-  fleet::Compiled compile(const JobSpec& job, std::stop_token stop, CodeDetour detour) override;
+  fleet::Compiled compile(const JobSpec& job, std::stop_token stop) override;
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                    std::stop_token stop) override;
   void entering(std::optional<JobId> /*job*/) override {}

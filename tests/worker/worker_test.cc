@@ -33,7 +33,7 @@ class OneWorker : public testing::Test, public WorkerHost {
     tasks.push_back(std::move(task));
     tasks.push_back(std::move(then));
   }
-  Compiled compile(const JobSpec& job, std::stop_token, CodeDetour) override {
+  Compiled compile(const JobSpec& job, std::stop_token) override {
     if (job.max_depth == 0) throw InputError("it is too wide");
     if (job.max_depth == 3) throw std::bad_alloc();
     return {lanes_model({.length = job.max_depth / 3}), [] {},

@@ -4,7 +4,6 @@
 #include <llvm-c/LLJIT.h>
 #include <llvm-c/Target.h>
 #include <llvm-c/Transforms/PassBuilder.h>
-#include <xxhash.h>
 
 #include <bit>
 #include <memory>
@@ -130,10 +129,3 @@ NativeFunction NativeModule::find(const std::string& name) const {
 }
 
 }  // namespace ringcheck::compiler
-
-uint64_t ringcheck::processor_kind() {
-  std::string kind;
-  for (char* part : {LLVMGetDefaultTargetTriple(), LLVMGetHostCPUName(), LLVMGetHostCPUFeatures()})
-    kind.append(compiler::Message(part, LLVMDisposeMessage).get()).push_back(' ');
-  return XXH3_64bits(kind.data(), kind.size());
-}
