@@ -119,6 +119,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     limits.stop_points.clear();
     limits.max_states = std::min(options_.limits.max_states, progress_.states_for_hangs);
   }
+  if (progress_.defers) limits.max_depth = 0;
 }
 
 JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& options) {
@@ -227,20 +228,19 @@ void JobPlan::weigh_marks_of(NextSearch& search, const Errands& errands) const {
   search.note = note_of(next);
 }
 
-// A proof or a part says nothing of the job's depth, and the job goes on if it is too large.
-void JobPlan::add_fallback(NextSearch& search, const Errands& errands) const {
+// A proof or a part says nothing of the job's depth.
+void JobPlan::add_reach_of_whole(NextSearch& search) const {
   if (search.whole.states != 0 || progress_in(search.note, options_).proofs.opening.states == 0) return;
   const JobPlan then = after(search);
   if (!then.due_.is_proof() && (then.due_.part == kNone || has_any_length(*job_))) return;
   const SearchOutcome known = then.cut_short({}).outcome;
   search.whole = {known.states, known.depth};
-  search.note_if_too_large = std::get<NextSearch>(then.after_search({.cause = Cause::kNoRoom}, errands)).note;
 }
 
 JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
   if (auto* next = std::get_if<NextSearch>(&step)) {
     weigh_marks_of(*next, errands);
-    add_fallback(*next, errands);
+    add_reach_of_whole(*next);
   }
   auto* verdict = std::get_if<JobVerdict>(&step);
   if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
@@ -254,6 +254,8 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
 JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errands) const {
   if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
   Progress next = progress_;
+  if (std::exchange(next.defers, false))
+    return JobPlan(job_, options_, std::move(next)).search_with_numbers(errands);
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
   next.proofs.take(due_, outcome, options_.proofs);
   if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
@@ -300,12 +302,8 @@ JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const
 }
 
 NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early) const {
-  const std::optional<Progress> smaller =
-      last_resort(next, {.cause = Cause::kNoRoom, .reason = "the search fits on no group of workers"});
   if (early) cast_doubt(*early, Violated::kDefaultBound);
-  return {.note = note_of(next),
-          .note_if_too_large = smaller ? note_of(*smaller) : PlanNote(),
-          .early = std::move(early)};
+  return {.note = note_of(next), .early = std::move(early)};
 }
 
 // A round at the defaults may meet a violation long before one with more room would.
@@ -368,7 +366,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     next.kept->outcome.first_levels.clear();
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
-  if (replayed.cause == Cause::kLeftOutRuns) return after_misnumbered(std::move(next), errands);
+  if (replayed.cause == Cause::kLeftOutRuns) return after_misnumbered(std::move(next));
   if (replayed.cause == Cause::kMaybeExcused && next.kept) {
     next.kept->outcome.violation.value().minimal = false;
     return replay_kept(*next.kept, errands);
@@ -402,24 +400,30 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
 
 // No sequence numbers allow the violation that ended the search. From now on the job takes the steps that the
 // reference checker has too, so that its outcome can stand for that of such a search.
-JobPlan::Step JobPlan::after_misnumbered(Progress next, const Errands& errands) const {
+NextSearch JobPlan::after_misnumbered(Progress next) const {
   if (next.numbered) {
-    // A brief search comes first, so that a deep violation is shown before a long one can fail.
-    JobPlan brief = *this;
-    uint64_t& most = brief.due_.limits.max_states;
-    most = std::min(most, next.kept ? kNumberedStatesToShorten : kFirstNumberedStates);
-    SearchOutcome outcome = errands.search_numbered(brief.due_);
-    if (!next.kept && outcome.cause == Cause::kStateLimit && most < due_.limits.max_states) {
-      if (outcome.violation) return brief.after_search(std::move(outcome), errands);
-      outcome = errands.search_numbered(due_);
-    }
-    return after_search(std::move(outcome), errands);
+    next = progress_;
+    next.defers = true;
+    return go_on(next);
   }
   next.take_numbers();
   if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
   if (next.kept) next.kept->outcome.violation.value().minimal = false;
   next.proofs.due = Proofs::kLevels;
   return go_on(next);
+}
+
+// A brief search comes first, so that a deep violation is shown before a long one can fail.
+JobPlan::Step JobPlan::search_with_numbers(const Errands& errands) const {
+  JobPlan brief = *this;
+  uint64_t& most = brief.due_.limits.max_states;
+  most = std::min(most, progress_.kept ? kNumberedStatesToShorten : kFirstNumberedStates);
+  SearchOutcome outcome = errands.search_numbered(brief.due_);
+  if (!progress_.kept && outcome.cause == Cause::kStateLimit && most < due_.limits.max_states) {
+    if (outcome.violation) return brief.after_search(std::move(outcome), errands);
+    outcome = errands.search_numbered(due_);
+  }
+  return after_search(std::move(outcome), errands);
 }
 
 // The outcome stands for that of the search that is due, and has left nothing for a second search to see.
@@ -515,11 +519,6 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
   if (goes_on.explains_alarm) next.proofs.due = Proofs::kLevels;
   NextSearch search = go_on(next);
   search.whole = goes_on.whole;
-  if (!goes_on.note_if_too_large.empty()) {
-    next.proofs.due = Proofs::kLevels;
-    next.round = goes_on.note_if_too_large;
-    search.note_if_too_large = note_of(next);
-  }
   return search;
 }
 

@@ -42,8 +42,7 @@ using PlanNote = std::vector<uint8_t>;  // It is empty for the first search.
 
 struct NextSearch {
   PlanNote note;
-  PlanNote note_if_too_large;  // For one who finds no room for that search. If it is empty, the job ends.
-  Reach whole;                 // As in Round::GoesOn.
+  Reach whole;                       // As in Round::GoesOn.
   std::optional<JobVerdict> early;   // A violation that stands, to be shown while the job goes on.
   std::optional<JobVerdict> chosen;  // The `safe` of chosen steps, which stands if the usual ones agree.
 };
@@ -59,7 +58,7 @@ class JobPlan {
   std::string purpose() const;
   bool has_random_runs() const {
     return round_->due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
-           !options_.exhaustive;
+           !options_.exhaustive && !progress_.defers;
   }
 
   // Each takes the outcome of the search that is due, and throws as the errands do.
@@ -103,9 +102,12 @@ class JobPlan {
     bool pauses = false;       // A hopeful search has been undecided.
     bool every_step = false;   // A hasty search has been undecided.
     bool numbered = false;     // A search has ended at a violation that no sequence numbers allow.
-    std::string round;         // The round's note.
-    Needs open;                // What the round's safe searches have left open.
-    Bounds waiting;            // What the last round that was safe left open. It is empty if there was none.
+    // So has one in the steps of the reference checker, which is due to search in its place. The search that
+    // others are given is then empty, and so they hold no finding while that goes on.
+    bool defers = false;
+    std::string round;  // The round's note.
+    Needs open;         // What the round's safe searches have left open.
+    Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
     std::vector<uint8_t> reached;  // By the safe rounds with other mixes of sizes.
     SearchOutcome
         too_large;  // In the last resort: how far the search with more room got, and why no further.
@@ -127,7 +129,7 @@ class JobPlan {
   // passed here.
   Step concluded(Step step, const Errands& errands) const;
   void weigh_marks_of(NextSearch& search, const Errands& errands) const;
-  void add_fallback(NextSearch& search, const Errands& errands) const;
+  void add_reach_of_whole(NextSearch& search) const;
   Step after_search(SearchOutcome outcome, const Errands& errands) const;
   Step after_search(const ReferenceResult& found) const;
 
@@ -135,7 +137,8 @@ class JobPlan {
   void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;
   NextSearch after_lost_hope(Progress next) const;
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
-  Step after_misnumbered(Progress next, const Errands& errands) const;
+  NextSearch after_misnumbered(Progress next) const;
+  Step search_with_numbers(const Errands& errands) const;
   Step after_literal_proof(SearchOutcome outcome, const Errands& errands) const;
   Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
                  const Errands& errands) const;

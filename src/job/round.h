@@ -18,10 +18,9 @@ class Round {
   const Search& due() const { return due_; }
 
   struct GoesOn {
-    std::string note;               // For the next search.
-    std::string note_if_too_large;  // If that search does not fit, the note for one that still may, if any.
-    Reach whole;                    // If that search is of a part: all that is known of the whole.
-    bool explains_alarm = false;    // It is likely to meet a violation, so no proof is tried first.
+    std::string note;             // For the next search.
+    Reach whole;                  // If that search is of a part: all that is known of the whole.
+    bool explains_alarm = false;  // It is likely to meet a violation, so no proof is tried first.
   };
   struct Ends {
     JobVerdict verdict;

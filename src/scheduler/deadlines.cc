@@ -1,43 +1,63 @@
 #include "scheduler/deadlines.h"
 
+#include <algorithm>
+
 #include "report/result.h"
-#include "shard/shard.h"
+#include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
 namespace {
 
 constexpr int64_t kNotesPerMaxTime = 32;
 constexpr int64_t kLeastUnnotedMs = 5000;
+constexpr int64_t kStandstillMs = 500;
 
-// Members tell a new scheduler how long their job has run, but they may be lost together with this one.
-void note_elapsed_time(State& state, JobEntry& job) {
-  const int64_t max_ms = job.spec->time.max_ms;
-  const int64_t unnoted_ms = state.elapsed_ms(job) - job.noted_elapsed_ms;
-  if (max_ms == 0 || unnoted_ms < std::max(kLeastUnnotedMs, max_ms / kNotesPerMaxTime)) return;
-  job.noted_elapsed_ms += unnoted_ms;
-  state.unsaved.insert({Record::kNote, job.id()});
+bool stands_still(const JobEntry& job) {
+  const auto waits = [](const MemberEntry& member) { return member.report.idle_ms >= kStandstillMs; };
+  return job.unsent != nullptr || std::ranges::all_of(job.members, waits);
 }
 
-void stop_to_explain(State& state, JobEntry& job, Cause limit) {
-  const Reach reach = job.reach();
-  state.remove_members(job);
-  state.note_outcome(job, SearchOutcome{.cause = limit,
-                                        .reason = reason_at(limit, job.spec->time),
-                                        .states = reach.states,
-                                        .depth = reach.depth,
-                                        .collision_probability = collision_probability(reach.states),
-                                        .fingerprint_bits = kFingerprintBits,
-                                        .recoveries = job.note.recoveries,
-                                        .workers = job.peak_workers});
+// A moment counts only once every member has been heard after it, since any of them may have been paused.
+void keep_time(const State& state, JobEntry& job) {
+  int64_t until_ms = state.now_ms;
+  for (const MemberEntry& member : job.members) {
+    job.timed_ms = std::max({job.timed_ms, job.formed_ms, member.worker->resumed_ms});
+    until_ms = std::min(until_ms, member.worker->heard_ms);
+  }
+  if (until_ms <= job.timed_ms) return;
+  const int64_t passed_ms = until_ms - std::exchange(job.timed_ms, until_ms);
+  if (stands_still(job)) return;
+  if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
+    job.redo_ms -= passed_ms;
+  } else {
+    job.note.spent_ms += passed_ms;
+    job.open_level_ms += passed_ms;
+  }
+}
+
+void note_spent_time(State& state, JobEntry& job) {
+  const int64_t max_ms = job.spec->time.max_ms;
+  const int64_t unnoted_ms = job.note.spent_ms - job.noted_spent_ms;
+  if (max_ms == 0 || unnoted_ms < std::max(kLeastUnnotedMs, max_ms / kNotesPerMaxTime)) return;
+  job.noted_spent_ms += unnoted_ms;
+  state.unsaved.insert({Record::kNote, job.id()});
 }
 
 }  // namespace
 
+// Fewer workers may be left to do it again.
+void refund_lost_work(JobEntry& job) {
+  if (job.time_up_ms) return;
+  job.note.spent_ms -= std::exchange(job.open_level_ms, 0);
+  job.redo_ms = std::max(job.note.spent_ms, job.note.served_ms);
+}
+
 void check_deadlines(State& state, JobEntry& job) {
   if (job.result) return;
   if (job.spec->not_reached) return state.give_up(job, reason_at(Cause::kNotReached, {}), Cause::kNotReached);
-  note_elapsed_time(state, job);
-  const Cause limit = job.spec->time.reached(state.elapsed_ms(job), state.unix_ms, job.has_trace());
+  keep_time(state, job);
+  note_spent_time(state, job);
+  const Cause limit = job.spec->time.reached(job.note.spent_ms, state.unix_ms, job.has_trace());
   if (limit == Cause::kNone || !state.has_heard_of(job)) return;
   const std::string reason = reason_at(limit, job.spec->time);
   if (job.has_trace()) return state.give_up(job, reason, limit);

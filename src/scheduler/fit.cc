@@ -149,11 +149,11 @@ std::string too_large_reason(const State& state, const JobEntry& job) {
   const auto absent = std::ranges::count_if(
       state.workers, [](const auto& entry) { return entry.second.present && !entry.second.in_service(); });
   if (job.spec->workers > 0 && job.note.too_few >= job.spec->workers)
-    return fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows.",
+    return fmt::format("It does not fit in the memory of the {} worker(s) that --workers allows",
                        job.spec->workers);
   return absent == 0
-             ? fmt::format("It does not fit in the memory of the {} registered worker(s).", job.note.too_few)
-             : fmt::format("It does not fit in the memory of {} worker(s), with {} sick or drained.",
+             ? fmt::format("It does not fit in the memory of the {} registered worker(s)", job.note.too_few)
+             : fmt::format("It does not fit in the memory of {} worker(s), with {} sick or drained",
                            job.note.too_few, absent);
 }
 
@@ -188,11 +188,14 @@ void check_fit(State& state, JobEntry& job) {
   // While new names keep coming, a cluster is starting. A found violation is worth waiting for new workers.
   if (job.members.empty() && job.usable == 0 && state.in_service >= job.note.fit.members &&
       state.now_ms - state.registered_ms >= state.options.silence_ms && is_too_large(state, job)) {
-    if (job.note.stage_if_too_large.empty()) return state.give_up(job, too_large_reason(state, job));
+    std::string reason = too_large_reason(state, job);
+    if (!job.note.finding.empty()) reason += fmt::format(" ({})", job.note.finding);
+    state.host.log(fmt::format("job {} stops its search: {}", job.id(), reason));
+    stop_search(state, job, Cause::kNoRoom, std::move(reason));
+    // Its size says nothing of the search that may follow.
     peak = 1;
-    job.progress = {};
-    begin_search(state, job, job.note.stage_if_too_large,
-                 "another way, since the last one fitted on no group of workers");
+    job.progress = {.closed_levels = job.progress.closed_levels, .states = job.progress.states};
+    find_candidates(state, job);
   }
 }
 

@@ -10,8 +10,8 @@
 
 namespace ringcheck::fleet {
 
-// Notes what the job needs, takes it back to draining workers if no others will do, and ends it if it is too
-// large.
+// Notes what the job needs, takes it back to draining workers if no others will do, and stops its search if
+// that is too large.
 void check_fit(State& state, JobEntry& job);
 
 // If the worker's disk is nearly full and a job runs there, deletes the logs of one that is set aside.

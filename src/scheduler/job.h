@@ -38,13 +38,13 @@ struct JobResult {
   Gist gist;
   // Unless this is empty, the job has not ended, but needs another search. A trace is then an early one.
   std::vector<uint8_t> next_stage;
-  std::vector<uint8_t> stage_if_too_large;  // The search to try if that one does not fit, if any.
-  Reach whole;               // If that one is of a part, how far the whole has been searched; otherwise 0.
+  Reach whole;  // If that one is a proof or of a part, how far the whole has been searched; otherwise 0.
+  bool of_part = false;
   std::string next_purpose;  // As JobPlan::purpose().
   // The scheduler fills these in.
   std::vector<WorkerIdentity> searched_by;  // Every worker that has had a part in any of its searches.
   uint32_t attempt = 0;
-  int64_t elapsed_ms = 0;
+  int64_t elapsed_ms = 0;  // Of its `max_time`.
 };
 
 }  // namespace ringcheck

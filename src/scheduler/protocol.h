@@ -120,7 +120,8 @@ struct Sighted {
 
 // The process is alive, but its search has been in one step for a while.
 struct Pulse {
-  uint32_t stalled_s = 0;  // For so long it has done nothing but wait for its disk or the like.
+  uint32_t stalled_s = 0;   // For so long it has done nothing but wait for its disk or the like.
+  bool was_paused = false;  // Or the whole process has stood still until now.
 };
 
 // The process has been told to stop, so no job is the cause of its end. It hands over its work until the

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "scheduler/deadlines.h"
 #include "scheduler/drains.h"
 #include "scheduler/failures.h"
 #include "scheduler/roster.h"
@@ -120,6 +121,7 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
   state.recoveries.push_front({{job.id(), worker.name, cause}, state.now_ms});
   if (state.recoveries.size() > kRecoveriesKept) state.recoveries.pop_back();
   ++state.recoveries_total;
+  refund_lost_work(job);
   if (!job.changed()) {
     ++job.note.recoveries;
     ++job.setbacks;

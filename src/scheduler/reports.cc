@@ -41,6 +41,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.retried_room_bytes = 0;
     note.troubled_ms = 0;
     job.evictions = job.setbacks = 0;
+    job.open_level_ms = job.redo_ms = 0;
     if (status.term == job.term && !job.changed()) state.forget_holders(job);
   }
   state.urgent |= status.needed_members > job.progress.needed_members || status.phase != job.progress.phase;
@@ -202,6 +203,7 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   if (added) take_a_place(state, worker);
   worker.id = hello.id;
   worker.link = link;
+  worker.resumed_ms = state.now_ms;
   worker.orders_sent = 0;
   worker.last_stop = 0;
   if (!worker.present) {
@@ -285,7 +287,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
                                {finished.result.json, finished.result.trace, finished.result.gist}});
     begin_search(state, *job, std::move(finished.result.next_stage), std::move(finished.result.next_purpose));
     job->note.whole = finished.result.whole;
-    job->note.stage_if_too_large = std::move(finished.result.stage_if_too_large);
+    job->note.of_part = finished.result.of_part;
   }
 }
 

@@ -19,8 +19,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 best_levels, best_traced, crashes, strikes, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
-                                                stage_if_too_large, earlier_bytes, whole, attempt,
-                                                searched_by, fit, walk, turn_ms, searches, purpose)
+                                                of_part, spent_ms, earlier_bytes, whole, attempt, searched_by,
+                                                fit, walk, turn_ms, searches, purpose)
 
 namespace {
 

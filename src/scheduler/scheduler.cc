@@ -46,6 +46,7 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     job.saved_names = job.note.searched_by.size();
     if (!job.note.found.empty())
       job.found = wire::decode<SearchOutcome>(std::string(job.note.found.begin(), job.note.found.end()));
+    refund_lost_work(job);
     state_.enter(job, Phase::kGathering);
   }
   revoke(std::move(stored.revoked));
@@ -59,6 +60,7 @@ void Scheduler::read_clock() {
   for (auto& [name, worker] : state_.workers) {
     worker.heard_ms += gap_ms;
     worker.closed_ms += gap_ms;
+    worker.resumed_ms = state_.now_ms;
   }
 }
 
@@ -151,6 +153,7 @@ void Scheduler::receive(LinkId link, FromWorker message) {
   }
   WorkerEntry* worker = worker_on(link);
   if (worker == nullptr) return;
+  if (state_.silent(*worker)) worker->resumed_ms = state_.now_ms;
   worker->heard_ms = state_.now_ms;
   if (const auto* report = std::get_if<Report>(&message)) take_report(state_, *worker, *report);
   if (const auto* grown = std::get_if<Grown>(&message)) take_size(state_, *worker, *grown);

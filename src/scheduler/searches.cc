@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shard/shard.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -41,6 +43,7 @@ JobNote lasting_part(JobNote note) {
           .recoveries = note.recoveries,
           .served_ms = note.served_ms,
           .elapsed_ms = note.elapsed_ms,
+          .spent_ms = note.spent_ms,
           .earlier_bytes = std::max(note.earlier_bytes, note.peak_bytes),
           .attempt = note.attempt,
           .searched_by = std::move(note.searched_by),
@@ -67,6 +70,19 @@ void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::
   state.restart_members(job);
   state.unsaved.insert({Record::kNote, job.id()});
   state.urgent = true;
+}
+
+void stop_search(State& state, JobEntry& job, Cause cause, std::string reason) {
+  const Reach reach = job.search_reach();
+  state.remove_members(job);
+  state.note_outcome(job, SearchOutcome{.cause = cause,
+                                        .reason = std::move(reason),
+                                        .states = reach.states,
+                                        .depth = reach.depth,
+                                        .collision_probability = collision_probability(reach.states),
+                                        .fingerprint_bits = kFingerprintBits,
+                                        .recoveries = job.note.recoveries,
+                                        .workers = job.peak_workers});
 }
 
 void begin_again(State& state, JobEntry& job) {

@@ -42,10 +42,14 @@ MemberEntry* JobEntry::member(MemberId id) {
 }
 
 // A search that has ended has closed one level more than its outcome counts.
-Reach JobEntry::reach() const {
-  if (note.whole.states > 0) return note.whole;
+Reach JobEntry::search_reach() const {
   if (found) return {found->states, found->depth};
   return {progress.states, std::max(progress.closed_levels, 1U) - 1};
+}
+
+Reach JobEntry::reach() const {
+  if (note.whole.states == 0) return search_reach();
+  return {std::max(note.whole.states, note.of_part ? 0 : search_reach().states), note.whole.depth};
 }
 
 uint32_t JobEntry::wish() const {
@@ -408,7 +412,7 @@ void State::end(JobEntry& job, JobResult result) {
   if (job.result) return;
   result.searched_by.assign(job.note.searched_by.begin(), job.note.searched_by.end());
   result.attempt = job.note.attempt;
-  result.elapsed_ms = elapsed_ms(job);
+  result.elapsed_ms = job.note.spent_ms;
   job.result = std::move(result);
   if (!job.note.large) small_ends_ms.push_back(now_ms);
   if (small_ends_ms.size() > kLargestReserve) small_ends_ms.pop_front();

@@ -77,6 +77,7 @@ struct WorkerEntry {
   int64_t reported_ms = 0;            // Older than heard_ms while its search is stuck in one step.
   std::optional<int64_t> arrived_ms;  // When it last became present.
   int64_t back_ms = 0;                // When it last reported after having been quiet.
+  int64_t resumed_ms = 0;             // When its last pause, silence or wait for its disk ended.
   int64_t closed_ms = 0;
   std::optional<int64_t> unreached_ms;  // When a peer last said that it had dialed this process in vain.
   int64_t slow_until_ms = 0;
@@ -159,6 +160,7 @@ struct JobNote {
   uint32_t recoveries = 0;
   int64_t served_ms = 0;                 // The time that it has run, times its members.
   int64_t elapsed_ms = 0;                // Before its present group formed.
+  int64_t spent_ms = 0;                  // Of its `max_time`. See deadlines.h.
   uint64_t earlier_bytes = 0;            // The peak of its earlier searches.
   uint32_t attempt = 0;                  // As in JobSpec.
   std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().
@@ -166,9 +168,9 @@ struct JobNote {
   std::vector<uint8_t> stage;  // As in JobSpec.
   uint32_t searches = 1;       // How many it has begun.
 
-  std::string identity;                     // Of its present search, of which the rest speaks.
-  std::vector<uint8_t> stage_if_too_large;  // These two are as in JobResult.
-  Reach whole;
+  std::string identity;  // Of its present search, of which the rest speaks.
+  Reach whole;           // These two are as in JobResult.
+  bool of_part = false;
   std::string purpose;       // Empty for the first search.
   uint32_t too_few = 0;      // The most workers on which it has run out of room.
   uint32_t best_levels = 0;  // The most that it has ever closed.
@@ -198,6 +200,8 @@ struct SearchEntry {
   uint64_t progress_term = 0;   // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
   std::optional<SearchOutcome> found;  // It is over, and only its result is left to make.
+  int64_t open_level_ms = 0;           // What it has spent since a new level last closed.
+  int64_t redo_ms = 0;  // How long it may yet take, at no cost, to get back to that level after a loss.
 
   std::optional<int64_t> suspicion_ms;
   uint32_t evictions = 0;  // Of suspects or of all, since a new level last closed.
@@ -244,7 +248,8 @@ struct JobEntry : SearchEntry {
 
   int64_t arrived_ms = 0;
   int64_t waits_since_ms = 0;         // When it arrived, or last had workers of its own.
-  int64_t noted_elapsed_ms = 0;       // How long it had run when `max_time` last had its note saved.
+  int64_t timed_ms = 0;               // The moment up to which `spent_ms` is settled.
+  int64_t noted_spent_ms = 0;         // What it had spent when `max_time` last had its note saved.
   std::optional<int64_t> time_up_ms;  // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   int64_t formed_ms = 0;
@@ -254,6 +259,8 @@ struct JobEntry : SearchEntry {
 
   JobId id() const { return spec->id; }
   bool has_trace() const { return spec->has_trace || !early_trace.trace.empty(); }
+  // How far its present search has got, and how far the job has.
+  Reach search_reach() const;
   Reach reach() const;
   MemberEntry* member_on(const WorkerEntry& worker);
   MemberEntry* member(MemberId id);

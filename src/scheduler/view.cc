@@ -66,7 +66,7 @@ std::string outlook_of(const State& state, const JobEntry& job) {
     text = fmt::format("At this rate all its states would take {} to {} more", time_to(range->least),
                        time_to(range->most));
   }
-  const std::optional<int64_t> left_ms = job.spec->time.left_ms(state.elapsed_ms(job), state.unix_ms);
+  const std::optional<int64_t> left_ms = job.spec->time.left_ms(job.note.spent_ms, state.unix_ms);
   if (!left_ms) return text + ", and the job has no limit on time.";
   return fmt::format("{}, and the job has {} left.", text, duration_text(in_seconds(*left_ms)));
 }

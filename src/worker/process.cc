@@ -18,6 +18,7 @@
 #include "language/frontend.h"
 #include "net/secrets.h"
 #include "report/result.h"
+#include "stretch/make_member.h"
 #include "worker/log_folder.h"
 #include "worker/own_secret.h"
 #include "worker/peer_links.h"
@@ -45,17 +46,31 @@ JobResult job_result(std::optional<JobVerdict> verdict, double seconds) {
   return {std::move(made.json), std::move(made.trace), made.gist};
 }
 
+// Of a search that it stops, the scheduler knows only how far it got.
+JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const Errands& errands) {
+  if (is_time_limit(outcome.cause)) return plan.cut_short(std::move(outcome), false);
+  if (outcome.cause != Cause::kNoRoom) return plan.next(std::move(outcome), errands);
+  const Search& search = plan.due();
+  outcome.coverage.resize(search.program->points.count);
+  outcome.unordered =
+      goes_by_stretches({.limits = search.limits, .final_progress = final_progress(*search.program)});
+  JobPlan::Step step = plan.next(std::move(outcome), errands);
+  if (auto* verdict = std::get_if<JobVerdict>(&step); verdict != nullptr && verdict->is(Verdict::kIncomplete))
+    verdict->is_tallied = false;
+  return step;
+}
+
 JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double seconds,
                        const ChildControl& control) {
   const auto start = std::chrono::steady_clock::now();
   const Errands errands(control);
-  JobPlan::Step step =
-      is_time_limit(outcome.cause) ? plan.cut_short(outcome, false) : plan.next(outcome, errands);
+  JobPlan::Step step = step_after(plan, outcome, errands);
   if (auto* next = std::get_if<NextSearch>(&step)) {
     JobResult result = job_result(std::move(next->early), 0);
-    result.next_purpose = plan.after(*next).purpose();
+    const JobPlan then = plan.after(*next);
+    result.next_purpose = then.purpose();
     result.next_stage = std::move(next->note);
-    result.stage_if_too_large = std::move(next->note_if_too_large);
+    result.of_part = then.due().part != kNone;
     result.whole = next->whole;
     return result;
   }

@@ -47,10 +47,11 @@ Uplink::Uplink(Listing listing, net::EndpointOptions options, std::string name, 
 void Uplink::send(LinkId link, const FromWorker& message) {
   if (const auto* report = std::get_if<Report>(&message))
     loop_.post([this, has_work = !report->tasks.empty() || !report->logs.empty()] { has_work_ = has_work; });
-  loop_.post([this, link, bytes = encode(message)] {
+  loop_.post([this, link, is_hello = std::holds_alternative<Hello>(message), bytes = encode(message)] {
     spoken_link_ = link;
     spoken_ms_ = net::steady_ms();
     send_in_fragments(endpoint_, link, bytes);
+    if (is_hello && exit_) send_in_fragments(endpoint_, link, encode(Goodbye{}));
   });
 }
 
@@ -74,7 +75,11 @@ void Uplink::say_goodbye(bool hands_over) {
 void Uplink::tick() {
   const int64_t now_ms = net::steady_ms();
   // After a pause of this process, what the coordinators sent meanwhile has not been read yet.
-  const bool paused = now_ms - std::exchange(ticked_ms_, now_ms) > kPulseMs;
+  const int64_t gap_ms = now_ms - std::exchange(ticked_ms_, now_ms);
+  const bool paused = gap_ms > kPulseMs;
+  // Ahead of any report that is waiting to be sent.
+  if (gap_ms > 2 * kUplinkTickMs)
+    send_in_fragments(endpoint_, spoken_link_, encode(Pulse{.was_paused = true}));
   for (Coordinator& coordinator : coordinators_) {
     if (coordinator.link != 0 && !paused && now_ms - coordinator.heard_ms > kUplinkSilenceMs) {
       endpoint_.close(coordinator.link);

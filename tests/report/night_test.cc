@@ -33,6 +33,19 @@ TEST(Night, APartialComparisonDoesNotSayThatNothingChanged) {
   }
 }
 
+TEST(Night, ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected) {
+  for (const auto& [states, recoveries] : {std::pair(900, 0), {900, 1}, {0, 0}}) {
+    nlohmann::json job = safe_job(1, "a");
+    job.update(
+        {{"verdict", "incomplete"}, {"cause", "max_time"}, {"states", states}, {"recoveries", recoveries}});
+    job["tags"][kExpectTag] = "incomplete";
+    Night night;
+    judge_night(night, {job}, {}, false, {});
+    EXPECT_EQ(night.rows.at(0).standing,
+              states > 0 && recoveries == 0 ? NightRow::kAsExpected : NightRow::kUndecided);
+  }
+}
+
 TEST(Night, TwoUsersOfAManifestGetCasesOfTheirOwn) {
   std::vector<nlohmann::json> jobs = {safe_job(1, "a"), safe_job(2, "a")};
   jobs[1]["user"] = "bo";

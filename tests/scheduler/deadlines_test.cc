@@ -45,6 +45,62 @@ TEST_F(Deadlines, TheTimeOutlastsTheSchedulerAndAllWorkers) {
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
+TEST_F(Deadlines, TheSilenceOfAMemberIsNotTheJobsTime) {
+  add_workers({4});
+  submit({.max_ms = 1000});
+  const auto paused = std::exchange(reports, {});
+  run_for(6000);
+  reports = paused;
+  run_for(500);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(700);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, NorIsAPauseThatOnlyTheWorkerNotices) {
+  add_workers({4});
+  submit({.max_ms = 1000});
+  const auto paused = std::exchange(reports, {});
+  run_for(1500);
+  reports = paused;
+  scheduler->receive(1, Pulse{.was_paused = true});
+  run_for(500);
+  EXPECT_EQ(explained(), Cause::kNone);
+}
+
+TEST_F(Deadlines, NorIsTheTimeInWhichAllMembersWait) {
+  add_workers({4});
+  submit({.max_ms = 1000});
+  task().idle_ms = 900;
+  run_for(4000);
+  EXPECT_EQ(explained(), Cause::kNone);
+}
+
+TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
+  add_workers({4, 4});
+  submit({.max_ms = 60'000});
+  run_for(30'000);
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 50, .level = 50});
+  run_for(20'000);
+  fail(Failed::kSickWorker);
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 5, .level = 5});
+  run_for(30'000);
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 50, .level = 50});
+  run_for(28'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(3000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, AProofIsStoppedWithItsOwnCount) {
+  add_workers({4});
+  submit({.max_ms = 2000});
+  go_on({.whole = {777, 7}});
+  reach({.phase = MemberPhase::kSearching, .states = 5000});
+  run_for(2000);
+  EXPECT_EQ(placed.back().start.found.value().states, 5000);
+}
+
 TEST_F(Deadlines, AnExplanationIsNotAwaitedForLong) {
   add_workers({4});
   submit({.max_ms = 1000});

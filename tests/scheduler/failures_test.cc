@@ -132,7 +132,7 @@ TEST_F(Blame, AnOutcomeFromOutsideTheGroupEndsItsSearch) {
 
 class Room : public Blame {
  protected:
-  // Gives how many members were started anew.
+  // Gives how many members were started anew to search. The plan has no other search.
   size_t run_out_of_room() {
     const size_t starts = placed.size();
     for (int turns = 0; turns < 1000 && placed.size() == starts && saved.empty(); ++turns) {
@@ -144,7 +144,10 @@ class Room : public Blame {
       }
       run_for(100);
     }
-    return placed.size() - starts;
+    const std::optional<SearchOutcome>& stopped = placed.back().start.found;
+    if (!stopped) return placed.size() - starts;
+    scheduler->receive(placed.back().worker, Finished{job, task().identity, {stopped->reason, ""}});
+    return 0;
   }
 
   // The next scheduler and the next members know of it only by the job's note.
@@ -323,26 +326,38 @@ TEST_F(Chains, AnEarlyTraceIsSavedThoughItsSearchEndsAndTheJobIsCancelledAtOnce)
   }
 }
 
-TEST_F(Chains, TheWholeIsSearchedIfAPartDoesNotFit) {
-  const std::vector<uint8_t> whole = {7};
+TEST_F(Chains, ThePlanIsAskedAfterEachSearchThatDoesNotFit) {
   add_workers({4});
   submit();
-  go_on({.stage_if_too_large = whole});
-  for (int turns = 0; turns < 1000 && placed.back().start.job->stage != whole; ++turns) {
-    for (TaskReport& each : reports[1].tasks) {
-      each.compiled = each.outgrown = true;
-      each.status.phase = MemberPhase::kNeedsRoom;
+  for (int search = 0; search < 3; ++search) {
+    for (int turns = 0; turns < 1000 && !placed.back().start.found; ++turns) {
+      for (TaskReport& each : reports[1].tasks) {
+        each.compiled = each.outgrown = true;
+        each.status.phase = MemberPhase::kNeedsRoom;
+      }
+      run_for(100);
     }
-    run_for(100);
+    ASSERT_EQ(placed.back().start.found.value_or(SearchOutcome()).cause, Cause::kNoRoom);
+    go_on();
+    ASSERT_FALSE(placed.back().start.found);
   }
-  EXPECT_EQ(placed.back().start.job->stage, whole);
   EXPECT_TRUE(saved.empty());
+}
+
+TEST_F(Chains, AJobThatIsCancelledInAProofGivesItsStatesAndTheDepthOfTheOpening) {
+  add_workers({4});
+  submit();
+  go_on({.whole = {777, 7}});
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 100, .states = 9999});
+  scheduler->cancel(job, "cancelled by ada");
+  run_for(300);
+  EXPECT_THAT(saved[job], testing::AllOf(HasSubstr(R"("depth":7,)"), HasSubstr(R"("states":9999,)")));
 }
 
 TEST_F(Chains, AJobThatIsCancelledInAPartGivesTheReachOfTheWhole) {
   add_workers({4});
   submit();
-  go_on({.whole = {777, 7}});
+  go_on({.whole = {777, 7}, .of_part = true});
   run_for(1000);
   change_scheduler();
   run_for(2000);

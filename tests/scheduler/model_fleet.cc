@@ -169,7 +169,7 @@ void ModelFleet::step() {
   std::map<JobId, std::pair<std::shared_ptr<const Group>, size_t>> leaders;
   for (size_t i = 0; i < nodes.size(); ++i) {
     for (const auto& [id, run] : nodes[i].tasks) {
-      if (run.group == nullptr || run.group->assignment.leader != run.member) continue;
+      if (run.group == nullptr || run.describes || run.group->assignment.leader != run.member) continue;
       auto& [group, leader] = leaders[id];
       if (group == nullptr || group->assignment.term < run.group->assignment.term) {
         group = run.group;
@@ -192,13 +192,16 @@ void ModelFleet::obey(Node& node, const ToWorker& order) {
   if (const auto* start = std::get_if<Start>(&order)) {
     ModelJob& job = searches.at(start->job->id).job;
     job.deadlocked = job.lopsided = false;
-    Task& task = node.tasks[start->job->id] = {.member = start->member};
+    Task& task =
+        node.tasks[start->job->id] = {.member = start->member, .describes = start->found.has_value()};
+    if (start->found) searches.at(start->job->id).ending = "incomplete: " + start->found->reason;
     task.compiled_ms = now_ms_ + static_cast<int64_t>(static_cast<double>(compile_ms) / node.speed);
     if (start->recruit) task.optimised_ms = task.compiled_ms += 5 * (task.compiled_ms - now_ms_);
   } else if (const auto* assign = std::get_if<Assign>(&order)) {
     Task& task = node.tasks.at(assign->job);
     task.group = assign->group;
     task.guest = assign->guest;
+    if (task.describes) node.results.insert(assign->job);
     if (task.optimised_ms == 0 && !task.group->trial)
       task.optimised_ms = std::max(now_ms_, task.compiled_ms) + 10 * compile_ms;  // Beside the search.
   } else if (const auto* stop = std::get_if<Stop>(&order)) {
@@ -511,7 +514,7 @@ void ModelFleet::speak(size_t index) {
     node.reported_ms = now_ms_;
   }
   for (const JobId id : node.results) {
-    scheduler->receive(node.link, Finished{id, searches.at(id).identity, {"safe", ""}});
+    scheduler->receive(node.link, Finished{id, searches.at(id).identity, {searches.at(id).ending, ""}});
   }
 }
 

@@ -41,6 +41,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     MemberId member = 0;
     std::shared_ptr<const Group> group;
     bool guest = true;
+    bool describes = false;
     int64_t compiled_ms = 0;
     int64_t optimised_ms = 0;  // 0 until it begins to optimise.
   };
@@ -84,7 +85,8 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     uint32_t moves = 0;
     int64_t submitted_ms = 0;
     int64_t saved_ms = 0;
-    std::optional<std::string> result;  // As saved: "safe", or the JSON of an incomplete job.
+    std::optional<std::string> result;  // As saved: "safe", or why it is incomplete.
+    std::string ending = "safe";        // What its workers give as the result.
     std::string note;
   };
 

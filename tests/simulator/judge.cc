@@ -204,6 +204,8 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
     world_.count("jobs explained when their time was up");
     return {make_result_without_compiling(specimen.spec.variant, {.reason = outcome.reason}).json};
   }
+  if (outcome.cause == Cause::kNoRoom)
+    return {make_result_without_compiling(specimen.spec.variant, {.reason = outcome.reason}).json};
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }

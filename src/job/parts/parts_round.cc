@@ -79,13 +79,12 @@ class PartsRound final : public Round {
     return {.note = wire::encode(PartsProgress{PartsProgress::kWhole}), .explains_alarm = explains_alarm};
   }
 
-  // The whole may meet a violation in one part long before another part has outgrown the room.
   static GoesOn go_on_with_part(PartsProgress progress) {
     if (progress.due.empty()) {
       std::swap(progress.due, progress.cut);
       progress.turn_states = std::min(progress.turn_states, UINT64_MAX / kTurnGrowth) * kTurnGrowth;
     }
-    return {wire::encode(progress), go_on_with_whole().note, progress.whole};
+    return {wire::encode(progress), progress.whole};
   }
 
   static bool was_cut(const SearchOutcome& outcome) { return outcome.cause == Cause::kStateLimit; }
