@@ -41,6 +41,7 @@ void LocalHunt::finish(SearchOutcome& outcome, const std::atomic<bool>& interrup
   stop_replay();
   while (hunt_ && !interrupted && !hunt_->finish(outcome)) {
   }
+  hunt_.reset();
 }
 
 bool LocalHunt::keep(JobVerdict early) {

@@ -6,7 +6,9 @@ namespace ringcheck::hunt {
 namespace {
 
 constexpr size_t kMostOptions = 256;
-constexpr size_t kMostWordsOfOptions = 512 << 10;  // Of one position.
+constexpr size_t kLeastOptions = 2;
+// Of one position. The pack's 8 MiB fit in the margin of any limit on memory, on which no run may depend.
+constexpr size_t kMostWordsOfOptions = 32 << 10;
 // What keeping and weighing costs, in the expander's units.
 constexpr uint64_t kWorkPerState = 100;
 constexpr uint64_t kWorkPerOption = 30;
@@ -37,7 +39,7 @@ std::span<const uint64_t> Pack::batch(bool only_judged) {
 }
 
 void Pack::note_steps(const Expansion& part) {
-  const size_t most = std::min(kMostOptions, kMostWordsOfOptions / words_);
+  const size_t most = std::clamp(kMostWordsOfOptions / words_, kLeastOptions, kMostOptions);
   for (size_t index = 0; index < part.origins.size(); ++index) {
     Position& position = *owners_[part.origins[index].record];
     const auto successor = part.records.subspan(index * words_, words_);

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "net/link.h"
+#include "net/secrets.h"
 
 namespace ringcheck::net {
 namespace {
@@ -37,6 +38,19 @@ Identity identity_in(const Bytes& hello) {
   std::memcpy(&peer.node, hello.data(), sizeof peer.node);
   peer.build.assign(hello.begin() + sizeof peer.node, hello.end());
   return peer;
+}
+
+Bytes proof_of(const std::string& secret, const std::string& challenge) {
+  const std::string proof = public_key_of(secret) + sign(secret, challenge);
+  return {proof.begin(), proof.end()};
+}
+
+std::string key_proved_by(const Bytes& frame, const std::string& challenge) {
+  const std::string proof(frame.begin(), frame.end());
+  std::string key = proof.substr(0, kPublicKeyBytes);
+  if (!is_signed(key, challenge, proof.substr(key.size())))
+    throw InputError("the other end does not hold the key that it shows");
+  return key;
 }
 
 }  // namespace
@@ -144,8 +158,14 @@ class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
       co_await link.accept(lobby_);
     }
     link.write_frame(hello_of(options_.self));
+    const bool signs = !options_.own_secret.empty();
+    if (signs) link.write_frame(proof_of(options_.own_secret, link.challenge(dialed.has_value())));
     co_await link.flush();
-    const Identity peer = identity_in(co_await link.read_frame(kHelloLimitBytes));
+    Identity peer = identity_in(co_await link.read_frame(kHelloLimitBytes));
+    if (signs) {
+      const Bytes proof = co_await link.read_frame(kPublicKeyBytes + kSignatureBytes);
+      peer.key = key_proved_by(proof, link.challenge(!dialed));
+    }
     link.expire_never();
     link.open = true;
     link.early_bytes = 0;

@@ -26,6 +26,7 @@ using ByteView = std::span<const uint8_t>;
 struct Identity {
   std::string build;
   uint64_t node = 0;
+  std::string key{};  // Of a peer: public_key_of() the `own_secret` that it has proved to hold.
 };
 
 struct EndpointOptions {
@@ -35,6 +36,7 @@ struct EndpointOptions {
   size_t queue_limit_bytes = size_t{256} << 20;  // For each link.
   int64_t handshake_timeout_ms = 10'000;         // From the first try to connect.
   size_t stranger_limit = 2048;                  // Past this many in the handshake, the oldest is dropped.
+  std::string own_secret{};                      // If it is set, both ends must have one.
 };
 
 class LinkHandler {

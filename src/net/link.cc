@@ -109,6 +109,16 @@ awaitable<void> Link::handshake() {
   SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
 }
 
+std::string Link::challenge(bool of_dialer) const {
+  const std::string_view label =
+      of_dialer ? "EXPERIMENTAL ringcheck dialer" : "EXPERIMENTAL ringcheck listener";
+  std::string bytes(32, 0);
+  if (SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(),
+                                 label.data(), label.size(), nullptr, 0, 0) != 1)
+    throw LinkError("OpenSSL exports no key for the link");
+  return bytes;
+}
+
 void Link::expire_after(std::chrono::milliseconds limit) {
   deadline_.expires_after(limit);
   deadline_.async_wait([weak = weak_from_this()](const boost::system::error_code&) {

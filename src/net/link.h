@@ -55,6 +55,10 @@ class Link : public std::enable_shared_from_this<Link> {
   awaitable<void> flush();
   size_t queued_bytes() const { return queued_bytes_; }
 
+  // Once it is open: bytes that only its two ends know, and that differ for the one that dialed. So a
+  // signature of them is worth nothing on another link, or from the other end.
+  std::string challenge(bool of_dialer) const;
+
   tcp::socket& socket() { return socket_; }
 
  private:

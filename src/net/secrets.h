@@ -1,4 +1,4 @@
-// Randomness and keyed hashes, from OpenSSL. Thread-safe.
+// Randomness, keyed hashes and signatures, from OpenSSL. Thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -14,5 +14,12 @@ uint64_t random_id();
 
 // HMAC-SHA-256, as 32 bytes.
 std::string keyed_hash(std::string_view key, std::string_view message);
+
+// Ed25519, with the private key that follows from `secret`.
+inline constexpr size_t kPublicKeyBytes = 32;
+inline constexpr size_t kSignatureBytes = 64;
+std::string public_key_of(std::string_view secret);
+std::string sign(std::string_view secret, std::string_view message);
+bool is_signed(std::string_view public_key, std::string_view message, std::string_view signature);
 
 }  // namespace ringcheck::net

@@ -9,7 +9,12 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr uint32_t kDeathsToLeaveLogs = 3;  // Loading them may be what kills it.
+constexpr uint32_t kDeathsToLeaveLogs = 3;
+
+bool may_die_of_logs(const State& state, const JobEntry& job, const WorkerEntry& worker) {
+  return deaths_under(state, job, worker) > 0 &&
+         job.note.strikes.find(Strike::kDeath, worker.name)->in_a_row > kDeathsToLeaveLogs;
+}
 
 std::optional<TaskReport> newest_task(const JobEntry& job) {
   const TaskReport* newest = nullptr;
@@ -78,7 +83,7 @@ void call_in_holders(State& state, JobEntry& job) {
   for (const auto& [name, holder] : std::map(job.holders)) {
     WorkerEntry& worker = *holder.worker;
     if (worker.link != 0 && !state.quiet(worker) && !state.excludes(job, worker) &&
-        deaths_under(state, job, worker) <= kDeathsToLeaveLogs) {
+        !may_die_of_logs(state, job, worker)) {
       // Once released, a draining worker could not be had again.
       const bool leaves = !worker.drains() || can_leave_drained(state, job);
       state.add_member(job, worker).leaving = leaves;

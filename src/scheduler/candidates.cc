@@ -67,6 +67,7 @@ uint32_t deaths_to_shun(const JobEntry& job) {
 }
 
 // Those that died most often go first, unless the job has run out of room on as many as would be left.
+// Where all have died as often, as by power cuts, none is the worse.
 void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
   if (job.note.strikes.of(Strike::kDeath).empty()) return;
   const auto deaths = [&](const WorkerEntry* worker) { return deaths_under(state, job, *worker); };
@@ -74,7 +75,9 @@ void shun_dying(const State& state, const JobEntry& job, Workers& workers) {
     return std::pair(deaths(worker), std::string_view(worker->name));
   });
   const uint32_t enough = std::min(job.wish(), job.note.too_few + 1);
-  while (workers.size() > enough && deaths(workers.back()) >= deaths_to_shun(job)) workers.pop_back();
+  while (workers.size() > enough && deaths(workers.back()) >= deaths_to_shun(job) &&
+         deaths(workers.back()) > deaths(workers.front()))
+    workers.pop_back();
 }
 
 // A group stops when its smallest member is full. So workers that are much smaller than a member, and add
@@ -150,7 +153,7 @@ std::string stall_of(const State& state, const JobEntry& job) {
 
 bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   return state.now_ms - worker.served_ms < state.options.roster_expiry_ms &&
-         (!worker.replaced || (!worker.draining && state.unheard(worker))) &&
+         !is_written_off(state, job, worker) &&
          (worker.present || !worker.draining || job.id() <= worker.last_job);
 }
 

@@ -76,13 +76,17 @@ void try_once_more(State& state, JobEntry& job) {
   }
   state.remove_members(job);
   for (const MemberEntry& member : members) {
+    // A proof needs far more room by levels, and may have changed over for a member that has since gone.
+    if (job.note.had_stretches) state.forget(job, *member.worker);
     state.add_member(job, *member.worker);
     if (!member.guest) state.settle(job, *member.worker);
   }
 }
 
 Shortage shortage_of(const JobEntry& job) {
-  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = job.note.peak_bytes};
+  // By stretches a proof holds less, and a violation has been found in some room already.
+  const bool may_need_less = job.note.had_stretches || !job.note.finding.empty();
+  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = may_need_less ? 0 : job.note.peak_bytes};
   for (const MemberEntry& member : job.members) {
     if (member.leaving) continue;
     shortage.room_bytes += member.worker->room_bytes;

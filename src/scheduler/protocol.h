@@ -88,8 +88,10 @@ struct Hello {
   bool overflows = true;  // Its searches can move states to its disk.
   // What it would take if no other program held any; 0 if its limit is fixed.
   uint64_t most_memory_bytes = 0;
-  std::string secret;  // Its own, which only coordinators see.
-  std::string domain;  // As in MemberConfig.
+  std::string secret;    // Its own, which only coordinators see.
+  std::string domain;    // As in MemberConfig.
+  std::string key{};     // By which other workers know that it holds that secret.
+  bool is_spot = false;  // It was given a --lifetime.
 };
 
 WorkerIdentity identity_of(const Hello& hello);
@@ -161,6 +163,7 @@ struct Peer {
   MemberId member = 0;
   WorkerId worker = 0;
   std::string address;
+  std::string key{};  // As in Hello.
 
   bool operator==(const Peer&) const = default;
 };

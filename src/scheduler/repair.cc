@@ -89,9 +89,27 @@ std::vector<Accusation> accusations(const State& state, JobEntry& job) {
   return found;
 }
 
-// A suspect that the scheduler cannot hear either, or else the member at the end of the most broken links. A
-// tie goes against one that does not lead.
-MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusation>& open) {
+// While a group forms, and in a proof, the leader speaks to all, and so is at one end of every broken link.
+// But it also shows where the cut runs. This gives the members on the smaller side.
+std::set<MemberId> lesser_side(JobEntry& job, const std::vector<Accusation>& open) {
+  const auto is_leaders = [&](const Accusation& a) { return a.first == job.leader; };
+  const bool speaks_to_all = job.progress.by_stretches || job.progress.phase == MemberPhase::kForming;
+  if (std::ranges::none_of(open, is_leaders) || !(speaks_to_all || std::ranges::all_of(open, is_leaders)))
+    return {};
+  const std::vector<MemberId>& suspects = job.member(job.leader)->report.status.suspects;
+  std::set<MemberId> beyond(suspects.begin(), suspects.end());
+  if (2 * beyond.size() <= job.members.size()) return beyond;
+  std::set<MemberId> near;
+  for (const MemberEntry& member : job.members) {
+    if (!beyond.contains(member.id)) near.insert(member.id);
+  }
+  return near;
+}
+
+// A suspect that the scheduler cannot hear either, or one on the lesser side, or else the member at the end
+// of the most broken links. A tie goes against one that does not lead.
+MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusation>& open,
+                     const std::set<MemberId>& lesser) {
   std::map<MemberId, uint32_t> weights;
   for (const auto& [accuser, suspect] : open) {
     weights[accuser] += 2;
@@ -99,7 +117,8 @@ MemberEntry& culprit(const State& state, JobEntry& job, const std::vector<Accusa
   }
   const auto rank = [&](const MemberEntry& member) {
     const uint32_t weight = weights[member.id];
-    return std::tuple(weight > 0 && state.quiet(*member.worker), weight, member.id != job.leader);
+    return std::tuple(weight > 0, state.quiet(*member.worker), lesser.contains(member.id), weight,
+                      member.id != job.leader);
   };
   return *std::ranges::max_element(job.members, {}, rank);
 }
@@ -136,9 +155,10 @@ void lose_worker(State& state, WorkerEntry& worker, Loss loss, const std::string
   state.host.log(fmt::format("worker {} is lost: {}", worker.name, cause));
   if (loss == Loss::kDied && !worker.stopping) charge_death(state, worker);
   const bool expected = worker.draining || (worker.stopping && worker.jobs().empty());
-  worker.present = worker.stopping = false;
+  worker.present = false;
   worker.unreached_ms.reset();
   give_up_place(state, worker);
+  worker.stopping = false;
   worker.last_job = state.last_job;
   state.unsaved.insert({Record::kRoster});
   state.dismiss_recruit(worker);
@@ -199,8 +219,9 @@ void check_suspects(State& state, JobEntry& job) {
   };
   if (state.now_ms - *job.suspicion_ms < wait_ms || std::ranges::any_of(open, is_just_back)) return;
   ++job.evictions;
+  const std::set<MemberId> lesser = lesser_side(job, open);
   while (!open.empty()) {
-    const MemberEntry& member = culprit(state, job, open);
+    const MemberEntry& member = culprit(state, job, open, lesser);
     std::erase_if(open, [&](const Accusation& a) { return a.first == member.id || a.second == member.id; });
     // One that nobody hears has no link at fault, and is welcome back with its logs.
     const std::string why = "it and other members could not reach each other";
@@ -208,6 +229,13 @@ void check_suspects(State& state, JobEntry& job) {
       job.note.strikes.add(Strike::kCutOff, member.worker->name, why, state.now_ms);
     lose_member(state, job, *member.worker, why);
   }
+  // A leader from the greater side then shows up the rest of the lesser.
+  const auto may_lead = [&](const MemberEntry& member) {
+    return !member.leaving && !lesser.contains(member.id);
+  };
+  if (const auto next = std::ranges::find_if(job.members, may_lead);
+      job.member(job.leader) == nullptr && next != job.members.end())
+    job.leader = next->id;
 }
 
 void check_deadlock(State& state, JobEntry& job) {

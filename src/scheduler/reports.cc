@@ -52,6 +52,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.closed_levels = before.closed_levels;
     job.progress.states = before.states;
   }
+  note.had_stretches |= status.by_stretches;
   // Fewer members would only have fewer stretches open.
   const uint64_t needed_bytes = status.group_memory_bytes / (status.by_stretches ? job.members.size() : 1);
   if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
@@ -194,13 +195,15 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   worker.lasting_id = identity.id;
   worker.address = hello.address;
   worker.domain = hello.domain;
+  worker.key = hello.key;
+  worker.grace_ms = grace_ms_of(hello);
   if (!state.shrunk(worker)) {
     worker.usual_memory_bytes = worker.memory_limit_bytes;
     worker.shrunk_ms = state.now_ms;
   }
   worker.usual_memory_bytes = std::min(worker.usual_memory_bytes, hello.most_memory_bytes);
   take_size(state, worker, {hello.memory_bytes, hello.disk_bytes, hello.overflows});
-  if (added) take_a_place(state, worker);
+  if (added && (hello.secret.empty() || !take_own_place(state, worker))) take_a_place(state, worker);
   worker.id = hello.id;
   worker.link = link;
   worker.resumed_ms = state.now_ms;

@@ -3,6 +3,10 @@
 // A spot machine does not come back: another comes, under a new name. Nothing tells which is meant to replace
 // which, and a job cares only for how much room there will be. So each newcomer takes the place of one worker
 // that is no larger. If that one returns after all, it is a newcomer itself.
+//
+// That is only a guess, and no job may end by it while the machine reboots. So jobs still wait for a worker
+// that seems replaced: to the roster's expiry, or as long as a reboot takes if it is a spot machine or was
+// told to stop, and not at all only if both hold.
 #pragma once
 
 #include "scheduler/state.h"
@@ -13,8 +17,15 @@ namespace ringcheck::fleet {
 void take_a_place(State& state, WorkerEntry& newcomer);
 // For one that has just been lost. Its replacement may have come first.
 void give_up_place(State& state, WorkerEntry& lost);
+// For a new name. False unless that is a registered worker, whose old name is then given up.
+bool take_own_place(State& state, const WorkerEntry& newcomer);
 
-// Strikes off those that are gone, and have been replaced or are long absent.
+// Its WorkerEntry::grace_ms, while it has not been told to stop.
+int64_t grace_ms_of(const Hello& hello);
+// Whether the job has no more reason to wait for it, since it has been replaced.
+bool is_written_off(const State& state, const JobEntry& job, const WorkerEntry& worker);
+
+// Strikes off those that are gone, and are written off or are long absent.
 void prune_roster(State& state);
 
 }  // namespace ringcheck::fleet

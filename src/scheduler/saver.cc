@@ -13,14 +13,14 @@ namespace ringcheck::fleet {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Strike, cause, worker, why, times, serial, until_ms,
-                                                needed_bytes, process)
+                                                needed_bytes, process, in_a_row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Strikes, list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_size, peak_need, too_few,
                                                 best_levels, best_traced, crashes, strikes, recoveries,
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
-                                                of_part, spent_ms, earlier_bytes, whole, attempt, searched_by,
-                                                fit, walk, turn_ms, searches, purpose)
+                                                of_part, had_stretches, spent_ms, earlier_bytes, whole,
+                                                attempt, searched_by, fit, walk, turn_ms, searches, purpose)
 
 namespace {
 
@@ -77,6 +77,7 @@ void Saver::load_roster(const std::string& roster) {
       worker.usual_memory_bytes = more.value("usual", uint64_t{0});
       worker.shrunk_ms = state_.now_ms - more.value("shrunk_ms", int64_t{0});
       worker.replaced = more.value("replaced", false);
+      worker.grace_ms = more.value("grace_ms", worker.replaced ? 0 : worker.grace_ms);
       worker.last_job = more.value("last_job", JobId{0});
       worker.heard_ms = state_.now_ms - more.value("away_ms", int64_t{0});
       worker.served_ms = state_.now_ms - more.value("out_ms", int64_t{0});
@@ -138,6 +139,7 @@ void Saver::write(Record record) {
                              {"memory", worker.memory_limit_bytes},
                              {"room", worker.room_bytes},
                              {"replaced", worker.replaced},
+                             {"grace_ms", std::min(worker.grace_ms, state_.options.roster_expiry_ms)},
                              {"last_job", worker.present ? UINT64_MAX : worker.last_job},
                              {"away_ms", worker.present ? 0 : state_.now_ms - worker.heard_ms},
                              {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};

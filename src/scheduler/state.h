@@ -57,7 +57,8 @@ struct WorkerEntry {
   std::string name;
   std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
   std::string address;
-  std::string domain;  // As in Hello.
+  std::string domain;  // These two are as in Hello.
+  std::string key;
   uint64_t memory_limit_bytes = 0;
   uint64_t disk_limit_bytes = 0;
   uint64_t room_bytes = 0;          // For states, in memory and on disk. 0 if its size is unknown.
@@ -65,6 +66,7 @@ struct WorkerEntry {
   int64_t shrunk_ms = 0;            // and since when it has had much less.
   bool draining = false;
   bool replaced = false;            // One as large has been registered in its place. See roster.h.
+  int64_t grace_ms = INT64_MAX;     // For so long an absence, jobs wait for it all the same.
   std::optional<int64_t> extra_ms;  // When it was registered, if that was in nobody's place.
   JobId last_job = 0;  // The newest when it was last present. Later ones do not await it if it is drained.
   uint64_t drain_change = 0;  // The number of the last change to `draining`.
@@ -124,7 +126,7 @@ struct MemberEntry {
   int64_t compiled_ms = 0;  // When it was first seen to run.
   TaskReport report;        // The latest.
 
-  Peer peer() const { return {id, worker->id, worker->address}; }
+  Peer peer() const { return {id, worker->id, worker->address, worker->key}; }
   bool drains() const { return worker->drains(); }
   bool stays() const { return !guest && !leaving && !drains(); }
 };
@@ -147,7 +149,7 @@ struct Neighbour {
 struct Shortage {
   uint64_t room_bytes = 0;
   uint64_t least_memory_bytes = 0;  // Of its smallest member.
-  uint64_t held_bytes = 0;          // By the job, at most.
+  uint64_t held_bytes = 0;          // By the job, at most; 0 if another group may need less.
 };
 
 // What is saved about a job for the next scheduler.
@@ -171,9 +173,10 @@ struct JobNote {
   std::string identity;  // Of its present search, of which the rest speaks.
   Reach whole;           // These two are as in JobResult.
   bool of_part = false;
-  std::string purpose;       // Empty for the first search.
-  uint32_t too_few = 0;      // The most workers on which it has run out of room.
-  uint32_t best_levels = 0;  // The most that it has ever closed.
+  std::string purpose;         // Empty for the first search.
+  bool had_stretches = false;  // It may have gone on by levels since.
+  uint32_t too_few = 0;        // The most workers on which it has run out of room.
+  uint32_t best_levels = 0;    // The most that it has ever closed.
   uint32_t best_traced = 0;
   uint32_t crashes = 0;  // Since those two last grew.
   uint64_t peak_bytes = 0;

@@ -34,6 +34,7 @@ Strike& Strikes::add(Strike::Cause cause, const std::string& worker, std::string
   if (find(cause, worker) == nullptr) strike = list.insert(strike, {.cause = cause, .worker = worker});
   const StrikeRule& rule = kStrikeRules.at(cause);
   strike->until_ms = now_ms + (rule.first_ms << std::min(strike->times++, rule.doublings));
+  ++strike->in_a_row;
   strike->serial = serial;
   strike->why = std::move(why);
   return *strike;
@@ -42,7 +43,7 @@ Strike& Strikes::add(Strike::Cause cause, const std::string& worker, std::string
 void Strikes::pass(Milestone milestone) {
   std::erase_if(list,
                 [&](const Strike& strike) { return kStrikeRules.at(strike.cause).wiped_by <= milestone; });
-  for (Strike& death : of(Strike::kDeath)) death.process = 0;
+  for (Strike& death : of(Strike::kDeath)) death.process = death.in_a_row = 0;
 }
 
 std::span<Strike> Strikes::of(Strike::Cause cause) {

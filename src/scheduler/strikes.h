@@ -26,6 +26,7 @@ struct Strike {
   std::string worker;
   std::string why;  // Of the last time.
   uint32_t times = 0;
+  uint32_t in_a_row = 0;      // Of those, since a new level last closed.
   uint64_t serial = 0;        // Higher for a later strike.
   int64_t until_ms = 0;       // For a cause that lapses.
   uint64_t needed_bytes = 0;  // For kTooSmall: the least memory that is worth a try.

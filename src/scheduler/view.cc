@@ -145,7 +145,8 @@ FleetStatus view_fleet(const State& state) {
     status.workers_wanted += workers_wanted(job);
   }
   for (const auto& [name, worker] : state.workers) {
-    const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms;
+    const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms ||
+                         (worker.replaced && !worker.draining && !state.unheard(worker));
     if (state.other_builds.contains(name) ? !is_other_build(state, name) : worker.present || !expired)
       status.workers.push_back(view_worker(state, worker));
   }

@@ -24,13 +24,14 @@ PeerLinks::PeerLinks(boost::asio::io_context& io, net::EndpointOptions options, 
     : events_(std::move(events)), endpoint_(io, for_peers(std::move(options)), *this) {}
 
 void PeerLinks::send(const Peer& peer, const Envelope& envelope, const std::string& message) {
-  auto route = routes_.find(peer.worker);
+  const Remote remote(peer.worker, peer.key);
+  auto route = routes_.find(remote);
   if (route == routes_.end()) {
     const int64_t now_ms = net::steady_ms();
     std::erase_if(dialed_ms_, [&](const auto& dial) { return now_ms - dial.second >= kRedialMs; });
     if (!dialed_ms_.emplace(peer.worker, now_ms).second) return;
-    route = routes_.emplace(peer.worker, endpoint_.dial(net::parse_address(peer.address))).first;
-    workers_.emplace(route->second, peer.worker);
+    route = routes_.emplace(remote, endpoint_.dial(net::parse_address(peer.address))).first;
+    workers_.emplace(route->second, remote);
     unopened_.insert(route->second);
   }
   if (endpoint_.queued_bytes(route->second) > kPeerQueueBytes) return;
@@ -42,26 +43,29 @@ void PeerLinks::send(const Peer& peer, const Envelope& envelope, const std::stri
 
 // The address may by now belong to a later process, or to another build.
 void PeerLinks::on_open(net::LinkId link, const net::Identity& peer) {
-  if (workers_.emplace(link, peer.node).first->second != peer.node || peer.build != build_id()) {
+  const Remote remote(peer.node, peer.key);
+  if (workers_.emplace(link, remote).first->second != remote || peer.build != build_id()) {
     endpoint_.close(link);
     return on_close(link, "another process");
   }
   unopened_.erase(link);
   // A peer dials only when it has no link, so an older one may be dead at its end.
-  routes_[peer.node] = link;
+  routes_[remote] = link;
 }
 
-void PeerLinks::on_frame(net::LinkId /*link*/, net::ByteView frame) {
+void PeerLinks::on_frame(net::LinkId link, net::ByteView frame) {
   Envelope envelope;
   if (frame.size() < sizeof envelope) throw InputError("a frame with no envelope");
   std::memcpy(&envelope, frame.data(), sizeof envelope);
   const auto* body = reinterpret_cast<const char*>(frame.data()) + sizeof envelope;
-  events_.message(envelope, std::make_shared<const std::string>(body, frame.size() - sizeof envelope));
+  events_.message(workers_.at(link).second, envelope,
+                  std::make_shared<const std::string>(body, frame.size() - sizeof envelope));
 }
 
 void PeerLinks::on_close(net::LinkId link, const std::string& /*why*/) {
-  const WorkerId worker = workers_.extract(link).mapped();
-  if (const auto route = routes_.find(worker); route != routes_.end() && route->second == link) {
+  const Remote remote = workers_.extract(link).mapped();
+  const WorkerId worker = remote.first;
+  if (const auto route = routes_.find(remote); route != routes_.end() && route->second == link) {
     routes_.erase(route);
   }
   if (unopened_.erase(link) > 0) events_.unreached(worker);

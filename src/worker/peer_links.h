@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -14,7 +15,7 @@ namespace ringcheck::fleet {
 class PeerLinks final : private net::LinkHandler {
  public:
   struct Events {
-    std::function<void(const Envelope&, Message)> message;
+    std::function<void(const std::string& sender_key, const Envelope&, Message)> message;
     std::function<void(WorkerId)> reset;
     std::function<void(WorkerId)> unreached;  // A dial has failed.
   };
@@ -26,13 +27,16 @@ class PeerLinks final : private net::LinkHandler {
   void send(const Peer& peer, const Envelope& envelope, const std::string& message);
 
  private:
+  // Any process may give any id, but only its own key.
+  using Remote = std::pair<WorkerId, std::string>;
+
   void on_open(net::LinkId link, const net::Identity& peer) override;
   void on_frame(net::LinkId link, net::ByteView frame) override;
   void on_close(net::LinkId link, const std::string& why) override;
 
   Events events_;
-  std::unordered_map<WorkerId, LinkId> routes_;
-  std::unordered_map<LinkId, WorkerId> workers_;
+  std::map<Remote, LinkId> routes_;
+  std::unordered_map<LinkId, Remote> workers_;
   std::unordered_set<LinkId> unopened_;
   std::unordered_map<WorkerId, int64_t> dialed_ms_;  // The recent dials.
   net::Endpoint endpoint_;

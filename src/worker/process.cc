@@ -114,8 +114,11 @@ class Process final : public WorkerHost {
       : has_default_memory_(options.memory_bytes == 0),
         logs_(options.dir, options.disk_bytes),
         self_{std::string(build_id()), net::random_id()},
-        peers_(loop_.io(), {options.tls_to_workers, self_},
-               {[this](const Envelope& to, Message message) { worker_->receive(to, std::move(message)); },
+        secret_(own_secret(options.dir)),
+        peers_(loop_.io(), {.tls = options.tls_to_workers, .self = self_, .own_secret = secret_},
+               {[this](const std::string& key, const Envelope& to, Message message) {
+                  worker_->receive(key, to, std::move(message));
+                },
                 [this](WorkerId peer) { worker_->link_reset(peer); },
                 [this](WorkerId peer) { worker_->unreached(peer); }}) {
     net::Address advertised = options.advertise;
@@ -129,8 +132,10 @@ class Process final : public WorkerHost {
                         .crashed_in = std::move(crashed_in),
                         .program_bytes = kProgramBytes,
                         .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0,
-                        .secret = own_secret(options.dir),
-                        .domain = options.domain.empty() ? advertised.host : options.domain};
+                        .secret = secret_,
+                        .domain = options.domain.empty() ? advertised.host : options.domain,
+                        .key = net::public_key_of(secret_),
+                        .is_spot = options.lifetime_s > 0};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
@@ -245,6 +250,7 @@ class Process final : public WorkerHost {
   net::Loop loop_;
   LogFolder logs_;
   net::Identity self_;
+  const std::string secret_;
   PeerLinks peers_;
   HangWatch hang_watch_;
   std::atomic<bool> searching_ = false;

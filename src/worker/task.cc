@@ -109,7 +109,7 @@ void Task::begin(Compiled compiled) {
                    .domain = config_.domain},
       MemberEnvironment{this, disk_.get(), &host_, host_.scratch(), &yields_memory});
   if (group_ != nullptr) member_->assign(group_->assignment);
-  for (const auto& [from, message] : std::exchange(early_, {})) member_->receive(from, message);
+  take_early();
   host_.entering({});
 }
 
@@ -129,6 +129,7 @@ void Task::assign(const Assign& assign) {
   }
   if (member_ == nullptr) return;
   member_->assign(group_->assignment);
+  take_early();
   review();
 }
 
@@ -138,10 +139,28 @@ void Task::send(MemberId to, Message message) {
   }
 }
 
-void Task::receive(const Envelope& envelope, Message message) {
+bool Task::is_named(const std::string& key, MemberId member) const {
+  const auto peer = peers_.find(member);
+  return peer != peers_.end() && peer->second.key == key;
+}
+
+void Task::receive(const std::string& sender_key, const Envelope& envelope, Message message) {
   if (envelope.to != self_) return;
-  if (member_ != nullptr) return member_->receive(envelope.from, message);
-  if (early_.size() < kEarlyMessages) early_.emplace_back(envelope.from, std::move(message));
+  const bool named = is_named(sender_key, envelope.from);
+  if (named && member_ != nullptr) return member_->receive(envelope.from, message);
+  if (named || !peers_.contains(envelope.from)) {
+    if (early_.size() < kEarlyMessages) early_.push_back({sender_key, envelope.from, std::move(message)});
+  } else if (!std::exchange(has_refused_, true)) {
+    host_.log(fmt::format("job {} refuses a process that has worker.key and passes for one of its members",
+                          job_->id));
+  }
+}
+
+void Task::take_early() {
+  if (group_ == nullptr) return;
+  for (const auto& [sender_key, from, message] : std::exchange(early_, {})) {
+    if (is_named(sender_key, from)) member_->receive(from, message);
+  }
 }
 
 void Task::link_reset(WorkerId peer) {
@@ -186,6 +205,7 @@ bool Task::hunt() {
   if (outcome_) {
     // A violation would make a result of a search that a bad machine may have stopped.
     if (hunt_ && outcome_->cause != Cause::kUnsound && !hunt_->finish(*outcome_)) return true;
+    hunt_.reset();
     describe(*outcome_);
     return false;
   }

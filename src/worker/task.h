@@ -25,7 +25,8 @@ class Task final : public MemberNetwork {
   void start(std::shared_ptr<const Model> earlier);
   const std::shared_ptr<const Model>& model() const { return compiled_.model; }
   void assign(const Assign& assign);
-  void receive(const Envelope& envelope, Message message);
+  // The member gets only what comes from the worker that the scheduler named for its sender.
+  void receive(const std::string& sender_key, const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);
   // As SearchMember::work.
   bool work();
@@ -52,6 +53,15 @@ class Task final : public MemberNetwork {
   bool yields_memory = false;  // As in MemberEnvironment.
 
  private:
+  // It arrived while this compiled, or before the assignment that names its sender.
+  struct Early {
+    std::string sender_key;
+    MemberId from = 0;
+    Message message;
+  };
+
+  bool is_named(const std::string& key, MemberId member) const;
+  void take_early();
   bool trial() const { return group_ == nullptr || group_->trial; }
   bool outgrown() const;
   void send(MemberId to, Message message) override;
@@ -94,7 +104,8 @@ class Task final : public MemberNetwork {
   uint64_t reviewed_us_ = 0;
   uint64_t idle_us_ = 0;  // Since a review last found that the member had worked.
   bool worked_ = false;
-  std::deque<std::pair<MemberId, Message>> early_;  // What arrived while it compiled.
+  std::deque<Early> early_;
+  bool has_refused_ = false;
 
   Compiled compiled_;
   std::unique_ptr<MemberDisk> disk_;

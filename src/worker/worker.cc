@@ -69,9 +69,10 @@ void Worker::hear(LinkId link, const Beat& beat) {
   orders_seen_ = 0;
   reported_ = report();
   reported_us_ = host_.now_us();
-  host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
-                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                          config_.most_memory_bytes, config_.secret, config_.domain});
+  host_.send(link_,
+             Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
+                   std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
+                   config_.most_memory_bytes, config_.secret, config_.domain, config_.key, config_.is_spot});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
@@ -152,9 +153,9 @@ bool Worker::searching() const {
   return std::ranges::any_of(tasks_, [](const auto& entry) { return entry.second->searching(); });
 }
 
-void Worker::receive(const Envelope& envelope, Message message) {
+void Worker::receive(const std::string& sender_key, const Envelope& envelope, Message message) {
   if (const auto task = tasks_.find(envelope.job); task != tasks_.end()) {
-    task->second->receive(envelope, std::move(message));
+    task->second->receive(sender_key, envelope, std::move(message));
   }
 }
 

@@ -110,9 +110,11 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // These three are as in Hello.
+  uint64_t most_memory_bytes = 0;  // These five are as in Hello.
   std::string secret;
   std::string domain;
+  std::string key;
+  bool is_spot = false;
 };
 
 class Task;
@@ -126,8 +128,8 @@ class Worker {
   void receive(LinkId link, const ToWorker& message);
   void closed(LinkId link);
 
-  // From the links to other workers.
-  void receive(const Envelope& envelope, Message message);
+  // From the links to other workers. The sender must have proved that this key is its own.
+  void receive(const std::string& sender_key, const Envelope& envelope, Message message);
   void link_reset(WorkerId peer);
   // A new link to it could not be made.
   void unreached(WorkerId peer);

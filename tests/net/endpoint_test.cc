@@ -107,6 +107,27 @@ class Links : public testing::Test {
   Node client{loop, {.tls = tls, .self = {"new", 2}, .queue_limit_bytes = 64 << 20}};
 };
 
+TEST_F(Links, EachEndProvesTheKeyOfItsOwnSecret) {
+  Node dialer(loop, {.tls = tls, .own_secret = "one"});
+  Node listener(loop, {.tls = tls, .own_secret = "other"});
+  dialer.endpoint.dial({"127.0.0.1", listener.endpoint.listen({"127.0.0.1", 0})});
+  run_until([&] { return !dialer.peers.empty() && !listener.peers.empty(); });
+  EXPECT_EQ(dialer.peers.at(0).key, public_key_of("other"));
+  EXPECT_EQ(listener.peers.at(0).key, public_key_of("one"));
+}
+
+TEST_F(Links, AProofFromAnotherLinkIsRefused) {
+  Node owner(loop, {.tls = tls, .own_secret = "one"});
+  Node copier(loop, {.tls = tls});
+  owner.endpoint.dial({"127.0.0.1", copier.endpoint.listen({"127.0.0.1", 0})});
+  run_until([&] { return !copier.frames.empty(); });
+  Node listener(loop, {.tls = tls, .own_secret = "other"});
+  copier.endpoint.send(copier.endpoint.dial({"127.0.0.1", listener.endpoint.listen({"127.0.0.1", 0})}),
+                       copier.frames.at(0));
+  run_until([&] { return !copier.closes.empty(); });
+  EXPECT_TRUE(listener.peers.empty());
+}
+
 TEST_F(Links, CarryFramesOfAllSizesInOrder) {
   const LinkId link = client.endpoint.dial(address);
   std::vector<Bytes> sent;

@@ -197,6 +197,46 @@ TEST_F(Room, AJobThatHasFoundItsViolationWaitsForAsManyWorkersAsItHad) {
   EXPECT_EQ(scheduler->status(job)->workers, 2);
 }
 
+TEST_F(Room, AJobThatHasFoundItsViolationWaitsForItsWorkerThoughASmallerHasReplacedIt) {
+  add_workers({16});
+  submit();
+  find_violation_and_lose_it({.members = 1, .partitions = 16});
+  scheduler->receive(1, Goodbye{});
+  scheduler->closed(1);
+  reports.erase(1);
+  sizes[2] = uint64_t{15} << 30;
+  say_hello(2);
+  for (int tries = 0; tries < 40; ++tries) run_out_of_room();
+  ASSERT_TRUE(saved.empty());
+  say_hello(1);
+  run_for(10'000);
+  EXPECT_THAT(worker(1).jobs, testing::ElementsAre(job));
+}
+
+TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
+  add_workers({4, 2});
+  submit();
+  reach({.by_stretches = true});
+  reach({.group_memory_bytes = uint64_t{5} << 30});
+  while (scheduler->status(job)->workers < 2) run_out_of_room();
+  while (scheduler->status(job)->workers == 2) run_out_of_room();
+  EXPECT_TRUE(saved.empty());
+  EXPECT_THAT(worker(1).jobs, testing::ElementsAre(job));
+}
+
+TEST_F(Blame, ALeaderThatReachesMostOfAFormingGroupIsNotTheOneToGo) {
+  add_workers(std::vector<uint64_t>(8, 4));
+  scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 8});
+  run_for(500);
+  for (auto& [link, report] : reports) report.tasks.at(0).compiled = true;
+  ASSERT_EQ(assignment.leader, reports[1].tasks.at(0).member);
+  for (const LinkId cut : {2, 5, 6})
+    reports[1].tasks[0].status.suspects.push_back(reports[cut].tasks[0].member);
+  run_for(5000);
+  for (LinkId link = 1; link <= 8; ++link)
+    EXPECT_EQ(worker(link).jobs.empty(), link == 2 || link == 5 || link == 6);
+}
+
 TEST_F(Room, AGroupThatGrowsDuringItsSecondTryGetsAnother) {
   add_workers({4});
   submit();

@@ -274,6 +274,20 @@ TEST_F(Faults, AfterAPowerCutTheGroupFormsOnItsLogs) {
   expect_safe_with_no_work_repeated();
 }
 
+TEST(Holders, NoNumberOfPowerCutsCostsAJobThatGetsOnItsLogs) {
+  ModelFleet fleet(6);
+  const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01});
+  for (int cuts = 0; cuts < 6; ++cuts) {
+    fleet.run_for(20);
+    EXPECT_EQ(fleet.group_of(job).size(), 6);
+    for (size_t node = 0; node < 6; ++node) fleet.kill(node);
+    fleet.run_for(5);
+    for (size_t node = 0; node < 6; ++node) fleet.restart(node);
+  }
+  ASSERT_TRUE(fleet.finish(3000));
+  EXPECT_NEAR(fleet.searches[job].searched, 5e9, 1);
+}
+
 TEST(Notes, OneOfTheFirstReleaseIsRead) {
   ModelFleet fleet(4);
   fleet.stop_scheduler();

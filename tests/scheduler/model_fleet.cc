@@ -504,10 +504,11 @@ void ModelFleet::speak(size_t index) {
     node.link = ++last_id_;
     node.orders_seen = 0;
     links_[node.link] = index;
-    scheduler->receive(node.link,
-                       Hello{node.id, name_of(index), name_of(index) + ":1", scaled(uint64_t{3} << 30),
-                             scaled(disk_bytes), std::exchange(node.crashed_in, {}), report_of(index), true,
-                             static_cast<uint64_t>(node.most_size * (3U << 30)), "", node.domain});
+    scheduler->receive(
+        node.link,
+        Hello{node.id, name_of(index), name_of(index) + ":1", scaled(uint64_t{3} << 30), scaled(disk_bytes),
+              std::exchange(node.crashed_in, {}), report_of(index), true,
+              static_cast<uint64_t>(node.most_size * (3U << 30)), "", node.domain, "", node.is_spot});
   } else if (now_ms_ - node.reported_ms >= (leads ? 250 : 1000)) {
     const std::vector<uint8_t> bytes = encode(FromWorker(report_of(index)));
     timed([&] { scheduler->receive(node.link, decode_from_worker(bytes)); });

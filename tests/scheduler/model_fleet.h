@@ -53,6 +53,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool disk_failing = false;
     bool paused = false;
     bool stopping = false;
+    bool is_spot = false;
     std::string domain;  // It counts from the next start.
     double speed = 1;
     double size = 1;       // Times the usual memory and disk. It counts from the next start.

@@ -74,9 +74,11 @@ TEST(Spot, WorkersWithNobodyToHandOverToStopAtOnce) {
   EXPECT_FALSE(fleet.nodes[0].alive || fleet.nodes[1].alive);
 }
 
-TEST(Spot, ATooLargeJobDoesNotWaitForAWorkerThatWasReplaced) {
+TEST(Spot, ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes) {
   for (const bool newcomer_is_first : {false, true}) {
     ModelFleet fleet(3);
+    fleet.nodes[0].is_spot = true;
+    fleet.reset_link(0);
     fleet.run_for(100);
     if (newcomer_is_first) add_rack(fleet, "", 1);
     fleet.kill(0);
@@ -84,8 +86,26 @@ TEST(Spot, ATooLargeJobDoesNotWaitForAWorkerThatWasReplaced) {
     if (!newcomer_is_first) add_rack(fleet, "", 1);
     fleet.start_scheduler();
     const JobId job = fleet.submit({.states = 2e9});
-    ASSERT_TRUE(fleet.finish(600));
+    ASSERT_FALSE(fleet.finish(800));
+    ASSERT_TRUE(fleet.finish(200));
     EXPECT_THAT(*fleet.searches[job].result, HasSubstr("the 3 registered worker(s)"));
+  }
+}
+
+TEST(Spot, AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne) {
+  for (const auto& [was_told, away_s] : {std::pair(false, 7200), {true, 600}}) {
+    ModelFleet fleet(2);
+    fleet.run_for(100);
+    was_told ? fleet.stop(0) : fleet.kill(0);
+    const JobId job = fleet.submit({.states = 5.5e8});
+    fleet.run_for(100);
+    add_rack(fleet, "", 1);
+    fleet.start_scheduler();
+    ASSERT_FALSE(fleet.finish(away_s));
+    EXPECT_THAT(fleet.scheduler->status(job)->waiting, HasSubstr("w0"));
+    fleet.restart(0);
+    ASSERT_TRUE(fleet.finish(900));
+    EXPECT_EQ(fleet.searches[job].result, "safe");
   }
 }
 

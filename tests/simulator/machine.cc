@@ -176,12 +176,11 @@ void Machine::send(const fleet::Peer& peer, const fleet::Envelope& envelope, Mes
   cluster_.judge.see_frame(node, envelope.job, *message);
   cluster_.names.see_sharing(envelope.job, envelope.from, identity_);
   Machine& to = cluster_.machines[node_of(peer)];
-  cluster_.network.carry(node, to.node, std::move(message),
-                         [this, &to, id = peer.worker, envelope](const Message& arrived) {
-                           if (to.id_ != id || !to.up()) give([this, id] { worker_->unreached(id); });
-                           if (to.id_ == id)
-                             to.give([&to, envelope, arrived] { to.worker_->receive(envelope, arrived); });
-                         });
+  cluster_.network.carry(
+      node, to.node, std::move(message), [this, &to, id = peer.worker, envelope](const Message& arrived) {
+        if (to.id_ != id || !to.up()) give([this, id] { worker_->unreached(id); });
+        if (to.id_ == id) to.give([&to, envelope, arrived] { to.worker_->receive("", envelope, arrived); });
+      });
 }
 
 std::unique_ptr<MemberDisk> Machine::open_logs(JobId job) {

@@ -81,6 +81,32 @@ TEST_F(Faults, DisksThatGarbleOrAreFullCostOnlyTheirCheckpoints) {
   finish();
 }
 
+TEST(FullDisk, CheckpointsGoOnOnceItHasRoomAgain) {
+  TestGroup group(lanes_model(long_lanes()), proof_config());
+  begin_with(group, 1);
+  MemoryDisk& disk = group.disk(group.assignment.leader);
+  disk.full = true;
+  group.run_to_level(10);
+  disk.full = false;
+  group.run_to_level(44);
+  EXPECT_FALSE(disk.files.empty());
+}
+
+TEST(Sizes, AValueThatIsTooMuchForOneMemberGoesToALarger) {
+  const LanesOptions lanes{.lanes = 7, .length = 6, .progress_lanes = 1, .back_edges = true};
+  MemberConfig config = calm_config();
+  config.limits.any_order = true;
+  config.final_progress = config.tuning.long_progress = 5;
+  config.tuning.slice_states = 256;
+  TestGroup group(lanes_model(lanes), config);
+  group.scratch = std::make_unique<MemoryScratch>();
+  group.add_members(1);
+  group.config.memory_bytes = 640 << 10;
+  begin_with(group, 2);
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+  EXPECT_TRUE(group.leader().status().by_stretches);
+}
+
 TEST_F(Faults, GrowthAndDrainsCostNothing) {
   group.assignment.leaving.assign(members.begin() + 1, members.end());
   members.resize(1);

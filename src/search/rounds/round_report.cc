@@ -45,6 +45,8 @@ void RoundReport::merge(const RoundReport& other) {
   }
   starts.insert(starts.end(), other.starts.begin(), other.starts.end());
   keep_least(hop, other.hop);
+  keep_least(pivot, other.pivot);
+  up_to_pivot += other.up_to_pivot;
   level_busy_us += other.level_busy_us;
   level_cpu_us += other.level_cpu_us;
   total_busy_us += other.total_busy_us;

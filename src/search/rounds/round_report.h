@@ -74,6 +74,8 @@ struct RoundReport {
   std::map<uint32_t, uint64_t> distances;  // How many of the nearest states are at each.
   std::vector<uint64_t> starts;            // States, one after another, in no stated order.
   std::optional<Hop> hop;
+  std::optional<std::pair<uint64_t, Candidate>> pivot;  // The one that drew the least lot.
+  uint64_t up_to_pivot = 0;
 
   uint64_t level_busy_us = 0;  // Since the last report.
   uint64_t level_cpu_us = 0;   // The part of that on a processor.

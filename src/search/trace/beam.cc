@@ -33,6 +33,7 @@ bool Beam::work() {
 
 void Beam::begin_step() {
   records_.clear();
+  records_.reserve(next_.states().size() * next_.state_words());
   ways_.emplace_back();
   for (const auto& [candidate, way] : next_.states()) {
     records_.insert(records_.end(), candidate.state.begin(), candidate.state.end());

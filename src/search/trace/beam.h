@@ -29,6 +29,7 @@ class Nearest {
   void offer(std::span<const uint64_t> state, Way way = {});
   // Refuses states that are farther from now on.
   void limit(uint32_t distance) { reach_ = distance; }
+  void drop_after(const Candidate& last) { states_.erase(states_.upper_bound(last), states_.end()); }
 
   const std::map<Candidate, Way>& states() const { return states_; }
   size_t state_words() const { return guide_->state_words(); }

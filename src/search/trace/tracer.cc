@@ -13,6 +13,8 @@ constexpr uint32_t kWidening = 4;
 constexpr size_t kWidestBytes = size_t{32} << 20;
 constexpr size_t kCandidateBytes = 128;
 constexpr uint32_t kRuns = 1024;  // The most that a guide learns from after a try.
+// Every member gets all that is gathered, so that may pass a beam only by so much. This changes no trace.
+constexpr size_t kMostSurplusBytes = 256 << 10;
 
 }  // namespace
 
@@ -66,6 +68,10 @@ bool Tracer::work() {
   end_.paused = (all->orders & kPause) != 0;
   if (round_ == Round::kScan) {
     close_scan(*all);
+  } else if (round_ == Round::kDraw) {
+    close_draw(*all);
+  } else if (round_ == Round::kCount) {
+    close_count(*all);
   } else if (round_ == Round::kGather) {
     close_gather(*all);
   } else {
@@ -153,19 +159,56 @@ void Tracer::close_scan(const RoundReport& all) {
     }
     return;
   }
-  uint64_t nearer = 0;
+  kept_ = 0;
+  sure_ = {};
   uint32_t reach = 0;
-  for (auto it = all.distances.begin(); it != all.distances.end() && nearer < width_; ++it) {
+  for (auto it = all.distances.begin(); it != all.distances.end() && kept_ < width_; ++it) {
     reach = it->first;
-    nearer += it->second;
+    kept_ += it->second;
   }
-  for (const auto& [candidate, way] : nearest_->states()) {
-    if (candidate.distance <= reach) {
-      report_.starts.insert(report_.starts.end(), candidate.state.begin(), candidate.state.end());
+  nearest_->drop_after({.distance = reach + 1});
+  draw_or_gather();
+}
+
+void Tracer::draw_or_gather() {
+  const size_t words = trail_.state.size();
+  const auto& states = nearest_->states();
+  if (kept_ > width_ + kMostSurplusBytes / (8 * words)) {
+    ++draws_;
+    for (auto it = states.upper_bound(sure_); it != states.end(); ++it) {
+      const uint64_t lot =
+          checksum({reinterpret_cast<const char*>(it->first.state.data()), 8 * words}, draws_);
+      if (!report_.pivot || lot < report_.pivot->first) report_.pivot.emplace(lot, it->first);
     }
+    round_ = Round::kDraw;
+    return;
+  }
+  report_.starts.reserve(states.size() * words);
+  for (const auto& [candidate, way] : states) {
+    report_.starts.insert(report_.starts.end(), candidate.state.begin(), candidate.state.end());
   }
   nearest_.emplace(*guide_, width_);
   round_ = Round::kGather;
+}
+
+void Tracer::close_draw(const RoundReport& all) {
+  if (!end_.check(all.pivot.has_value(), "the nearest states are fewer than were counted")) {
+    return;
+  }
+  pivot_ = all.pivot.value().second;
+  const auto& states = nearest_->states();
+  report_.up_to_pivot = std::distance(states.begin(), states.upper_bound(pivot_));
+  round_ = Round::kCount;
+}
+
+void Tracer::close_count(const RoundReport& all) {
+  if (all.up_to_pivot < width_) {
+    sure_ = pivot_;
+  } else {
+    kept_ = all.up_to_pivot;
+    nearest_->drop_after(pivot_);
+  }
+  draw_or_gather();
 }
 
 void Tracer::close_gather(const RoundReport& all) {

@@ -37,6 +37,8 @@ class Tracer {
   // The rounds of one try. An exact hop takes only the first.
   enum class Round : uint8_t {
     kScan,    // Each member finds its own nearest states, and tells only their distances,
+    kDraw,    // and where too many tie, all draw one of them,
+    kCount,   // and count those up to it, as in quickselect,
     kGather,  // so that it need send only those that are among the group's nearest.
     kHop,
   };
@@ -50,6 +52,9 @@ class Tracer {
   void scan_states(std::span<const uint64_t> states);
 
   void close_scan(const RoundReport& all);
+  void draw_or_gather();
+  void close_draw(const RoundReport& all);
+  void close_count(const RoundReport& all);
   void close_gather(const RoundReport& all);
   void close_hop(const RoundReport& all);
 
@@ -68,6 +73,11 @@ class Tracer {
   std::vector<uint64_t> run_starts_;  // What the guide learns from if this try fails.
   std::optional<Nearest> nearest_;
   std::optional<Beam> beam_;
+
+  uint64_t kept_ = 0;  // By the whole group, among which are its `width_` nearest.
+  Candidate sure_;     // All up to this one are among those.
+  Candidate pivot_;
+  uint64_t draws_ = 0;
 
   // What the scan has yet to read, of this member's part of the waypoint.
   size_t opened_partitions_ = 0;

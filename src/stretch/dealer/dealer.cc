@@ -75,6 +75,7 @@ void Dealer::begin() {
   course_ = Course::kTakingStock;
   departed_.clear();
   leftovers_.clear();
+  had_leftovers_ = false;
   based_line_ = 0;
   await({setup_.config.self});
   for (auto& [member, hand] : hands_) {
@@ -133,13 +134,23 @@ void Dealer::end(SearchOutcome outcome) {
   outcome_ = std::move(outcome);
 }
 
-void Dealer::suffer(const Setback& setback) {
+// Only a shortage of the largest member, with one value and nothing left over, shows that value too large.
+bool Dealer::can_make_room(MemberId member) {
+  if (portions_.deal_less(sweep_, !setup_.has_log()) || had_leftovers_) return true;
+  const Hand& hand = hands_.at(member);
+  if (!portions_.is_too_small(hand)) return portions_.deal_to_larger(hands_, hand.standing.room_bytes);
+  // It was dealt that value since it had the checkpoint, which a larger one may have by now.
+  const auto holder = hands_.find(best_holder(hands_));
+  return holder != hands_.end() && holder->second.stays && !holder->second.is_benched &&
+         !portions_.is_too_small(holder->second);
+}
+
+void Dealer::suffer(const Setback& setback, MemberId from) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its proof, since {}", setback.what);
     return end(alarm_outcome());
   }
-  if (setback.kind == Setback::kTooWide ||
-      (setback.kind == Setback::kNoRoom && !portions_.deal_less(sweep_, !setup_.has_log()))) {
+  if (setback.kind == Setback::kTooWide || (setback.kind == Setback::kNoRoom && !can_make_room(from))) {
     note_ = "goes on by levels, since one value of its progress is too much for a member";
     course_ = Course::kNeedsLevels;
     return;
@@ -162,6 +173,7 @@ void Dealer::take_stock(MemberId from, const Stock& stock) {
   hand.base = stock.base;
   hand.base_line = stock.base.line;
   note_milestone(stock.milestone);
+  had_leftovers_ = had_leftovers_ || !stock.stretches.empty();
   for (const Leftover& leftover : stock.stretches)
     leftovers_.emplace(leftover.values.low, std::pair(from, leftover));
 }
@@ -188,7 +200,7 @@ void Dealer::take(MemberId from, const Report& report) {
   hand.busy_us = hand.busy_us * kept + busy_us;
   expanded_ += report.expanded;
   history_.worked_us += report.busy_us;
-  if (report.setback) return suffer(*report.setback);
+  if (report.setback) return suffer(*report.setback, from);
   if (course_ == Course::kTakingStock) return;
   try {
     const uint64_t before = sweep_.found();

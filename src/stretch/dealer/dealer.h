@@ -56,7 +56,8 @@ class Dealer {
   bool must_load() const;
   void grant_leftovers();
   void end(SearchOutcome outcome);
-  void suffer(const Setback& setback);
+  void suffer(const Setback& setback, MemberId from = 0);
+  bool can_make_room(MemberId member);
   void watch(uint64_t now_us);
   void advance(uint64_t now_us);
   void grant(const Portion& portion);
@@ -81,8 +82,9 @@ class Dealer {
   Portions portions_;
   Sweep sweep_;
   std::multimap<uint64_t, std::pair<MemberId, Leftover>>
-      leftovers_;            // By where they begin, until granted or dropped.
-  uint64_t based_line_ = 0;  // Of the furthest base that a member has reported in this epoch.
+      leftovers_;               // By where they begin, until granted or dropped.
+  bool had_leftovers_ = false;  // In this epoch.
+  uint64_t based_line_ = 0;     // Of the furthest base that a member has reported in this epoch.
   std::unique_ptr<Safekeeping> safekeeping_;
   std::optional<Milestone> milestone_;  // The furthest of this epoch.
   std::string note_;

@@ -79,6 +79,14 @@ std::vector<MemberId> Portions::takers(const Hands& hands) const {
   for (const auto& [member, hand] : hands) {
     if (hand.stays && hand.is_present() && !hand.is_benched) members.push_back(member);
   }
+  const auto is_small = [&](MemberId member) { return is_too_small(hands.at(member)); };
+  const auto is_large = [&](const auto& entry) {
+    return entry.second.stays && !entry.second.is_benched && !is_too_small(entry.second);
+  };
+  if (least_room_bytes_ > 0 && std::ranges::any_of(hands, is_large)) {
+    std::erase_if(members, is_small);
+    return members;
+  }
   if (members.size() > kMostBesideDealing) std::erase(members, config_.self);
   if (members.empty()) members.push_back(config_.self);
   return members;
@@ -147,6 +155,12 @@ bool Portions::deal_less(const Sweep& sweep, bool share_memory) {
   if (open <= 1 || (is_frugal_ && !share_memory)) return false;
   if (std::exchange(is_frugal_, true)) most_open_ = open / 2;
   return true;
+}
+
+bool Portions::deal_to_larger(const Hands& hands, uint64_t room_bytes) {
+  least_room_bytes_ = room_bytes + room_bytes / 32 + 1;
+  return std::ranges::any_of(
+      hands, [&](const auto& entry) { return entry.second.stays && !is_too_small(entry.second); });
 }
 
 }  // namespace ringcheck::stretch

@@ -33,6 +33,9 @@ class Portions {
   // A member has run out of memory. From now on each has one value at a time. If they have already, and are
   // threads that share their memory, only half as many get one. False if no less can be dealt.
   bool deal_less(const Sweep& sweep, bool share_memory);
+  // From now on only members with more room than that get any. False if none stays.
+  bool deal_to_larger(const Hands& hands, uint64_t room_bytes);
+  bool is_too_small(const Hand& hand) const { return hand.standing.room_bytes < least_room_bytes_; }
 
   // These are as of the last choose().
   double mean_states() const { return sizes_.mean; }  // Of a value.
@@ -70,6 +73,7 @@ class Portions {
   Sizes sizes_;
   double usual_speed_ = 0;
   double usual_power_ = 0;
+  uint64_t least_room_bytes_ = 0;
   bool is_frugal_ = false;
   size_t most_open_ = SIZE_MAX;  // In the whole group.
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "search/plan/keepers.h"
@@ -16,7 +17,9 @@ constexpr uint64_t kMostGapsOnItsWay = 5;  // A checkpoint that takes longer is 
 
 MemberId best_holder(const Hands& hands) {
   const auto merit = [](const Hands::value_type& entry) {
-    return std::pair(entry.second.is_silent ? 0 : entry.second.standing.checkpoint.line, entry.second.stays);
+    const Hand& hand = entry.second;
+    return std::tuple(hand.is_silent ? 0 : hand.standing.checkpoint.line, hand.stays,
+                      hand.standing.room_bytes);
   };
   const auto best = std::ranges::max_element(hands, {}, merit);
   return merit(*best).first > 0 ? best->first : 0;

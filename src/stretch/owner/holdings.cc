@@ -32,6 +32,7 @@ Stock Holdings::reopen(search::Links& links) {
   Stock stock{base_.totals, base_.milestone, {}};
   for (auto& [low, open] : open_) {
     open.stage = Stage::kLeftOver;
+    open.has_all_entries = false;
     open.checkpoint.reset();
     open.stretch.reopen();
     open.outlet->rewind();
@@ -49,6 +50,11 @@ Account Holdings::Open::account() const {
 void Holdings::break_off(const Open& open) {
   if (current_ == &open) steps_.abandon_batch();
   if (scout_.is_aimed_at(open.stretch.values)) scout_.stand_down();
+}
+
+// The stretch must not go on with a batch that its scout has begun.
+void Holdings::forgo_seeds(Open& open) {
+  if (std::exchange(open.needs_seeds, false) && scout_.is_aimed_at(open.stretch.values)) break_off(open);
 }
 
 void Holdings::drop_leftovers(const auto& is_dropped) {
@@ -78,10 +84,12 @@ Outlet& Holdings::outlet_at(uint64_t line) {
 
 void Holdings::obey(const Grant& grant) {
   Open& open = open_at(grant.values);
-  // The stretch must not go on with a batch that its scout has begun.
-  if (open.needs_seeds && grant.scout_states == 0 && scout_.is_aimed_at(grant.values)) break_off(open);
   // One that is left over has had its seeds, or is still finding them.
-  open.needs_seeds = grant.scout_states > 0 && (open.needs_seeds || !open.grant);
+  if (grant.scout_states == 0 || open.has_all_entries) {
+    forgo_seeds(open);
+  } else if (!open.grant) {
+    open.needs_seeds = true;
+  }
   effort_.stretches += open.grant ? 0 : 1;
   open.stage = Stage::kGranted;
   open.grant = grant;
@@ -140,6 +148,11 @@ bool Holdings::take_entries() {
                                                    : open_at(entry->first).stretch.enter(entry->second));
     if (!fits)
       throw Setback{Setback::kFailedCheck, "a stretch's entries are not the exits of the one before"};
+    if (entry->first.low < closed_below_ || !entry->second.records.empty()) continue;
+    // Seeds add nothing now, and a scout that is still far behind would hold up the whole proof.
+    Open& open = open_.at(entry->first.low);
+    open.has_all_entries = true;
+    forgo_seeds(open);
   }
   return batches > 0;
 }

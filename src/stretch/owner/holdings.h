@@ -84,12 +84,14 @@ class Holdings {
     Stage stage = Stage::kLeftOver;
     std::optional<Grant> grant;  // The latest.
     bool needs_seeds = false;
+    bool has_all_entries = false;       // In this epoch.
     std::optional<Loading> checkpoint;  // Until that is loaded.
     uint64_t sealed_us = 0;
     Account reported;
   };
 
   void break_off(const Open& open);
+  void forgo_seeds(Open& open);
   void drop_leftovers(const auto& is_dropped);
   Open& open_at(Values values);
   Outlet& outlet_at(uint64_t line);

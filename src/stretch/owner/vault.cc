@@ -24,8 +24,7 @@ std::string file_at(uint64_t line) { return fmt::format("{}{:012}", kFilePrefix,
 
 }  // namespace
 
-Vault::Vault(const search::MemberSetup& setup)
-    : setup_(setup), disk_(setup.environment.disk), can_keep_(disk_ != nullptr) {
+Vault::Vault(const search::MemberSetup& setup) : setup_(setup), disk_(setup.environment.disk) {
   if (disk_ == nullptr) return;
   for (const std::string& name : disk_->list()) {
     if (!name.starts_with(kFilePrefix)) continue;
@@ -41,10 +40,15 @@ Vault::Vault(const search::MemberSetup& setup)
   }
 }
 
+bool Vault::can_keep() const {
+  return disk_ != nullptr &&
+         (!refused_us_ || setup_.now_us() - *refused_us_ > setup_.config.tuning.suspect_after_us);
+}
+
 void Vault::clear_out() {
   if (disk_ == nullptr) return;
   if (arrival_ && !arrival_->is_whole()) arrival_.reset();
-  can_keep_ = true;
+  refused_us_.reset();
   if (!held_.is_intact()) held_ = {};
   for (const std::string& name : disk_->list()) {
     if (name != file_at(held_.line) && !(arrival_ && name == file_at(arrival_->totals.line)))
@@ -85,7 +89,7 @@ std::string Vault::head_for(const Totals& totals, uint64_t batch_bytes) {
 }
 
 void Vault::write(MemberId from, const RecordPlace& place, std::string_view record) {
-  if (!can_keep_ || place.line <= held_.line) return;
+  if (!can_keep() || place.line <= held_.line) return;
   const bool saves_its_own = arrival_ && arrival_->from == setup_.config.self;
   if (place.index == 0 && (from == setup_.config.self || !saves_its_own)) {
     std::optional<Head> head = search::decode<Head>(record);
@@ -99,9 +103,10 @@ void Vault::write(MemberId from, const RecordPlace& place, std::string_view reco
   }
   const std::string name = file_at(place.line);
   const auto frame = std::bit_cast<FrameBytes>(RecordFrame{record.size(), checksum_at(place, record)});
-  can_keep_ = disk_->append(name, std::string(frame.data(), frame.size()).append(record));
+  const bool is_written = disk_->append(name, std::string(frame.data(), frame.size()).append(record));
   ++arrival_->records;
-  if (!can_keep_) {
+  if (!is_written) {
+    refused_us_ = setup_.now_us();
     disk_->remove(name);
     arrival_.reset();
   } else if (arrival_->is_whole()) {

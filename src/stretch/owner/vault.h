@@ -29,7 +29,7 @@ class Vault {
   void clear_out();
 
   const Totals& held() const { return held_; }  // Its line is 0 if there is none.
-  bool can_keep() const { return can_keep_; }   // False once the disk has refused a write.
+  bool can_keep() const;                        // False for a while after the disk has refused a write.
   uint64_t bytes() const { return held_.line > 0 ? bytes_ : 0; }
   void discard();
 
@@ -64,7 +64,7 @@ class Vault {
 
   const search::MemberSetup& setup_;
   MemberDisk* disk_;
-  bool can_keep_;
+  std::optional<uint64_t> refused_us_;
   Totals held_;
   uint64_t bytes_ = 0;
   std::optional<Arrival> arrival_;
