@@ -6,6 +6,7 @@
 
 #include "report/words.h"
 #include "scheduler/drains.h"
+#include "scheduler/roster.h"
 
 namespace ringcheck::fleet {
 namespace {

@@ -11,6 +11,7 @@ namespace {
 constexpr int64_t kNotesPerMaxTime = 32;
 constexpr int64_t kLeastUnnotedMs = 5000;
 constexpr int64_t kStandstillMs = 500;
+constexpr int64_t kConcludingMs = 5000;
 
 bool stands_still(const JobEntry& job) {
   const auto waits = [](const MemberEntry& member) { return member.report.idle_ms >= kStandstillMs; };
@@ -66,7 +67,10 @@ void check_deadlines(State& state, JobEntry& job) {
     return state.give_up(job, reason + " before it had a worker", limit);
   job.time_up_ms = job.time_up_ms.value_or(state.now_ms);
   if (state.now_ms - *job.time_up_ms >= kExplainingMs) return state.give_up(job, reason, limit);
-  if (!job.found && job.phase != Phase::kGathering) stop_to_explain(state, job, limit);
+  // What follows an incomplete search may be a long one on the reference checker.
+  const bool lingers = job.found && job.found->verdict == Verdict::kIncomplete &&
+                       !is_time_limit(job.found->cause) && state.now_ms - *job.time_up_ms >= kConcludingMs;
+  if ((!job.found || lingers) && job.phase != Phase::kGathering) stop_search(state, job, limit, reason);
 }
 
 }  // namespace ringcheck::fleet

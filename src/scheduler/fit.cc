@@ -75,9 +75,11 @@ void try_once_more(State& state, JobEntry& job) {
     }
   }
   state.remove_members(job);
+  // A proof needs far more room by levels, and may have changed over for a member that has since gone.
+  for (const auto& [name, holder] : std::map(job.holders)) {
+    if (job.note.had_stretches) state.clear_logs(job, *holder.worker);
+  }
   for (const MemberEntry& member : members) {
-    // A proof needs far more room by levels, and may have changed over for a member that has since gone.
-    if (job.note.had_stretches) state.forget(job, *member.worker);
     state.add_member(job, *member.worker);
     if (!member.guest) state.settle(job, *member.worker);
   }

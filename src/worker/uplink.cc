@@ -131,7 +131,12 @@ void Uplink::keep(LinkId link, const Beat& beat) {
 
 // Each complaint is logged once, not at every retry.
 void Uplink::drop(Coordinator& coordinator, const std::string& why) {
-  if (exit_ && coordinator.link == spoken_link_) std::_Exit(0);
+  // A scheduler dismisses a worker by closing its link. So does one that dies, but no beat of it follows.
+  may_be_dismissed_ |= exit_ && coordinator.link == spoken_link_;
+  const auto is_other = [&](const Coordinator& other) {
+    return &other != &coordinator && other.link != 0 && other.complaint.empty();
+  };
+  if (may_be_dismissed_ && (!has_work_ || std::ranges::none_of(coordinators_, is_other))) std::_Exit(0);
   if (coordinator.complaint != why)
     spdlog::warn("coordinator {}: {}", coordinator.address.text(), printable(why));
   coordinator.complaint = why;
@@ -168,6 +173,11 @@ void Uplink::on_frame(net::LinkId link, net::ByteView frame) {
   ToWorker message = decode_to_worker(*bytes);
   restore_group(message, coordinator.last_group);
   const auto* beat = std::get_if<Beat>(&message);
+  if (beat != nullptr && beat->token != 0) {
+    if (may_be_dismissed_ && beat->token == token_) std::_Exit(0);
+    if (beat->token > token_) may_be_dismissed_ = false;
+    if (!may_be_dismissed_) token_ = beat->token;
+  }
   if (beat == nullptr || beat->token != 0) {
     led_ms_ = now_ms;
     for (Coordinator& other : coordinators_) {

@@ -77,7 +77,9 @@ class Uplink final : private net::LinkHandler {
   std::vector<Coordinator> coordinators_;
   LinkId spoken_link_ = 0;
   int64_t spoken_ms_ = 0;
-  bool has_work_ = false;  // By its last report.
+  uint32_t token_ = 0;             // Of the scheduler that it last heard.
+  bool may_be_dismissed_ = false;  // The link to that one has closed since its goodbye.
+  bool has_work_ = false;          // By its last report.
   int64_t ticked_ms_ = net::steady_ms();
   int64_t led_ms_ = ticked_ms_;  // When a scheduler was last heard.
   int64_t listed_ms_ = ticked_ms_;

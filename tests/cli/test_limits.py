@@ -38,6 +38,18 @@ def measured_check(*arguments, scratch, workers=2):
     return json.loads(process.communicate()[0]), 1024 * ended[2].ru_maxrss, disk_bytes
 
 
+def test_random_runs_over_wide_states_keep_to_the_memory(tmp_path):
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "a.ring").write_text("""fabric { } host h { mem slot[4000]: 0..4000000000; }
+        process p on h {
+          var n: 0..299 = any(0, 299);
+          slot[13 * n] = 4000000000 - n; mfence;
+          assert(slot[(91 * n) % 4000] == 0);
+        }""")
+    result, memory_bytes, _ = measured_check(tmp_path / "a.ring", scratch=tmp_path / "scratch")
+    assert result["verdict"] == "violation" and memory_bytes < LEAST_BYTES * 2 / 3
+
+
 def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path):
     variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DSLOTS=8", "-DWINDOW=4", "-DMESSAGES=11",
                "--exhaustive", "--small-steps"]

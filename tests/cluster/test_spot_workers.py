@@ -4,7 +4,7 @@ import re
 import signal
 import threading
 
-from local_cluster import RINGCHECK, eventually, is_alive
+from local_cluster import RINGCHECK, ROOT, eventually, is_alive
 from worker_support import finish, start_job, start_worker, workers
 
 PORT = 25700
@@ -31,6 +31,21 @@ def test_a_worker_that_cannot_hand_over_stops_when_its_notice_is_up(start_cluste
     os.kill(other, signal.SIGSTOP)
     worker.terminate()
     assert worker.wait(7) == 0  # The scheduler would give up on the other after 8 s at the soonest.
+
+
+def test_a_stopping_worker_tells_the_next_scheduler(start_cluster):
+    pair = start_cluster(2, "--worker-memory", "1G", port_offset=80)
+    [job] = pair.jobs("submit", ROOT / "examples/credit-ring.ring", "-DMESSAGES=100000000", "--workers", 1)
+    eventually(lambda: (pair.call(0, f"/jobs/{job['job']}")["states"] or 0) > 200_000)
+    [name] = [name for name, worker in workers(pair).items() if worker["jobs"]]
+    leader = pair.await_ready()
+    pair.signal(f"coordinator-{leader}", signal.SIGSTOP)
+    pair.signal(name, signal.SIGTERM)
+    pair.kill(f"coordinator-{leader}")
+    eventually(lambda: not is_alive(pair.nodes()[name]["pid"]))
+    moved = pair.call((leader + 1) % 3, f"/jobs/{job['job']}")
+    listed = pair.call((leader + 1) % 3, "/workers")["workers"]
+    assert moved["recoveries"] == 0 and any(each["jobs"] for each in listed if each["name"] != name)
 
 
 def collect_lines(stream, lines):

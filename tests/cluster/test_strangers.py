@@ -8,7 +8,7 @@ from local_cluster import RINGCHECK, ROOT, eventually
 from worker_support import start_worker, workers
 
 PORT = 28100
-STRANGER = Path(RINGCHECK).resolve().parent / "tests/worker/stranger"
+STRANGER = Path(RINGCHECK).resolve().parent / "stranger"
 
 
 def test_it_cannot_speak_for_a_member(start_cluster, tmp_path):

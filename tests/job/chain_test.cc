@@ -163,6 +163,17 @@ TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
   EXPECT_EQ(plan.after(next).due().limits.max_states, SearchLimits().max_states);
 }
 
+// Whoever runs a search takes its violation for one that must get its trace, and so heeds no cancel.
+TEST(Chain, NoFindingIsHeldWhileSequenceNumbersAreSearched) {
+  const std::string text = R"(fabric { cpu = sc; } host a { } host b { mem x: 0..2; } qp q: a <-> b;
+    process writer on a { write(q, b.x, 1); reset(q); write(q, b.x, 2); }
+    process reader on b { if (x == 2) { assert(x == 2); } })";
+  const Chain chain =
+      run_chain(std::make_shared<const Program>(build_program({{{"test.ring", text}}, {}})), 1);
+  EXPECT_EQ(chain.result.at("verdict"), "safe");
+  EXPECT_EQ(chain.states.back(), 1);
+}
+
 // The analysis would take a minute, so it is enough that it begins.
 TEST(Compiling, ManyShortThreadsAreNotRefused) {
   const std::string text =

@@ -229,12 +229,13 @@ TEST_F(Blame, ALeaderThatReachesMostOfAFormingGroupIsNotTheOneToGo) {
   scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 8});
   run_for(500);
   for (auto& [link, report] : reports) report.tasks.at(0).compiled = true;
-  ASSERT_EQ(assignment.leader, reports[1].tasks.at(0).member);
-  for (const LinkId cut : {2, 5, 6})
-    reports[1].tasks[0].status.suspects.push_back(reports[cut].tasks[0].member);
+  const auto leads = [&](const auto& entry) { return entry.second.tasks[0].member == assignment.leader; };
+  const LinkId leader = std::ranges::find_if(reports, leads)->first;
+  const std::set<LinkId> cut = {leader % 8 + 1, (leader + 2) % 8 + 1, (leader + 4) % 8 + 1};
+  for (const LinkId link : cut)
+    reports[leader].tasks[0].status.suspects.push_back(reports[link].tasks[0].member);
   run_for(5000);
-  for (LinkId link = 1; link <= 8; ++link)
-    EXPECT_EQ(worker(link).jobs.empty(), link == 2 || link == 5 || link == 6);
+  for (LinkId link = 1; link <= 8; ++link) EXPECT_EQ(worker(link).jobs.empty(), cut.contains(link));
 }
 
 TEST_F(Room, AGroupThatGrowsDuringItsSecondTryGetsAnother) {

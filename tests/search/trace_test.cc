@@ -294,6 +294,24 @@ TEST(Tracing, ARunThatNoBeamFindsIsWalkedExactly) {
   }
 }
 
+// The tries' beams add up to about as many states as the level has. A beam from each member would be the
+// whole level in each of the last three.
+TEST(Tracing, AGroupGathersOneBeamHoweverManyStatesTie) {
+  MemberConfig config = calm_config();
+  config.tuning.slice_states = 4'096;
+  config.tuning.batch_bytes = 50'000;
+  TestGroup group(std::make_shared<Needle>(7, 9), config);
+  group.add_members(8);
+  group.assign();
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kTracing; }));
+  uint64_t heard_bytes = 0;
+  group.tamper = [&](MemberId /*from*/, MemberId to, Message& message) {
+    heard_bytes += to == group.assignment.leader ? message->size() : 0;
+  };
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase != MemberPhase::kTracing; }));
+  EXPECT_LT(heard_bytes, 0U);
+}
+
 TEST(Tracing, AnExactWalkOutlastsTheLossOfItsLevels) {
   MemberConfig config = small_config();
   config.tuning.slice_states = 4'096;

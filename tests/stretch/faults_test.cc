@@ -107,6 +107,35 @@ TEST(Sizes, AValueThatIsTooMuchForOneMemberGoesToALarger) {
   EXPECT_TRUE(group.leader().status().by_stretches);
 }
 
+TEST(Sizes, AShortageBesideALeftoverDoesNotEndTheStretches) {
+  struct : MemberClock {
+    uint64_t now_us() override { return 1; }
+  } clock;
+  MemoryDisk disk;
+  const search::MemberSetup setup{lanes_model(long_lanes()), proof_config(), {nullptr, &disk, &clock}};
+  stretch::Dealer dealer(setup);
+  dealer.assign({.term = 1, .leader = 1, .members = {1, 2}});
+  for (const bool has_leftover : {true, false}) {
+    dealer.begin();
+    stretch::Report report;
+    if (has_leftover) report.stock.emplace().stretches.push_back({{7, 8}, {}});
+    report.setback = stretch::Setback{stretch::Setback::kNoRoom, "it is full"};
+    dealer.take(2, report);
+    EXPECT_EQ(dealer.course() == stretch::Dealer::Course::kNeedsLevels, !has_leftover);
+  }
+}
+
+TEST(Seeds, AScoutThatIsFarBehindHoldsUpNoStretch) {
+  const LanesOptions lanes{.lanes = 1, .length = 20'000, .progress_lanes = 1};
+  TestGroup group(lanes_model(lanes), proof_config(lanes));
+  begin_with(group, 1);
+  group.run_to_level(10'000);
+  const uint64_t past_us = group.now_us;
+  begin_with(group, 1);
+  group.run_to_level(10'200);
+  EXPECT_LT(group.now_us - past_us, past_us / 10);
+}
+
 TEST_F(Faults, GrowthAndDrainsCostNothing) {
   group.assignment.leaving.assign(members.begin() + 1, members.end());
   members.resize(1);

@@ -22,7 +22,7 @@ MemberId best_holder(const Hands& hands) {
                       hand.standing.room_bytes);
   };
   const auto best = std::ranges::max_element(hands, {}, merit);
-  return merit(*best).first > 0 ? best->first : 0;
+  return std::get<0>(merit(*best)) > 0 ? best->first : 0;
 }
 
 uint64_t Safekeeping::gap_us() const { return tuning_.most_lost_us / kCheckpointsPerMostLost; }

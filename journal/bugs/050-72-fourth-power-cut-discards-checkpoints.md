@@ -1,0 +1,13 @@
+# The fourth power cut discarded sound checkpoints
+
+**Found by** a tester of the fleet (a model).
+
+**How it showed.** The job began again at level 0, on one of six workers.
+
+**Cause.** Deaths under a job added up whatever lay between them, and at four a worker was shunned, and its logs left.
+
+**Fix.** Logs are left only after four deaths with no new level. A worker is shunned only in favour of one that has died less often.
+
+**Cost.** None.
+
+**Test.** `Holders.NoNumberOfPowerCutsCostsAJobThatGetsOnItsLogs`.

@@ -1,0 +1,13 @@
+# A new scheduler forgot that a worker was stopping
+
+**Found by** a tester of the search (a model).
+
+**How it showed.** The worker kept its job to the end of its notice, which counted as a crash.
+
+**Cause.** It said goodbye only on the link of that moment.
+
+**Fix.** It says so again after each hello. It also took any close of that link for its dismissal, and now waits to see whether the same scheduler still beats.
+
+**Cost.** A worker that has handed over its work can take 0.75 s more to end.
+
+**Test.** `test_a_stopping_worker_tells_the_next_scheduler`.

@@ -1,0 +1,13 @@
+# One pause made a night with a violation pass
+
+**Found by** a tester of the clients (a model).
+
+**How it showed.** A worker was paused for 8 s under a job with a `max_time` of 4 s that was expected to be `incomplete`. It ended so, with no state searched.
+
+**Cause.** A job's time ran whenever it had members, and a night took every `max_time` for a property of the variant.
+
+**Fix.** A moment counts only once every member has been heard after it. Silences, pauses of over half a second, waits for a disk or the store, and times in which all members wait do not count. A loss refunds the open level, and the way back to it is free. Since a fault can still cost some time, a night takes a `max_time` after a recovery, or with no states, for undecided.
+
+**Cost.** Under faults a job runs for longer than its `max_time` by the clock. A new scheduler forgets up to 5 s, or a 32nd of the limit.
+
+**Test.** The tests of `Deadlines` on silences, pauses, waits and losses, and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`.
