@@ -6,7 +6,7 @@
 
 **Cause.** It said goodbye only on the link of that moment.
 
-**Fix.** It says so again after each hello. It also took any close of that link for its dismissal, and now waits to see whether the same scheduler still beats.
+**Fix.** It says so again after each hello. It also took any close of that link for its dismissal, and now waits to see whether the same scheduler still beats. The test then showed a third cause: a new scheduler dismissed it before it had adopted its job or heard of another worker.
 
 **Cost.** A worker that has handed over its work can take 0.75 s more to end.
 

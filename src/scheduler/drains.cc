@@ -57,9 +57,12 @@ bool holds_up_a_drain(const JobEntry& job) {
 bool has_handed_over(const State& state, const WorkerEntry& worker) {
   const auto is_needed = [&](JobId id) {
     const JobEntry& job = state.jobs.at(id);
-    return job.result || (job.members.empty() && is_worth_handing_over(job));
+    return job.result ||
+           (job.members.empty() && (is_worth_handing_over(job) || job.holders.at(worker.name).running));
   };
-  return state.in_service == 0 || (worker.jobs().empty() && std::ranges::none_of(worker.holds, is_needed));
+  // A new scheduler has yet to hear of the others.
+  const bool is_last = state.in_service == 0 && state.now_ms - state.started_ms > 2 * kBeatMs;
+  return is_last || (worker.jobs().empty() && std::ranges::none_of(worker.holds, is_needed));
 }
 
 bool can_leave_drained(const State& state, const JobEntry& job) {

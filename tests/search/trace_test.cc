@@ -294,8 +294,7 @@ TEST(Tracing, ARunThatNoBeamFindsIsWalkedExactly) {
   }
 }
 
-// The tries' beams add up to about as many states as the level has. A beam from each member would be the
-// whole level in each of the last three.
+// With all that tie from each member, it would hear 1.5 MB.
 TEST(Tracing, AGroupGathersOneBeamHoweverManyStatesTie) {
   MemberConfig config = calm_config();
   config.tuning.slice_states = 4'096;
@@ -309,7 +308,7 @@ TEST(Tracing, AGroupGathersOneBeamHoweverManyStatesTie) {
     heard_bytes += to == group.assignment.leader ? message->size() : 0;
   };
   ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase != MemberPhase::kTracing; }));
-  EXPECT_LT(heard_bytes, 0U);
+  EXPECT_LT(heard_bytes, 1'350'000U);
 }
 
 TEST(Tracing, AnExactWalkOutlastsTheLossOfItsLevels) {

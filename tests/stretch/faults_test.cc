@@ -132,8 +132,13 @@ TEST(Seeds, AScoutThatIsFarBehindHoldsUpNoStretch) {
   group.run_to_level(10'000);
   const uint64_t past_us = group.now_us;
   begin_with(group, 1);
-  group.run_to_level(10'200);
-  EXPECT_LT(group.now_us - past_us, past_us / 10);
+  uint64_t longest_us = 0;
+  for (uint32_t line = 10'000; line < 19'000; line = group.leader().status().level) {
+    const uint64_t before_us = group.now_us;
+    ASSERT_TRUE(group.run_to_level(line + 1));
+    longest_us = std::max(longest_us, group.now_us - before_us);
+  }
+  EXPECT_LT(longest_us, past_us / 1000);
 }
 
 TEST_F(Faults, GrowthAndDrainsCostNothing) {
