@@ -35,8 +35,9 @@ def test_a_worker_that_cannot_hand_over_stops_when_its_notice_is_up(start_cluste
 
 def test_a_stopping_worker_tells_the_next_scheduler(start_cluster):
     pair = start_cluster(2, "--worker-memory", "1G", port_offset=80)
-    [job] = pair.jobs("submit", ROOT / "examples/credit-ring.ring", "-DMESSAGES=100000000", "--workers", 1)
-    eventually(lambda: (pair.call(0, f"/jobs/{job['job']}")["states"] or 0) > 200_000)
+    [job] = pair.jobs("submit", ROOT / "examples/credit-ring.ring", "-DMESSAGES=100000000", "--workers", 1,
+                      "--exhaustive", "--max-depth", 10**9, "-Dfabric.stores=4", "-Dfabric.unplaced=4")
+    eventually(lambda: (pair.call(0, f"/jobs/{job['job']}")["seconds"] or 0) > 2)
     [name] = [name for name, worker in workers(pair).items() if worker["jobs"]]
     leader = pair.await_ready()
     pair.signal(f"coordinator-{leader}", signal.SIGSTOP)
