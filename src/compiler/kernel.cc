@@ -9,6 +9,7 @@
 #include "compiler/code/thread_code.h"
 #include "compiler/forget/forget.h"
 #include "compiler/pull/shape_keys.h"
+#include "merge/hang_graph.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -151,6 +152,8 @@ class KernelWriter {
     if (is_fault(action.kind) && action.kind != ActionKind::kWriteBack && can_excuse_aborts(program_)) {
       layout_.fault_fired.set(code_, 1);
     }
+    if (needs_numbers(program_, action.kind, action.actor, action.choice))
+      code_.reach(Points::kNeededNumbers);
     native_rule_of(action.kind).fire({codegen_, directions_, action}, choice);
   }
 

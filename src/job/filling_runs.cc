@@ -87,7 +87,9 @@ bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uin
     std::vector<Step> steps = sample_steps(fabric, state, random);
     const bool is_free = taken < free_steps;
     if (!is_free || random() % free_steps >= kFaultsWhileFree)
-      std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
+      std::erase_if(steps, [&](Step step) {
+        return step.kind != StepKind::kAcceptStale && is_never_a_way(fabric.program(), step);
+      });
     const auto draining = std::ranges::partition(steps, [&](Step step) {
       const bool spins = step.kind == StepKind::kThread && spinning[step.actor];
       return is_free || (!spins && !(piles_old_values ? may_end_old_values(state, step)

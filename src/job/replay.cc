@@ -98,7 +98,7 @@ bool observe_all_from(const Semantics& semantics, const State& start, Observer& 
   for (State state; !open.empty() && bytes < kMostHangBytes; open.pop_front()) {
     decode(open.front(), state);
     semantics.expand(state, &observer, [&](const Transition& step) {
-      if (!step.outcome.ok() || is_never_a_way(step.steps[0].kind)) return;
+      if (!step.outcome.ok() || is_never_a_way(semantics.fabric().program(), step.steps[0])) return;
       semantics.key(step.state, key);
       if (!keys.insert(key).is_new) return;
       encode(step.state, open.emplace_back());
@@ -168,8 +168,8 @@ std::optional<State> state_of_hang(const Fabric& roomy, const Program& searched,
   for (uint64_t taken = 0; !roomy.quiet(state); ++taken) {
     steps.clear();
     roomy.list_all(state, steps);
-    std::erase_if(steps,
-                  [](Step step) { return step.kind == StepKind::kThread || is_never_a_way(step.kind); });
+    std::erase_if(
+        steps, [&](Step step) { return step.kind == StepKind::kThread || is_never_a_way(searched, step); });
     if (taken == kMostHangStates || steps.empty() || !take(steps.front())) return {};
   }
   return state;

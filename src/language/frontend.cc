@@ -23,6 +23,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
+    if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
     buffer_receives(program);
     if (program.old.verbs_pass_stores) {
@@ -39,10 +40,9 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
   } catch (const SourceError& error) {
     throw InputError(render(program.variant, error));
   }
-  for (Thread& thread : program.threads) {
-    simplify_flow(program, thread);
-    keep_receives_behind_stores(program, thread);
-  }
+  for (Thread& thread : program.threads) simplify_flow(program, thread);
+  if (!program.old.signals_fence_as_written) drop_needless_waits(program);
+  for (Thread& thread : program.threads) keep_receives_behind_stores(program, thread);
   return program;
 }
 
@@ -89,6 +89,7 @@ Program analysed(const Variant& variant) {
 Program build_loose_program(const Variant& variant) {
   Program program = analysed(variant);
   add_ends_for_crashes(program);
+  find_left_timers(program);
   return program;
 }
 
@@ -107,6 +108,7 @@ Program build_program(const Variant& variant) {
   }
   language::find_private_stores(program);
   language::add_ends_for_crashes(program);
+  language::find_left_timers(program);
   try {
     if (has_any_length(program)) {
       language::mark_sequences(program);

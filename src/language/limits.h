@@ -14,6 +14,7 @@ inline constexpr int64_t kNesting = 200;       // Of an expression; and of block
 
 inline constexpr int64_t kHosts = 256;
 inline constexpr int64_t kThreads = 256;
+inline constexpr int64_t kRevokers = 60;  // The threads of one host that have a `revoke`.
 inline constexpr int64_t kQueuePairs = 256;
 inline constexpr int64_t kStreams = 256;
 inline constexpr int64_t kSharedQueues = 64;  // Completion queues; and pools.

@@ -568,7 +568,8 @@ struct Program {
     const uint32_t pool = pool_of(end);
     const QueuePair& pair = queue_pair_of(end);
     const uint32_t depth = pair.depth - pair.added_posts;
-    if (pool == kNone && !pair.states_notices && (pair.states_depth || old.receives_are_depth)) return depth;
+    const bool are_depth = old.receives_are_depth || (old.depth_states_receives && pair.states_depth);
+    if (pool == kNone && !pair.states_notices && are_depth) return depth;
     if (has_own_receives(end)) return std::max(depth, pair.own_receives);
     return std::max({pair.states_notices ? 0 : depth, pool == kNone ? 0 : pools[pool].size, pair.notices});
   }

@@ -1,5 +1,5 @@
 // What both engines ask of a program with timers or armed queues. Their state is a row of *signals*: small
-// numbers that start at 0, that no store buffer delays, and that a crash of their host clears.
+// numbers that start at 0, and that a crash of their host clears.
 #pragma once
 
 #include <algorithm>
@@ -12,6 +12,12 @@ namespace ringcheck {
 // Signal i is timer i's. While it runs, it has this bit, and that of each longer timer that it holds back.
 inline constexpr int64_t kTimerRuns = 1;
 constexpr int64_t holding_back(uint32_t longer) { return int64_t{2} << longer; }
+inline bool has_left(const Instruction& at, uint32_t timer) { return (at.left_timers >> timer & 1U) != 0; }
+
+// The values of ArmedQueue::event, besides 0. An `arm` that waits in a store buffer hides the first from
+// other threads.
+inline constexpr int64_t kNewEvent = 1;
+inline constexpr int64_t kEventBeforeArm = 2;
 
 // Null if no thread arms the queue.
 inline const ArmedQueue* armed_queue_of(const Program& program, EndId end, bool of_notices) {
@@ -34,12 +40,14 @@ inline std::vector<SignalPlace> signals_of(const Program& program) {
   }
   for (const ArmedQueue& queue : program.armed_queues) {
     const uint32_t host = program.host_of(queue.ends[0]);
-    signals.push_back({host, 1});
+    signals.push_back({host, queue.is_shared ? kEventBeforeArm : kNewEvent});
     for (const EndId end : queue.ends) {
       const int64_t entries =
           queue.of_notices ? program.notice_places(end) : program.queue_pair_of(end).depth;
       signals.push_back({host, entries + 1});
     }
+    signals.push_back({host, queue.is_shared ? program.stores : 0});
+    signals.push_back({host, queue.is_shared ? std::ssize(program.threads) - 1 : 0});
   }
   return signals;
 }

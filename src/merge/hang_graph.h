@@ -25,10 +25,21 @@
 
 namespace ringcheck {
 
-// No progress can count on a fault, on a packet's being taken for a duplicate, or on a stray.
-constexpr bool is_never_a_way(StepKind kind) {
+// Whether the step takes a packet for one of another connection, as only some sequence numbers allow.
+// `choice` is its Step::which.
+inline bool needs_numbers(const Program& program, StepKind kind, uint32_t actor, uint32_t choice) {
   using enum StepKind;
-  return is_fault(kind) || kind == kDiscard || kind == kAcceptCopy || kind == kOldAcknowledgement;
+  if (kind == kAcceptStale || (kind == kDeny && choice != 0))
+    return program.queue_pair_of(actor).reuses && !program.old.stale_packets_help;
+  return kind == kDiscard || kind == kAcceptCopy || kind == kOldAcknowledgement;
+}
+
+// No progress can count on a fault, or on numbers that happen to fit.
+inline bool is_never_a_way(const Program& program, StepKind kind, uint32_t actor, uint32_t choice) {
+  return is_fault(kind) || needs_numbers(program, kind, actor, choice);
+}
+bool is_never_a_way(const Program& program, const auto& step) {
+  return is_never_a_way(program, step.kind, step.actor, step.which);
 }
 
 // States are numbered from 0. Not thread-safe.

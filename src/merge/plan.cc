@@ -39,13 +39,15 @@ bool can_be_stopped(const Plan& plan, EndId end) {
 }
 
 // An acknowledgement after an error could as well come just before it, unless a test or a result can tell, it
-// could overrun a queue there, or the bound of `ud` could hold it up. Under `srd`, `late_errors` is enough.
+// lifts a fence, it could overrun a queue there, or the bound of `ud` could hold it up. Under `srd`,
+// `late_errors` is enough.
 bool has_late_successes(const Plan& plan, EndId end, const Direction& direction) {
   const QueuePair& queue_pair = plan.program.queue_pair_of(end);
   const Guards shown = of(Condition::kCompletion) | (queue_pair.holds_places() ? 0 : of(Condition::kRoom));
   return direction.used && plan.can_fail[end] && can_be_stopped(plan, end) && !queue_pair.is_srd() &&
          (!plan.usage.ends[end].threads(&EndUse::two_way, shown).empty() || has_live_results(plan, end) ||
-          can_overrun(plan.program, plan.program.completion_queue_of(end)) || queue_pair.is_ud());
+          direction.fences || can_overrun(plan.program, plan.program.completion_queue_of(end)) ||
+          queue_pair.is_ud());
 }
 
 // An error completion can come at once unless something could tell that it has not: a test, the end's falling
@@ -123,6 +125,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   direction.fences = requester.posts_any(replies) && a_post([&](const Post* post) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });
+  direction.acknowledgements_act = queue_pair.ordered_landing || direction.fences;
   direction.resends = queue_pair.is_srd() && has_sources && plan.program.loss > 0 && !queue_pair.reliable;
   direction.shows_time_outs = queue_pair.is_srd() && direction.used &&
                               (has_step(plan.program, Code::kAbort) ||
@@ -166,7 +169,9 @@ Plan::Plan(const Program& checked, Reductions asked)
     eager.push_back(keeps_every_step ? std::vector<bool>(program.threads[thread].code.size())
                                      : find_eager_steps(program, usage, can_fail, thread));
     for (Pc pc = 0; pc < eager[thread].size(); ++pc) {
-      if (readers.hold_back(*this, thread, program.threads[thread].code[pc])) eager[thread][pc] = false;
+      const Instruction& at = program.threads[thread].code[pc];
+      // A longer timer can expire just while the thread stands where it has left its own.
+      if (at.left_timers != 0 || readers.hold_back(*this, thread, at)) eager[thread][pc] = false;
     }
   }
   buffered_posts = find_buffered_posts(*this, keeps_every_step);

@@ -195,6 +195,8 @@ std::vector<std::string> caveats(const json& result) {
         "so too, unless its `abort` names the standby.");
   note_assumptions(result, out);
   note_covers(coverage, out);
+  if (coverage.contains("unconfirmed"))
+    out.emplace_back("Some of what it covered may be reached only by runs that no sequence numbers allow.");
   const json unknown = coverage.value("unknown", json::array());
   const auto is_known = [&](const char* key) { return std::ranges::count(unknown, key) == 0; };
   if (is_known("unfired_faults")) note_faults(result, out);

@@ -42,8 +42,8 @@ class ModelLimits {
            "a timer that `outlasts` another also outlasts the thread that stops that one");
     add_if(!program_.armed_queues.empty(),
            "an armed queue gives its event at once and only for a new entry, and holds one at most");
-    add_if(!program_.timers.empty() || !program_.armed_queues.empty(),
-           "`arm`, `start` and `stop` are fences where another thread can tell their effect");
+    add_if(!program_.timers.empty(),
+           "`start` and `stop` are fences where another thread can tell their effect");
     add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
     return std::move(phrases_);
   }

@@ -119,6 +119,16 @@ void add_violations(json& result, const JobVerdict& verdict) {
     result["violations"].push_back(violation_json(violation));
 }
 
+void add_unconfirmed(json& coverage, const JobVerdict& verdict) {
+  if (verdict.unconfirmed.empty()) return;
+  coverage["unconfirmed"] = true;
+  for (size_t index = 0; const Points::Goal& goal : verdict.program->points.goals) {
+    json& cover = coverage["covers"][index++];
+    if (std::ranges::count(verdict.unconfirmed, goal.point) != 0)
+      cover.update({{"reached", false}, {"possible", true}});
+  }
+}
+
 void add_length(json& result, const JobVerdict& verdict, const LengthFacts& length) {
   result["length"] = {{"parameter", length.parameter},
                       {"from", length.from},
@@ -229,6 +239,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (verdict.is_tallied) {
     result["coverage"] = coverage_json(program, reached, verdict.is(Verdict::kSafe));
     result["coverage"]["unknown"] = unknown_keys(result, program, reached, verdict.outcome.unknown_points);
+    add_unconfirmed(result["coverage"], verdict);
   }
   if (verdict.job) result["params"] = params_json(*verdict.job);
   if (!verdict.raised.empty()) result["raised"] = verdict.raised;

@@ -87,6 +87,7 @@ struct JobVerdict {
   std::vector<LargerSearch> larger;
   std::optional<LengthFacts> length;
   std::optional<Profile> profile;
+  std::vector<uint32_t> unconfirmed;  // Reached points, to which no run with sequence numbers was found.
   // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
   std::optional<uint64_t> cycle_states;
   Reductions reductions;                     // That its search asked for,

@@ -37,7 +37,7 @@ void run_at_random(const Fabric& fabric, State state, bool has_faults, std::mt19
   for (int taken = 0; taken < kStepsOfALooseCheck && visit(state); ++taken) {
     std::vector<Step> steps = sample_steps(fabric, state, dice);
     if (!has_faults || dice() % 3 != 0)
-      std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
+      std::erase_if(steps, [&](Step step) { return is_never_a_way(fabric.program(), step); });
     if (!steps.empty() && !fabric.apply(state, steps[dice() % steps.size()]).ok()) return;
     if (steps.empty() && !has_faults) return;
   }

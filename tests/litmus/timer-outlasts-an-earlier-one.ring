@@ -3,7 +3,7 @@
 // expect with fabric.crashes=1: safe
 // expect with TOLD=0: violation invariant
 // expect with RENEWS=1: violation invariant
-// expect with STOPS=0: violation stuck
+// expect with STOPS=0: safe
 param TOLD = 1;
 param RENEWS = 0;
 param STOPS = 1;

@@ -70,7 +70,7 @@ class DirectionCode {
   void drop_oldest_packet();
   void catch_up();
   Value may_be_duplicate() const;
-  void count_sequence_number(Value shows_agreement) const;
+  void count_sequence_number(Value is_in_order) const;
   Value peer_is_rejoining() const;
   Value displaced() const { return state_.displaced.get(code_); }
   Value stale() const { return state_.stale.size(code_); }
@@ -100,8 +100,8 @@ class DirectionCode {
   void deny(Value choice) const;  // Leaves unless it can. The caller then puts the responder in error.
   Value denied() const { return state_.denied.get(code_); }
   Value denial_is_next() const;
-  void await_words(uint32_t region) const;
-  Value has_awaited_words(uint32_t region) const;
+  void await_words(uint32_t region, int64_t revoke_bit) const;
+  Value has_awaited_words(uint32_t region, int64_t revoke_bit) const;
 
   // Posted receives (direction_receives.cc).
   Value pool_is_empty() const;
@@ -222,10 +222,11 @@ class DirectionCode {
   Queue::Entry failed_request(Value id) const;
   Value count_served_entries() const;
   void keep_results(Value accepted, Value untouched = 0) const;
-  Value drop_held_packets() const;
+  void drop_held_packets(Value entries, Value senders) const;
+  Value first_held_for_good(Value entries) const;
   void fail_requests(Value gives_up) const;  // If the requester itself does, no result lands.
   void post_in_error(Value id) const;
-  void note_late_fetch() const;
+  void note_late_transmission() const;
   Value has_unsent_packets() const { return first_untransmitted() != state_.items.size(code_); }
   void drop_unsent_packets() const;
   Value oldest_is_sending() const;

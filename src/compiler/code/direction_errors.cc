@@ -61,7 +61,6 @@ void DirectionCode::requester_fails(int64_t first_status) {
     code_.leave_if(error(), 0);
     fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
-    state_.answered.set(code_, 0);
     state_.forestalled.set(code_, 0);
     state_.first_failure.set(code_, code_.argument());
     state_.error.set(code_, 1);

@@ -17,7 +17,7 @@ Queue::Entry atomic_at(Emitter& code, const Queue& queue, Value index, Part extr
 
 void DirectionCode::accept_atomic(Value at) const {
   const bool outlive_requests = codegen_.plan.usage.ends[end_].resets() || strays().copies != 0;
-  code_.when(outlive_requests && unexecuted() >= queue_pair_.most_stale(), [&] {
+  code_.when(outlive_requests && unexecuted() >= queue_pair_.most_unexecuted(), [&] {
     code_.reach(codegen_.program.points.full(end_ / 2, Points::kStaleRequests));
     code_.leave(0);
   });

@@ -78,19 +78,29 @@ void DirectionCode::keep_results(Value accepted, Value untouched) const {
   requests.truncate(code_, kept.get());
 }
 
-// Nothing lifts a fence any more, or lets an end that has answered fetch again. Gives how many
-// requests lose their packets, which are the newest.
-Value DirectionCode::drop_held_packets() const {
-  if (!plan_.fences) {
-    return 0;
-  }
-  const Cell held = code_.cell(select(answered(), first_untransmitted(), state_.items.size(code_)));
-  code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
-    held.set(select(item(index, Part::kFence) && index < held.get(), index, held.get()));
+// Only the first `entries` can still lift a fence, or let an end that has answered fetch again. Of the
+// `senders`, which are the oldest requests, the newest may so lose their packets.
+void DirectionCode::drop_held_packets(Value entries, Value senders) const {
+  const Value held = plan_.fences ? first_held_for_good(entries) : state_.items.size(code_);
+  // A crash or a silent death has taken requests away, and is about to drop their packets.
+  const Value left = senders - (plan_.fences ? count_requests(state_.items, held) : 0);
+  if (plan_.fences) truncate_items(held);
+  const Value has_work = queue_pair_.is_srd() ? 1 : has_unsent_packets();
+  state_.sending.set(code_, select(has_work && left > 0, left, 0));
+  state_.answered.set(code_, select(entries, answered(), 0));
+}
+
+Value DirectionCode::first_held_for_good(Value entries) const {
+  const Cell replies = code_.cell(0);
+  code_.for_range(0, entries, [&](Value index) {
+    replies.set(replies.get() + (due(index, Part::kLast) && !due_is(index, Due::kNothing)));
   });
-  const Value requests = count_requests(state_.items, held.get());
-  truncate_items(held.get());
-  return requests;
+  const Cell held =
+      code_.cell(select(answered() && !entries, first_untransmitted(), state_.items.size(code_)));
+  code_.for_range(placing(), state_.items.size(code_), [&](Value index) {
+    held.set(select(item(index, Part::kFence) > replies.get() && index < held.get(), index, held.get()));
+  });
+  return held.get();
 }
 
 void DirectionCode::fail_requests(Value gives_up) const {
@@ -99,19 +109,18 @@ void DirectionCode::fail_requests(Value gives_up) const {
     code_.for_range(0, state_.requests.size(code_), [&](Value index) {
       code_.when(due(index, Part::kLast), [&] { complete_with_error(due(index, Part::kId)); });
     });
-    state_.accepted.set(code_, 0);
+    Column::set_all(code_, {{&state_.accepted, 0}, {&state_.answered, 0}});
     return state_.requests.truncate(code_, 0);
   }
-  const Value held = drop_held_packets();
-  const Value has_work = queue_pair_.is_srd() ? 1 : has_unsent_packets();
-  state_.sending.set(code_, select(has_work, count_requests(state_.requests, 0) - held, 0));
   const Value entries = plan_.late_successes ? select(gives_up, 0, count_served_entries()) : 0;
+  drop_held_packets(entries, count_requests(state_.requests, 0));
   keep_results(select(gives_up, 0, state_.accepted.get(code_)), entries);
   state_.accepted.set(code_, entries);
 }
 
 void DirectionCode::fail_served_requests() const {
   code_.when(served() != 0, [&] {
+    if (plan_.fences) drop_held_packets(0, sending());
     keep_results(state_.requests.size(code_));
     state_.accepted.set(code_, 0);
   });
@@ -121,7 +130,7 @@ void DirectionCode::post_in_error(Value id) const {
   plan_.late_errors ? state_.requests.push(code_, failed_request(id)) : complete_with_error(id);
 }
 
-void DirectionCode::note_late_fetch() const {
+void DirectionCode::note_late_transmission() const {
   code_.when(plan_.late_errors ? error() : 0, [&] {
     forget_marks();
     code_.when(!has_unsent_packets(), [&] { state_.sending.set(code_, 0); });
@@ -138,7 +147,7 @@ void DirectionCode::stop_failed_requests() const {
   if (plan_.late_errors) {
     drop_unsent_packets();
     keep_results(0);
-    state_.accepted.set(code_, 0);
+    Column::set_all(code_, {{&state_.accepted, 0}, {&state_.answered, 0}});
     code_.when(!has_failed_requests() && !state_.failures.get(code_),
                [&] { state_.first_failure.set(code_, 0); });
   }
@@ -151,10 +160,8 @@ Value DirectionCode::oldest_is_sending() const {
   return sending() != 0 && count_requests(state_.items, first_untransmitted()) == sending();
 }
 
-// With `landing = ordered`, its acknowledgement is what lands a result, or lets a later one land.
 Value DirectionCode::oldest_is_spent() const {
-  return !oldest_is_sending() && !due_is(0, Due::kResult) &&
-         (queue_pair_.ordered_landing ? served() == 0 : 1);
+  return !oldest_is_sending() && !due_is(0, Due::kResult) && (plan_.acknowledgements_act ? served() == 0 : 1);
 }
 
 void DirectionCode::complete_in_error() const {

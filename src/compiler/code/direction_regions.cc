@@ -92,15 +92,16 @@ void DirectionCode::for_each_word_in(uint32_t region,
   }
 }
 
-void DirectionCode::await_words(uint32_t region) const {
-  for_each_word_in(region,
-                   [&](const Queue& queue, Value index) { queue.set(code_, index, Part::kAwaited, 1); });
+void DirectionCode::await_words(uint32_t region, int64_t revoke_bit) const {
+  for_each_word_in(region, [&](const Queue& queue, Value index) {
+    queue.set(code_, index, Part::kAwaited, queue.get(code_, index, Part::kAwaited) | revoke_bit);
+  });
 }
 
-Value DirectionCode::has_awaited_words(uint32_t region) const {
+Value DirectionCode::has_awaited_words(uint32_t region, int64_t revoke_bit) const {
   const Cell found = code_.cell(0);
   for_each_word_in(region, [&](const Queue& queue, Value index) {
-    found.set(found.get() || queue.get(code_, index, Part::kAwaited));
+    found.set(found.get() || (queue.get(code_, index, Part::kAwaited) & revoke_bit) != 0);
   });
   return found.get();
 }

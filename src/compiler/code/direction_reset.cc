@@ -231,7 +231,8 @@ void DirectionCode::accept_stale(Value index) {
   code_.leave(wake_self() | wake_receivers());
 }
 
-void DirectionCode::count_sequence_number(Value shows_agreement) const {
+void DirectionCode::count_sequence_number(Value is_in_order) const {
+  const Value shows_agreement = queue_pair_.any_arrival ? 0 : is_in_order;
   state_.displaced.set(code_, (displaced() && !shows_agreement) || peer_is_rejoining());
 }
 

@@ -36,7 +36,7 @@ void DirectionCode::fetch(Value choice) {
     code_.when(item_is(index, Item::kSource), [&] {
       code_.when(skipped.get() == choice, [&] {
         fetch_item(index);
-        note_late_fetch();
+        note_late_transmission();
         code_.leave(kTaken);
       });
       skipped.set(skipped.get() + 1);
@@ -429,6 +429,7 @@ void DirectionCode::return_result(Value choice) {
           const Value fenced_by = item(index, Part::kFence);
           state_.items.set(code_, index, Part::kFence, fenced_by - (fenced_by != 0));
         });
+        if (plan_.fences) note_late_transmission();
       },
       [&] {
         state_.requests.remove(code_, choice);
@@ -456,6 +457,7 @@ void DirectionCode::answer() {
     code_.when(item(index, Part::kFence) == replies,
                [&] { state_.items.set(code_, index, Part::kFence, 0); });
   });
+  note_late_transmission();
   code_.leave(wake_on_accept());
 }
 

@@ -272,9 +272,9 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kBeginRevoke:
       wait_if(state_.stores.size(code_), pc);
       change_key(codegen_, at.number);
-      for (const DirectionCode& direction : directions_) { direction.await_words(at.number); } break;
+      for (const DirectionCode& direction : directions_) { direction.await_words(at.number, thread_.revoke_bit); } break;
     case Code::kFinishRevoke:
-      for (const DirectionCode& direction : directions_) { wait_if(direction.has_awaited_words(at.number), pc); } break;
+      for (const DirectionCode& direction : directions_) { wait_if(direction.has_awaited_words(at.number, thread_.revoke_bit), pc); } break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort(at);
     case Code::kCut: return code_.leave(at.is_avoidable ? kCutShort : kAborted);
@@ -287,10 +287,10 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kStartTimer: start_timer(codegen_, at.number); break;
     case Code::kStopTimer: codegen_.layout.signals[at.number].set(code_, 0); break;
     case Code::kExpired: set(at.variable, can_expire(codegen_, at.number)); break;
-    case Code::kArm: for_picked(pc, [&](EndId end) { arm_queue(codegen_, at, end); }); break;
-    case Code::kHasEvent: for_picked(pc, [&](EndId end) { set(at.variable, has_event(codegen_, at, end)); }); break;
+    case Code::kArm: for_picked(pc, [&](EndId end) { arm_queue(codegen_, id_, at, end); }); break;
+    case Code::kHasEvent: for_picked(pc, [&](EndId end) { set(at.variable, has_event(codegen_, id_, at, end)); }); break;
     case Code::kGetEvent:
-      for_picked(pc, [&](EndId end) { wait_if(state_.stores.size(code_) || !has_event(codegen_, at, end), pc); take_event(codegen_, at, end); }); break;
+      for_picked(pc, [&](EndId end) { wait_if(state_.stores.size(code_) || !has_event(codegen_, id_, at, end), pc); take_event(codegen_, at, end); }); break;
     case Code::kDate: write_date(at); break;
     case Code::kOutdated: case Code::kRenew: set(at.variable, DateCode(codegen_, id_).check_old_answer(at, value(at.index))); break;
     case Code::kAny: write_any(at); break;

@@ -75,7 +75,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
           plan.usage.deliverers, [&](const ThreadSet& threads) { return threads.contains(action.actor); });
       tier = delivers ? kDeliverers : plan.program.threads[action.actor].is_service ? kServices : kProcesses;
     }
-    if (!is_never_a_way(action.kind)) {
+    if (!is_never_a_way(plan.program, action.kind, action.actor, action.choice)) {
       tiers_[tier][index / 64] |= uint64_t{1} << index % 64;
     }
     if (tier == kDeliverers) {

@@ -314,7 +314,8 @@ bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
   order_.clear();
   stepper_.for_each_candidate([&](uint32_t action) {
     const Action& step = actions_[action];
-    if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor] : !is_never_a_way(step.kind)) {
+    if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor]
+                                         : !is_never_a_way(program_, step.kind, step.actor, step.choice)) {
       order_.push_back(action);
     }
   });

@@ -84,7 +84,7 @@ void forget_queues(const Forgetting& forgetting, EndId end) {
   code.when(rules.completions && (fails_alone(forgetting.codegen.program, end) || direction.error()), [&] {
     code.when(!forgetting.prospects.may_use(end, Use::kSendQueue), [&] {
       if (forgetting.codegen.plan.directions[end].late_errors) {
-        if (!forgetting.codegen.program.queue_pair_of(end).ordered_landing) {
+        if (!forgetting.codegen.plan.directions[end].acknowledgements_act) {
           direction.fail_served_requests();
         }
         code.repeat_while([&] { return direction.has_failed_requests() && direction.oldest_is_spent(); },

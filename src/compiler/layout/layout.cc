@@ -38,6 +38,14 @@ void add_grant(const Program& program, const Post& post, Queue& queue) {
   }
 }
 
+int64_t revoke_bits_of(const Program& program, uint32_t region) {
+  int64_t bits = 0;
+  for (const Thread& thread : program.threads) {
+    if (region != kNone && thread.host == program.regions[region].host) bits |= thread.revoke_bit;
+  }
+  return bits;
+}
+
 // Widens the items of a direction for one post, and gives how many items the post makes.
 uint32_t add_items(const Program& program, const Post& post, DirectionLayout& layout) {
   Range& values = layout.items.range(Part::kValue);
@@ -45,7 +53,7 @@ uint32_t add_items(const Program& program, const Post& post, DirectionLayout& la
     layout.item_kinds.add(kind);
     layout.targets.add(program, post.remote.array);
     layout.items.range(Part::kStrict).include(0, post.strict ? 1 : 0);
-    layout.items.range(Part::kAwaited).include(0, post.region != kNone ? 1 : 0);
+    layout.items.range(Part::kAwaited).include(0, revoke_bits_of(program, post.region));
     include(values, program.arrays[post.remote.array].type);
   };
   add_grant(program, post, layout.items);
@@ -200,7 +208,7 @@ void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, Directi
   const bool resets = plan.usage.ends[end].resets() || plan.program.strays(end).copies != 0;
   const bool abandons = plan.can_fail[peer_of(end)] || plan.usage.ends[peer_of(end)].resets();
   const uint32_t most = !plan.directions[end].defers_atomics ? 0
-                        : resets                             ? queue_pair.most_stale()
+                        : resets                             ? queue_pair.most_unexecuted()
                                                              : queue_pair.depth;
   for (const Part part : {Part::kKind, Part::kAddress, Part::kValue, Part::kExpected, Part::kAwaited}) {
     layout.unexecuted.range(part) = layout.items.range(part);
@@ -329,7 +337,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   const uint32_t forestalled = lay_out_strays(plan, end, layout, packer, component);
   // A stale request or a copy is put among the items to be accepted.
   const uint32_t stale_requests = !usage.resets() || depth == 0 ? 0
-                                  : queue_pair.reuses           ? queue_pair.most_stale()
+                                  : queue_pair.reuses           ? std::max(depth, queue_pair.most_stale())
                                                                 : depth;
   layout.stale = layout.items;
   layout.stale.range(Part::kFence) = Range();

@@ -52,7 +52,7 @@ bool DirectionReader::needs_explicit_steps() {
   }
   // An accept could then have to wait for an atomic to run.
   if (plan_.defers_atomics && table_.plan.usage.ends[end_].resets() &&
-      layout_.unexecuted.read_size(state_) + items_ - placing_ + stale_ > queue_pair_.most_stale()) {
+      layout_.unexecuted.read_size(state_) + items_ - placing_ + stale_ > queue_pair_.most_unexecuted()) {
     return true;
   }
   if (!plan_.fences && !plan_.can_be_refused && plan_.pool == kNone) {

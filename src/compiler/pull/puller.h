@@ -116,9 +116,9 @@ class Puller final : private Histories::Listener {
 
   // `revoke` (revocations.cc).
   void list_keyed_service(EndId end, uint32_t region);
-  bool find_awaited_words(EndId end, uint32_t region, std::vector<EventId>& awaited);
+  bool find_awaited_words(EndId end, uint32_t region, int64_t revoke_bit, std::vector<EventId>& awaited);
   void take_in_turn(std::span<const EventId> ids, State state, Histories::Then then);
-  void pull_awaited_words(const Move& move, uint32_t region);
+  void pull_awaited_words(const Move& move, uint32_t region, int64_t revoke_bit);
 
   // Due deliveries (due_deliveries.cc). The first two are no part of a pull.
   void note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state);

@@ -297,7 +297,7 @@ void Puller::pull_for_step(const Move& move, const Try& first, State state) {
     return offer(kNone, state);
   }
   if (at.code == Code::kFinishRevoke && !is_ready) {
-    return pull_awaited_words(move, at.number);
+    return pull_awaited_words(move, at.number, table_.program.threads[move.thread->id].revoke_bit);
   }
 
   const auto pull = [&](uint32_t operand) {

@@ -122,6 +122,8 @@ void Lowering::call_statement(const Node& call) {
   } else if (name == "revoke") {
     expect_arguments(call, 1, 1);
     const uint32_t region = revoked_region(builder_, *scope_, call.children[0], thread_.host);
+    if (thread_.revoke_bit == 0)
+      thread_.revoke_bit = next_revoke_bit(builder_.program, thread_.host, call.where);
     out_.emit({.code = Code::kBeginRevoke, .where = call.where, .number = region});
     out_.emit({.code = Code::kFinishRevoke, .where = call.where, .number = region});
   } else if (name == "cover") {

@@ -10,29 +10,22 @@
 namespace ringcheck::language {
 namespace {
 
-bool shows_to_others(const Program& program, const Thread& self, const Instruction& change) {
-  const auto can_tell = [&](const Instruction& at) {
-    if (is_on_events(change.code)) {
-      return is_on_events(at.code) && at.number == change.number &&
-             std::ranges::find_first_of(at.pick.ids, change.pick.ids) != at.pick.ids.end();
-    }
-    return is_on_timer(at.code) &&
-           (at.number == change.number ||
-            std::ranges::count(program.timers[at.number].outlasts, change.number) != 0);
-  };
-  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
-    return &thread != &self && std::ranges::any_of(thread.code, can_tell);
+bool uses_events_of(const Program& program, const Thread& thread, const ArmedQueue& queue) {
+  return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+    return is_on_events(at.code) && std::ranges::any_of(at.pick.ids, [&](EndId end) {
+             return armed_queue_of(program, end, at.number != 0) == &queue;
+           });
   });
 }
 
-// No other thread may see a signal change ahead of earlier stores. If none can, the wait would only hide
-// runs.
-void drop_needless_waits(Program& program, Thread& thread) {
-  for (Instruction& at : thread.code) {
-    if (at.code != Code::kAwaitStores) continue;
-    const Instruction& change = thread.code[at.next];
-    if ((is_on_timer(change.code) || is_on_events(change.code)) && !shows_to_others(program, thread, change))
-      at.code = Code::kJump;
+// It only costs states to take a queue for shared that is not.
+void note_sharing(Program& program, ArmedQueue& queue) {
+  const auto uses_it = [&](const Thread& thread) { return uses_events_of(program, thread, queue); };
+  queue.is_shared =
+      !program.old.signals_fence_as_written && std::ranges::count_if(program.threads, uses_it) > 1;
+  for (Thread& thread : program.threads) {
+    thread.buffers_arms |= queue.is_shared && uses_it(thread) &&
+                           std::ranges::count(thread.code, Code::kArm, &Instruction::code) != 0;
   }
 }
 
@@ -56,8 +49,7 @@ void declare_timer(ProgramBuilder& builder, const Declaration& declaration) {
 }
 
 void connect_signals(Program& program) {
-  for (Thread& thread : program.threads) {
-    drop_needless_waits(program, thread);
+  for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       if (!is_on_timer(at.code) && !is_on_events(at.code)) continue;
       if (program.cpu == Cpu::kArm) {
@@ -69,6 +61,7 @@ void connect_signals(Program& program) {
         const auto event = static_cast<uint32_t>(signals_of(program).size());
         program.armed_queues.push_back(
             {at.pick.completion_queue == kNone ? std::vector{end} : at.pick.ids, at.number != 0, event});
+        note_sharing(program, program.armed_queues.back());
       }
     }
   }
@@ -102,7 +95,8 @@ ExprId Lowering::step_on_events(Code code, const Node& call) {
   if (of_notices && builder_.program.queue_pair_of(pick.ids[0]).is_loopback()) {
     std::ranges::transform(pick.ids, pick.ids.begin(), peer_of);
   }
-  if (code == Code::kArm) out_.emit({.code = Code::kAwaitStores, .where = call.where});
+  if (code == Code::kArm && builder_.program.old.signals_fence_as_written)
+    out_.emit({.code = Code::kAwaitStores, .where = call.where});
   const uint32_t result = code == Code::kHasEvent ? out_.temporary() : kNone;
   out_.emit(
       {.code = code, .where = call.where, .variable = result, .number = of_notices ? 1U : 0U, .pick = pick});

@@ -106,6 +106,14 @@ uint32_t revoked_region(ProgramBuilder& builder, const Scope& scope, const Node&
   return id;
 }
 
+int64_t next_revoke_bit(const Program& program, uint32_t host, Location where) {
+  const auto revokers = std::ranges::count_if(
+      program.threads, [&](const Thread& thread) { return thread.host == host && thread.revoke_bit != 0; });
+  if (revokers == limits::kRevokers)
+    refuse(where, "at most {} threads of a host can have a 'revoke'", limits::kRevokers);
+  return int64_t{1} << revokers;
+}
+
 uint32_t named_pool(ProgramBuilder& builder, const Scope& scope, const Node& node, uint32_t host) {
   const uint32_t id = builder.element(node, scope, Symbol::kPool);
   check_on_host(builder.program, builder.program.pools[id], node, host);

@@ -34,4 +34,7 @@ uint32_t hosts_lock(Program& program, uint32_t host);
 // Once all is declared: gives each queue its ends, and likewise each step that names a queue.
 void connect_shared_queues(Program& program);
 
+// For Thread::revoke_bit.
+int64_t next_revoke_bit(const Program& program, uint32_t host, Location where);
+
 }  // namespace ringcheck::language

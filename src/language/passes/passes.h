@@ -70,6 +70,13 @@ void narrow_picks(Program& program, Thread& thread);
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);
 
+// Turns the waits before `start` and `stop` into jumps, where no other thread can tell. It must follow the
+// removal of dead code, and come before each pass that asks what can follow a store.
+void drop_needless_waits(Program& program);
+
+// Sets DeclaredTimer::holders and Instruction::left_timers. The code must be final.
+void find_left_timers(Program& program);
+
 // Turns `post_recv` into a store, where QueuePair::late_receives asks for that.
 void buffer_receives(Program& program);
 

@@ -41,6 +41,16 @@ void keep_closes_behind(const Program& program, Thread& thread, const auto& coun
   }
 }
 
+// keep_receives_behind_stores() has done this for the stores that the variant names.
+void keep_receives_behind_calls(Program& program, Thread& thread) {
+  const std::vector<bool> follows = behind_stores(program, thread, [](Pc) { return true; });
+  for (Pc pc = 0; pc < follows.size(); ++pc) {
+    if (!follows[pc] || thread.code[pc].code != Code::kPostRecv) continue;
+    program.pools[thread.code[pc].number].waits_for_stores = true;
+    put_before(thread, pc, {.code = Code::kAwaitStores});
+  }
+}
+
 // Whether a step of another thread on the same end can tell that the call was made. A post cannot tell of
 // another, since it waits for its turn.
 bool can_tell_of(Code call, Code step) {
@@ -62,7 +72,7 @@ bool shows_to_threads(const Program& program, const Thread& self, Code call, End
 // raised instead.
 bool shows_receives(const Program& program, EndId end) {
   const QueuePair& pair = program.queue_pair_of(end);
-  return program.pool_of(end) == kNone && (pair.rnr_fails || pair.states_depth || pair.states_notices);
+  return program.pool_of(end) == kNone && (pair.rnr_fails || pair.states_notices || pair.states_depth);
 }
 
 // Whether another thread can act on finding no room on one of the ends.
@@ -192,6 +202,7 @@ void keep_verbs_behind_stores(Program& program) {
          find_buffered_calls(program, thread, shared_writes[id], has_storing_call[id])) {
       (is_prompt(program, thread, call) ? thread.prompt_receives : thread.buffered_calls).push_back(call);
     }
+    if (has_storing_call[id] && !program.old.receives_pass_calls) keep_receives_behind_calls(program, thread);
     keep_closes_behind(program, thread, [](Pc) { return true; });
   }
 }

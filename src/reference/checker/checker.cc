@@ -247,6 +247,7 @@ ReferenceResult check_reference(const Semantics& semantics, const ReferenceOptio
   const Program& program = semantics.fabric().program();
   if (!options.numbered || !has_sequence_numbers(program))
     return BreadthFirstSearch(semantics, options, {}).run();
+  if (options.exact_numbers) return BreadthFirstSearch(semantics, options, Numbering::kExact).run();
   const auto is_real = [&](const Trace& trace) { return why_misnumbered(program, trace).empty(); };
   ReferenceResult found;
   for (const int32_t precision : Numbering::kPrecisions) {

@@ -41,7 +41,8 @@ struct ReferenceOptions {
   std::function<void(const ReferenceResult&)> on_level;  // Told the counts so far.
   // Asked before each level is expanded. An answer that is not empty ends the search, and is its reason.
   std::function<std::string(const ReferenceResult&)> why_stop;
-  bool numbered = false;  // Follow only the runs that sequence numbers allow.
+  bool numbered = false;       // Follow only the runs that sequence numbers allow.
+  bool exact_numbers = false;  // Even at first, so that its coverage is real too. It may then never end.
   // Expand only so many states of each level, picked by their hashes. kSafe then proves nothing.
   uint32_t beam = UINT32_MAX;
 };

@@ -25,7 +25,7 @@ std::optional<ViolationKind> run_literally(const Fabric& fabric, State state, co
     const Outcome outcome = fabric.apply(state, *step, observer);
     if (!outcome.ok())
       return outcome.kind == Outcome::kViolation ? std::optional(outcome.violation.kind) : std::nullopt;
-    if (outcome.progress || is_never_a_way(step->kind)) first_idle.reset();
+    if (outcome.progress || is_never_a_way(fabric.program(), *step)) first_idle.reset();
   }
   if (!first_idle || fabric.done(first_idle->first) ||
       progress.from(first_idle->first, kStatesToJudgeRun) != ProgressSearch::kImpossible) {

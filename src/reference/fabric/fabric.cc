@@ -9,6 +9,7 @@
 #include "language/length/length.h"
 #include "language/signals.h"
 #include "language/traverse.h"
+#include "merge/hang_graph.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -160,6 +161,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
       kind != StepKind::kWriteBack) {
     state.fault_fired = notes_faults_;
   }
+  if (needs_numbers(program_, kind, step.actor, step.which)) move.reach(Points::kNeededNumbers);
   rules::see_earlier_doorbells(move, step);
   rules::rule_of(kind).fire(move, step);
   rules::update_completion_queues(move);

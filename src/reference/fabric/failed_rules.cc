@@ -49,11 +49,11 @@ void drop_unserved_results(const Program& program, EndState& end, EndId id) {
   }
 }
 
-// Nothing lifts a fence any more, or lets an end that has answered fetch again.
-void drop_held_packets(EndState& end) {
+// Only the first `served` requests can still lift a fence, or let an end that has answered fetch again.
+void drop_held_packets(EndState& end, uint32_t served) {
   bool replies_due = false;
-  bool held = end.answered != 0;
-  for (Request& request : end.requests) {
+  bool held = served == 0 && std::exchange(end.answered, 0) != 0;
+  for (Request& request : std::span(end.requests).subspan(served)) {
     held = held || (request.fence && replies_due && is_unsent(request));
     replies_due = replies_due || replies(request.verb);
     if (held) {
@@ -70,7 +70,7 @@ void fail_requests(Move& move, EndId id, Status first) {
   if (first == Status::kFlushed && !move.program.queue_pair_of(id).is_srd()) {
     end.served = std::ranges::find_if_not(end.requests, is_served) - end.requests.begin();
   }
-  drop_held_packets(end);
+  drop_held_packets(end, move.program.old.errors_keep_fences ? 0 : end.served);
   drop_unserved_results(move.program, end, id);
   end.with_pieces = move.program.queue_pair_of(id).is_srd() ? end.requests.size() : 0;
 }
@@ -96,7 +96,7 @@ void drop_unsent_packets(EndState& end) {
 }
 
 void stop_failed_requests(EndState& end) {
-  end.served = 0;
+  end.served = end.answered = 0;
   drop_unsent_packets(end);
   std::ranges::for_each(end.requests, drop_result);
 }
@@ -106,6 +106,7 @@ bool can_complete_in_error(const EndState& end) { return end.error && !end.reque
 void complete_in_error(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
   if (std::exchange(end.served, 0) != 0) {  // No `OK` follows an error completion.
+    drop_held_packets(end, 0);
     drop_unserved_results(move.program, end, id);
   }
   const Request request = take_oldest(end.requests);

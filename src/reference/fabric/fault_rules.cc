@@ -19,7 +19,7 @@ void go_into_error(Move& move, EndId id, Status first) {
   }
   end.late_pieces = 0;
   end.timed_out = false;
-  end.answered = end.forestalled = 0;
+  end.forestalled = 0;
   end.denied = false;
   complete_at_once_in_old_fabrics(move, id);
 }

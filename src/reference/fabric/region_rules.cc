@@ -36,26 +36,28 @@ void change_key(State& state, uint32_t region) {
   state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
 }
 
-void begin_revoke(Move& move, uint32_t region) {
+void begin_revoke(Move& move, uint32_t region, int64_t revoke_bit) {
   change_key(move.state, region);
   for (EndState& end : move.state.ends) {
     for (Pending& item : end.placement) {
-      item.awaited |= item.kind != Pending::kNotice && region_of(move.fabric, item.address) == region;
+      if (item.kind != Pending::kNotice && region_of(move.fabric, item.address) == region)
+        item.awaited |= revoke_bit;
     }
     for (Unexecuted& atomic : end.unexecuted) {
-      atomic.awaited |= region_of(move.fabric, atomic.packet.address) == region;
+      if (region_of(move.fabric, atomic.packet.address) == region) atomic.awaited |= revoke_bit;
     }
   }
 }
 
-bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region) {
+bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region, int64_t revoke_bit) {
   return std::ranges::any_of(state.ends, [&](const EndState& end) {
     return std::ranges::any_of(end.placement,
                                [&](const Pending& item) {
-                                 return item.awaited && region_of(fabric, item.address) == region;
+                                 return (item.awaited & revoke_bit) != 0 &&
+                                        region_of(fabric, item.address) == region;
                                }) ||
            std::ranges::any_of(end.unexecuted, [&](const Unexecuted& atomic) {
-             return atomic.awaited && region_of(fabric, atomic.packet.address) == region;
+             return (atomic.awaited & revoke_bit) != 0 && region_of(fabric, atomic.packet.address) == region;
            });
   });
 }

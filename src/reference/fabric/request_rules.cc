@@ -225,7 +225,7 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
     const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
     return clear ? Wait::kNot : Wait::kForOthers;
   }
-  if (is_atomic(packet.verb) && state.ends[requester].unexecuted.size() >= queue_pair.most_stale()) {
+  if (is_atomic(packet.verb) && state.ends[requester].unexecuted.size() >= queue_pair.most_unexecuted()) {
     return Wait::kForStaleRoom;
   }
   const bool joins = is_write(packet.verb) || (is_send(packet.verb) && !queue_pair.early_notice);
@@ -336,7 +336,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
   EndState& sender = move.state.ends[requester];
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = sender.unexecuted[index].packet;
-  const bool awaited = sender.unexecuted[index].awaited;
+  const int64_t awaited = sender.unexecuted[index].awaited;
   const auto is_live = [](const Unexecuted& atomic) { return !atomic.stale; };
   const int64_t live =
       sender.unexecuted[index].stale

@@ -261,8 +261,11 @@ void accept_stale(Move& move, EndId requester, uint32_t index) {
   move.state.ends[requester].displaced = reuses_sequence_numbers(move.program, requester);
 }
 
-// What a responder accepts between its own reset and its peer's counts towards the next connection.
-void count_sequence_number(Move& move, EndId requester, bool shows_agreement) {
+// What a responder accepts between its own reset and its peer's counts towards the next connection. Under
+// `arrival = any`, a packet in order may only fill a gap below a number that is used.
+void count_sequence_number(Move& move, EndId requester, bool is_in_order) {
+  const bool shows_agreement = is_in_order && (!move.program.queue_pair_of(requester).any_arrival ||
+                                               move.program.old.gaps_end_discards);
   blur_fits(move.state.ends[requester], StaleFit::kEarly);
   bool& displaced = move.state.ends[requester].displaced;
   displaced = (displaced && !shows_agreement) || (reuses_sequence_numbers(move.program, requester) &&

@@ -157,7 +157,7 @@ bool may_be_duplicate(const Program& program, const State& state, EndId requeste
 bool can_discard(const Program& program, const State& state, EndId requester);
 void discard(Move& move, EndId requester);
 // The responder accepts a packet. It `shows_agreement` if it comes in order and is no read or flush.
-void count_sequence_number(Move& move, EndId requester, bool shows_agreement);
+void count_sequence_number(Move& move, EndId requester, bool is_in_order);
 // Accepts packets of one request that is gone. After a wait, the state is of no use.
 Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets,
                   Precursor precursor = Precursor::kNothing);
@@ -176,8 +176,8 @@ Wait copy_wait(const Fabric& fabric, const State& state, EndId id, uint32_t inde
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant);
 void change_key(State& state, uint32_t region);
-void begin_revoke(Move& move, uint32_t region);
-bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region);
+void begin_revoke(Move& move, uint32_t region, int64_t revoke_bit);
+bool has_awaited_words(const Fabric& fabric, const State& state, uint32_t region, int64_t revoke_bit);
 // What a kDeny would deny: an index in the end's `requests`, `in_flight` or `stale`.
 struct Denied {
   enum Queue : uint8_t { kNothing, kRequests, kInFlight, kStale };

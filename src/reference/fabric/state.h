@@ -92,17 +92,17 @@ struct Pending {
   uint32_t address = 0;
   int64_t value = 0;
   bool strict = false;
-  uint32_t words = 0;    // Under `srd`, a notice waits only for this many words from `address`.
-  bool awaited = false;  // By a `revoke` of its region.
+  uint32_t words = 0;   // Under `srd`, a notice waits only for this many words from `address`.
+  int64_t awaited = 0;  // The Thread::revoke_bit of each `revoke` that waits for it.
   bool operator==(const Pending&) const = default;
 };
 
 // An atomic that was accepted under `atomics = any`, and has yet to run.
 struct Unexecuted {
   Packet packet;
-  bool stale = false;    // No request gets its result.
-  uint32_t ahead = 0;    // It waits for this many items of the placement queue.
-  bool awaited = false;  // By a `revoke` of its region.
+  bool stale = false;   // No request gets its result.
+  uint32_t ahead = 0;   // It waits for this many items of the placement queue.
+  int64_t awaited = 0;  // The Thread::revoke_bit of each `revoke` that waits for it.
   bool operator==(const Unexecuted&) const = default;
 };
 

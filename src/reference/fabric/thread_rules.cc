@@ -156,7 +156,7 @@ class ThreadRun {
       case Code::kClose: see_doorbells(move_, id); go_into_error(move_, id, Status::kFlushed); break;
       case Code::kBeginSettle: begin_settle(id); break;
       case Code::kReset: see_doorbells(move_, id); drop_buffered_calls(move_, id); reset(move_, id, at.value == kNone ? 0 : value(at.value)); break;
-      case Code::kBeginRevoke: begin_revoke(move_, at.number); break;
+      case Code::kBeginRevoke: begin_revoke(move_, at.number, thread_.revoke_bit); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
       case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
@@ -167,8 +167,8 @@ class ThreadRun {
       case Code::kStartTimer: start_timer(move_.program, state_, at.number); break;
       case Code::kStopTimer: state_.signals[at.number] = 0; break;
       case Code::kExpired: give(at, can_expire(move_.program, state_, at.number)); break;
-      case Code::kArm: arm_queue(move_.program, state_, at, id); break;
-      case Code::kHasEvent: give(at, has_event(move_.program, state_, at, id)); break;
+      case Code::kArm: arm_queue(move_.program, state_, index_, at, id); break;
+      case Code::kHasEvent: give(at, has_event(move_.program, state_, index_, at, id)); break;
       case Code::kGetEvent: take_event(move_.program, state_, at, id); break;
       case Code::kDate: date(at); break;
       case Code::kOutdated: case Code::kRenew: set(at.variable, check_old_answer(move_, index_, value(at.index))); break;
@@ -480,7 +480,7 @@ bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end,
     case Condition::kIsDrained: return ends[end].has_failed() && (ends[end].error || std::ranges::count(self.posts, end, &BufferedPost::end) == 0) && !has_anything_to_show(state, end) && !has_unsent_packets(ends[end]);
     case Condition::kRevoked: {
       const Instruction& at = program.threads[thread].code[self.pc];
-      return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number);
+      return at.code != Code::kFinishRevoke || !has_awaited_words(fabric, state, at.number, program.threads[thread].revoke_bit);
     }
     case Condition::kSettled: return !self.is_settling();
     case Condition::kPostsSent: return self.posts.empty();
@@ -507,7 +507,7 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
     }
   }
   if (code == Code::kGetEvent &&
-      !has_event(fabric.program(), state, fabric.instruction(state, thread), end)) {
+      !has_event(fabric.program(), state, thread, fabric.instruction(state, thread), end)) {
     return Wait::kForOthers;
   }
   return is_step(code) ? Wait::kNot : Wait::kForEver;
@@ -555,6 +555,7 @@ void commit_store(Move& move, uint32_t thread, uint32_t store) {
     post_receive(move, thread, pool);
   }
   pass_on_calls(move, thread, store);
+  pass_on_arms(move.program, move.state, thread);
   if (store > 0) {
     self.stores[store - 1].fenced = self.stores[store].fenced;
   }

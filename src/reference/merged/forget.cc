@@ -57,7 +57,7 @@ void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId i
   EndState& end = state.ends[id];
   end.served = plan.directions[id].late_successes ? end.served : 0;
   if (completions_are_dead(plan, fabric, state, id)) {
-    end.served = plan.program.queue_pair_of(id).ordered_landing ? end.served : 0;
+    end.served = plan.directions[id].acknowledgements_act ? end.served : 0;
     end.completions.clear();
     end.unsignaled = end.unanswered = 0;
     end.next_error = Status::kFlushed;

@@ -44,12 +44,11 @@ bool is_sending(const EndState& end) {
   return end.error && (rules::has_unsent_packets(end) || end.with_pieces != 0);
 }
 
-// Whether the oldest failed request can only get its completion. With `landing = ordered`, its
-// acknowledgement is what lands a result, or lets a later one land.
+// Whether the oldest failed request can only get its completion.
 bool oldest_is_spent(const Plan& plan, const EndState& end, EndId id) {
   const Request& oldest = end.requests.front();
   const bool returns =
-      plan.directions[id].late_successes && end.served != 0 && plan.program.queue_pair_of(id).ordered_landing;
+      plan.directions[id].late_successes && end.served != 0 && plan.directions[id].acknowledgements_act;
   return oldest.transmitted == packets_of(oldest) && end.with_pieces == 0 && !returns &&
          !(plan.directions[id].lands_early && has_result(oldest.verb) && !has_landed(oldest));
 }

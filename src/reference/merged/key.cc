@@ -19,7 +19,7 @@ struct KeyItem {
   uint32_t fenced_by = 0;
   Grant grant;
   bool strict = false;
-  bool awaited = false;
+  int64_t awaited = 0;
   int64_t unseen = 0;
 };
 

@@ -7,9 +7,13 @@
 
 #include "language/flow_graph.h"
 #include "reference/fabric/names.h"
+#include "reference/fabric/rules.h"
 
 namespace ringcheck {
 namespace {
+
+constexpr std::array kQueuesWithAtomics = {StepKind::kTransmit, StepKind::kVanish, StepKind::kLoseStale,
+                                           StepKind::kDropAtomics};
 
 bool has_duty(const Duties& duties, Duty duty) { return std::ranges::binary_search(duties, duty); }
 
@@ -20,16 +24,31 @@ void add_duty(Duties& duties, Duty duty) {
 
 // All steps of an end's requests are one queue's: each request has only so many, and they leave the send
 // queue in order, so while any goes on, all do. That leaves the fabric free to pick among the ways in which
-// one can.
-Duty queue_served_by(Step step) {
+// one can. But new requests can go on for ever beside work that has left the send queue, so each kind of that
+// has a queue of its own.
+StepKind outbound_queue_of(const EndState& end, Step step) {
+  using enum StepKind;
+  const StepKind kind = step.kind;
+  if (kind == kAcceptStale || kind == kLoseStale || (kind == kDeny && step.which != 0)) return kLoseStale;
+  if (kind == kExpire || kind == kAcceptCopy || kind == kOldAcknowledgement) return kExpire;
+  if (kind == kDropAtomics || (kind == kExecute && end.unexecuted[step.which].stale)) return kDropAtomics;
+  const bool is_late_piece = kSteps[kind].subject == StepRow::kPiece && step.which < end.late_pieces;
+  return kind == kVanish || is_late_piece || (end.error && kind != kCompleteInError) ? kVanish : kTransmit;
+}
+
+Duty queue_served_by(const Program& program, const State& state, Step step) {
   using enum StepKind;
   const bool is_inbound = step.kind == kRaise || step.kind == kInvalidate;
   const StepKind name = kSteps[step.kind].subject == StepRow::kItem ? kPlace
                         : is_of_datagram(step.kind)                 ? kAcceptDatagram
-                        : is_of_end(step.kind) && !is_inbound       ? kTransmit
-                                                                    : step.kind;
+                        : !is_of_end(step.kind) || is_inbound       ? step.kind
+                        : program.old.ends_have_one_duty            ? kTransmit
+                                                         : outbound_queue_of(state.ends[step.actor], step);
   return {Duty::kQueue, step.actor, static_cast<uint32_t>(name)};
 }
+
+// The debt of an atomic that waits in that queue, which any step of the queue pays.
+Duty atomic_in(Duty queue) { return {Duty::kAtomic, queue.actor, queue.which}; }
 
 // Whether Step::which is a place in a queue where later work can pass earlier work.
 bool can_pass_older_work(StepKind kind) {
@@ -39,10 +58,22 @@ bool can_pass_older_work(StepKind kind) {
           subject == StepRow::kPiece || subject == StepRow::kDatagram);
 }
 
-bool passes_older_work(Step step, std::span<const Step> enabled) {
-  return can_pass_older_work(step.kind) && std::ranges::any_of(enabled, [&](Step other) {
+// Whether the step leaves the oldest of its queue where it is, though that can always go on.
+bool spares_the_oldest(const Program& program, const State& state, Step step) {
+  if (program.old.ends_have_one_duty) return false;
+  if (step.kind == StepKind::kLoseStale) return state.ends[step.actor].stale.size() > 1;
+  if (step.kind == StepKind::kAcceptStale)
+    return rules::first_stale_accepted(program, state, step.actor, step.which) != 0;
+  return (is_time_out(step.kind) || step.kind == StepKind::kDeny) && step.which != 0;
+}
+
+bool passes_older_work(const Program& program, const Fairness::Taken& taken) {
+  const Step step = taken.step;
+  if (spares_the_oldest(program, taken.before, step)) return true;
+  return can_pass_older_work(step.kind) && std::ranges::any_of(taken.enabled, [&](Step other) {
            return can_pass_older_work(other.kind) && other.which < step.which &&
-                  queue_served_by(other) == queue_served_by(step);
+                  queue_served_by(program, taken.before, other) ==
+                      queue_served_by(program, taken.before, step);
          });
 }
 
@@ -84,7 +115,7 @@ Duties Fairness::duties(const State& state, std::span<const Step> enabled) const
   Duties due;
   for (const Step step : enabled) {
     if (step.kind != StepKind::kThread) {
-      if (!is_fault(step.kind)) add_duty(due, queue_served_by(step));
+      if (!is_fault(step.kind)) add_duty(due, queue_served_by(fabric_.program(), state, step));
     } else if (!has_duty(due, {Duty::kThread, step.actor})) {
       for (uint32_t arm = 0; arm < choices_[step.actor][state.threads[step.actor].pc].arms; ++arm)
         add_duty(due, {Duty::kThread, step.actor, arm});
@@ -96,7 +127,8 @@ Duties Fairness::duties(const State& state, std::span<const Step> enabled) const
 bool Fairness::does(const Taken& taken, Duty duty) const {
   const Step step = taken.step;
   if (step.kind != StepKind::kThread)
-    return duty == queue_served_by(step) && !passes_older_work(step, taken.enabled);
+    return duty == queue_served_by(fabric_.program(), taken.before, step) &&
+           !passes_older_work(fabric_.program(), taken);
   if (duty.kind != Duty::kThread || duty.actor != step.actor) return false;
   const Code code = fabric_.instruction(taken.before, step.actor).code;
   if (code == Code::kQuiet && !fabric_.quiet(taken.before)) return false;  // A timer runs out in the end.
@@ -117,10 +149,12 @@ void Fairness::add_debts(const Taken& taken, Conduct& conduct) const {
   }
   if (step.kind == StepKind::kDiscard) add_duty(conduct.owes, {Duty::kUsedNumbers, step.actor / 2});
   for (const Step other : taken.enabled) {
-    if (can_run_atomic(before, other)) add_duty(conduct.owes, {Duty::kAtomic, other.actor});
+    if (can_run_atomic(before, other))
+      add_duty(conduct.owes, atomic_in(queue_served_by(fabric_.program(), before, other)));
   }
-  if (queue_served_by(step) == queue_served_by({StepKind::kExecute, step.actor}))
-    add_duty(conduct.pays, {Duty::kAtomic, step.actor});
+  if (const Duty queue = queue_served_by(fabric_.program(), before, step);
+      std::ranges::count(kQueuesWithAtomics, static_cast<StepKind>(queue.which)) != 0)
+    add_duty(conduct.pays, atomic_in(queue));
   if (step.kind != StepKind::kThread) return;
   const Instruction& at = fabric_.instruction(before, step.actor);
   if (taken.outcome.loads_old)
@@ -130,8 +164,10 @@ void Fairness::add_debts(const Taken& taken, Conduct& conduct) const {
   if (at.code != Code::kReset) return;
   const EndId end = fabric_.picked(before, step);
   add_duty(conduct.pays, {Duty::kUsedNumbers, end / 2});
-  for (const EndId either : {end, peer_of(end)})
-    add_duty(conduct.pays, {Duty::kAtomic, either});  // It may drop them.
+  for (const EndId either : {end, peer_of(end)}) {  // It may drop them.
+    for (const StepKind queue : kQueuesWithAtomics)
+      add_duty(conduct.pays, {Duty::kAtomic, either, static_cast<uint32_t>(queue)});
+  }
 }
 
 Conduct Fairness::conduct(const Taken& taken, Duties due) const {

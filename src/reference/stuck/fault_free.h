@@ -57,7 +57,7 @@ bool any_progress(const Semantics& semantics, const State& state, uint32_t goal,
   }
   bool progress = false;
   semantics.expand(state, observer, [&](const Transition& transition) {
-    if (is_never_a_way(transition.steps[0].kind)) {
+    if (is_never_a_way(semantics.fabric().program(), transition.steps[0])) {
       return;
     }
     progress = progress || is_progress(transition.outcome, goal);

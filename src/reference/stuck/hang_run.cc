@@ -40,7 +40,7 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
   State state = start;
   for (uint64_t count = 1; count <= 2 * half; ++count) {
     steps = sample_steps(fabric, state, random);
-    std::erase_if(steps, [](Step step) { return is_never_a_way(step.kind); });
+    std::erase_if(steps, [&](Step step) { return is_never_a_way(fabric.program(), step); });
     if (steps.empty()) {
       break;
     }

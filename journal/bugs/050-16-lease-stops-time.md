@@ -1,0 +1,17 @@
+# A lease that nobody stops held a longer timer back for ever
+
+State: fixed
+
+Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
+
+**Cause.** A timer waited for a `stop` that no thread could still run.
+
+**Fix.** A timer holds nothing back once each of its holders has left it: by ending, by waiting with no `stop` or `expired` ahead, or by looping for ever. Steps at those places are explicit.
+
+**Cost.** None without `outlasts`.
+
+**Test.** `tests/litmus/timer-that-is-left-running-holds-nothing-back.ring`, which fails on 0.5.0.
+
+**What is left.** Whether a `stop` lies ahead is read from the code. A holder that waits for ever before one still holds the longer timer back, which is what `outlasts` claims and what each result assumes.
+
+**Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.

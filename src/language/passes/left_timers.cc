@@ -1,0 +1,72 @@
+// `outlasts` promises a margin for what a holder does on its way to a `stop`. No margin covers a holder that
+// will never get there, so its timer must not hold the longer one back for ever. docs/language.md, "Timers",
+// says where a thread has *left* a timer.
+#include <algorithm>
+
+#include "language/flow_graph.h"
+#include "language/passes/passes.h"
+
+namespace ringcheck::language {
+namespace {
+
+bool can_rest_for_ever(const Instruction& at) {
+  using enum Code;
+  return at.in_guard || std::ranges::count(std::array{kEnd, kRecv, kGetEvent, kAwait, kChoose}, at.code) != 0;
+}
+
+// Unmarks the instructions to which no cycle of marked ones leads.
+void keep_those_in_loops(const Thread& thread, std::vector<bool>& marked) {
+  std::vector<uint32_t> ways_in(marked.size());
+  std::vector<Pc> work;
+  for (Pc pc = 0; pc < marked.size(); ++pc) {
+    if (marked[pc]) for_each_target(thread.code[pc], [&](Pc next) { ++ways_in[next]; });
+  }
+  for (Pc pc = 0; pc < marked.size(); ++pc) {
+    if (marked[pc] && ways_in[pc] == 0) work.push_back(pc);
+  }
+  for (size_t done = 0; done < work.size(); ++done) {
+    marked[work[done]] = false;
+    for_each_target(thread.code[work[done]], [&](Pc next) {
+      if (--ways_in[next] == 0) work.push_back(next);
+    });
+  }
+}
+
+// Gives whether the thread starts or stops the timer at all.
+bool mark_where_left(Thread& thread, uint32_t timer) {
+  using enum Code;
+  const auto is = [&](const Instruction& at, Code code) { return at.code == code && at.number == timer; };
+  const auto changes = [&](const Instruction& at) { return is(at, kStartTimer) || is(at, kStopTimer); };
+  const auto heeds = [&](const Instruction& at) { return is(at, kExpired) || is(at, kStopTimer); };
+  const auto ends = [&](const Instruction& at) {
+    return changes(at) || at.code == kEnd || at.code == kAbort || at.code == kCut;
+  };
+  if (std::ranges::none_of(thread.code, changes)) return false;
+  const std::vector<bool> can_heed =
+      goal_follows(thread, heeds, [&](const Instruction& at) { return !is(at, kStartTimer); });
+  std::vector<bool> is_endless = goal_follows(thread, ends, [](const Instruction&) { return true; });
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) is_endless[pc] = !is_endless[pc] && !ends(thread.code[pc]);
+  keep_those_in_loops(thread, is_endless);
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    Instruction& at = thread.code[pc];
+    if (is_endless[pc] || (can_rest_for_ever(at) && !can_heed[pc] && !heeds(at)))
+      at.left_timers |= 1U << timer;
+  }
+  return true;
+}
+
+}  // namespace
+
+void find_left_timers(Program& program) {
+  for (uint32_t timer = 0; timer < program.timers.size(); ++timer) {
+    const auto outlasts_it = [&](const DeclaredTimer& other) {
+      return std::ranges::count(other.outlasts, timer) != 0;
+    };
+    if (std::ranges::none_of(program.timers, outlasts_it)) continue;
+    for (uint32_t id = 0; id < program.threads.size(); ++id) {
+      if (mark_where_left(program.threads[id], timer)) program.timers[timer].holders.push_back(id);
+    }
+  }
+}
+
+}  // namespace ringcheck::language
