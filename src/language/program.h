@@ -28,6 +28,7 @@ struct Variant {
   std::vector<File> files;                     // The main file, then what it imports.
   std::map<std::string, std::string> defines;  // -D NAME=VALUE.
   uint32_t fabric = kFabricVersion;            // Only a trace file stores this.
+  std::vector<std::string> raised;             // Likewise: the defines that a job added, to raise bounds.
   bool operator==(const Variant&) const = default;
 };
 
