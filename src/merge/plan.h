@@ -39,6 +39,7 @@ struct Direction {
   bool late_errors = false;      // Each error completion is a step of its own.
   bool late_successes = false;   // And an end in error can still acknowledge what was served before.
   bool acknowledgements_act = false;  // One can land a result or lift a fence, besides giving a completion.
+  bool mixes_connections = false;     // Its placement queue can hold items of several, which keep no order.
   bool resends = false;               // Under `srd`, a loss can have a source word fetched again.
   bool shows_time_outs = false;  // Under `srd`, a test or an `abort` can tell that a request has timed out.
 };

@@ -351,6 +351,7 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   counter(layout.connection, std::max<int64_t>(last_connection(plan.program, end), 0));
   counter(layout.severed, defers && queue_pair.reuses && plan.usage.ends[peer_of(end)].resets() ? 1 : 0);
   const uint32_t in_flight = depth + forestalled + (stale_requests + layout.copies.capacity() > 0 ? 1 : 0);
+  layout.items.range(Part::kEndsConnection) = Range(0, plan.directions[end].mixes_connections ? 1 : 0);
   layout.items.lay_out(in_flight * longest + placeable, packer, component);
   counter(layout.placing, placeable);
   counter(layout.placing_requests, longest > 1 && counts_requests ? unplaced : 0);

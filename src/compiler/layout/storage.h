@@ -162,8 +162,9 @@ enum class Part : uint8_t {
   kKey,
   kStrict,
   kDeviceAhead,
-  kAwaited,  // By a `revoke` of its region.
-  kUnseen,   // The unseen receives before its post, as language/doorbells.h packs them.
+  kAwaited,         // By a `revoke` of its region.
+  kUnseen,          // The unseen receives before its post, as language/doorbells.h packs them.
+  kEndsConnection,  // What is behind it in the placement queue came on a fresh one.
   kStale
 };
 inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;

@@ -92,8 +92,9 @@ struct Pending {
   uint32_t address = 0;
   int64_t value = 0;
   bool strict = false;
-  uint32_t words = 0;   // Under `srd`, a notice waits only for this many words from `address`.
-  int64_t awaited = 0;  // The Thread::revoke_bit of each `revoke` that waits for it.
+  uint32_t words = 0;            // Under `srd`, a notice waits only for this many words from `address`.
+  int64_t awaited = 0;           // The Thread::revoke_bit of each `revoke` that waits for it.
+  bool ends_connection = false;  // What is behind it came on a fresh connection, and need not wait for it.
   bool operator==(const Pending&) const = default;
 };
 
