@@ -22,6 +22,13 @@ bool can_tell_of_signal(const Program& program, const Instruction& change, const
   return at.number == change.number || outlasts(at, change) || is_ordered;
 }
 
+// A crash ends a host's ordinary threads, clears its timers, and only then starts its `recover` blocks.
+bool can_run_together(const Program& program, const Thread& one, const Thread& other) {
+  if (&one == &other || program.old.signals_fence_as_written) return &one != &other;
+  return (one.host != other.host || one.recovers == other.recovers) &&
+         (!other.recovers || program.crashes > 0);
+}
+
 }  // namespace
 
 void drop_needless_waits(Program& program) {
@@ -30,9 +37,10 @@ void drop_needless_waits(Program& program) {
       if (wait.code != Code::kAwaitStores) continue;
       const Instruction& change = thread.code[wait.next];
       const auto can_tell = [&](const Thread& other) {
-        return &other != &thread && std::ranges::any_of(other.code, [&](const Instruction& at) {
-          return can_tell_of_signal(program, change, at);
-        });
+        return can_run_together(program, thread, other) &&
+               std::ranges::any_of(other.code, [&](const Instruction& at) {
+                 return can_tell_of_signal(program, change, at);
+               });
       };
       if ((is_on_timer(change.code) || is_on_events(change.code)) &&
           std::ranges::none_of(program.threads, can_tell))

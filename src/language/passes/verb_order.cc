@@ -103,8 +103,9 @@ std::vector<bool> before_passing_steps(const Program& program, const Thread& thr
   std::vector<bool> passes(thread.code.size());
   for (Pc pc = 0; program.cpu != Cpu::kSc && pc < thread.code.size(); ++pc) {
     const Code code = thread.code[pc].code;
-    passes[pc] =
-        code == Code::kLoad || is_test(code) || (program.cpu == Cpu::kArm && buffers_store(program, code));
+    const bool counts_entries = is_on_events(code) && !program.old.signals_fence_as_written;
+    passes[pc] = code == Code::kLoad || is_test(code) || counts_entries ||
+                 (program.cpu == Cpu::kArm && buffers_store(program, code));
   }
   spread(thread, false, of(Condition::kStoresCommitted), passes);
   return passes;
