@@ -7,11 +7,13 @@
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "base/error.h"
 #include "base/service_limits.h"
 #include "cli/terminal.h"
 #include "coordinator/common/encoding.h"
+#include "coordinator/common/refusal.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -29,20 +31,39 @@ constexpr double kProbeTimeoutS = 1;
 constexpr double kFirstTimeoutS = kFirstClientTimeout.count();
 constexpr double kLastTimeoutS = 24;
 
+// Null unless the API itself has refused. A proxy's answers can have the same statuses, and any body.
+json refusal_in(const HttpReply& reply) {
+  json body = json::parse(reply.body, nullptr, false);
+  if (!body.is_object() || !body["error"].is_object()) return {};
+  json& detail = body["error"];
+  const auto is_it = [&](const coordinator::RefusalKind& kind) {
+    return std::cmp_equal(kind.status, reply.status) && detail["code"] == kind.code;
+  };
+  return detail["message"].is_string() && std::ranges::any_of(coordinator::kRefusalKinds, is_it) ? detail
+                                                                                                 : json();
+}
+
 ApiError error_of(const HttpReply& reply) {
-  const json body = json::parse(reply.body, nullptr, false);
-  const json detail = body.is_object() ? body.value("error", json::object()) : json::object();
+  json detail = refusal_in(reply);
+  if (detail.is_null()) {
+    ApiError error(ExitStatus::kRefused,
+                   reply.status == 0 ? reply.body
+                                     : fmt::format("HTTP status {}, but no answer of the API", reply.status));
+    error.fate_unknown = reply.sent;
+    return error;
+  }
   const bool bad_input =
       reply.status == 400 || reply.status == 404 || reply.status == 409 || reply.status == 413;
-  ApiError error(bad_input ? ExitStatus::kBadInput : ExitStatus::kRefused,
-                 detail.value("message", fmt::format("HTTP status {}", reply.status)));
-  error.code = detail.value("code", "");
-  if (detail.contains("index")) error.index = detail.at("index").get<size_t>();
+  ApiError error(bad_input ? ExitStatus::kBadInput : ExitStatus::kRefused, detail["message"]);
+  error.code = detail["code"];
+  if (detail["index"].is_number_unsigned()) error.index = detail["index"].get<size_t>();
+  error.fate_unknown =
+      error.code == coordinator::kFateUnknown.code || error.code == coordinator::kInternal.code;
   return error;
 }
 
 bool worth_retrying(unsigned status) {
-  return status == 0 || status == 429 || (status >= 500 && status != 507);
+  return status < 300 || status == 429 || (status >= 500 && status != 507);
 }
 
 ClusterFile cluster_of(const ClientOptions& options) {
@@ -132,8 +153,8 @@ bool Client::swap_bar_list() {
   request.outwait_work = true;
   request.body = request_body({{"list", bookmark_.bar_list().empty() ? json() : json(bookmark_.bar_list())}});
   const HttpReply reply = http_exchange(request);
-  if (reply.status != 200) return false;
-  const json answer = json::parse(reply.body);
+  const json answer = json::parse(reply.body, nullptr, false);
+  if (reply.status != 200 || !answer.contains("revoked_again")) return false;
   bookmark_.keep_bar_list(answer.at("list"));
   return answer.at("revoked_again");
 }
@@ -161,15 +182,13 @@ std::string Client::call(const Call& request) {
         fate_unknown = true;
         continue;
       }
-      if (reply.status / 100 == 2) return std::move(reply.body);
-      if (!worth_retrying(reply.status)) {
-        ApiError error = error_of(reply);
-        error.fate_unknown = fate_unknown;
-        throw ApiError(error);
-      }
-      fate_unknown |= reply.sent && reply.status != 429 && reply.status != 503;
-      problems[current_] = fmt::format("  {}: {}", attempt.server.text(),
-                                       reply.status == 0 ? reply.body : error_of(reply).what());
+      if (reply.status / 100 == 2 && (request.body.empty() || json::accept(reply.body)))
+        return std::move(reply.body);
+      ApiError failure = error_of(reply);
+      fate_unknown |= failure.fate_unknown;
+      failure.fate_unknown = fate_unknown;
+      if (!worth_retrying(reply.status)) throw ApiError(failure);
+      problems[current_] = fmt::format("  {}: {}", attempt.server.text(), failure.what());
       // One whole round comes first, so that the message has a line for each coordinator.
       const bool all_tried = std::ranges::none_of(problems, &std::string::empty);
       if (all_tried && watch.seconds() >= patience_s(request, fate_unknown)) {

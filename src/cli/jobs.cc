@@ -81,6 +81,26 @@ std::string waiting_progress(const Jobs& jobs) {
                      purpose.is_null() ? "" : ". " + printable(purpose.get<std::string>()));
 }
 
+void see_each_finish(Client& client, Jobs jobs) {
+  ProgressLine progress;
+  std::chrono::steady_clock::time_point asked_at;
+  while (!std::ranges::all_of(jobs, has_finished)) {
+    progress.show(waiting_progress(jobs));
+    std::set<std::string> ids;
+    for (size_t i = 0; i < jobs.size() && ids.size() < kMostIdsARequest; ++i) {
+      if (!has_finished(jobs[i])) ids.insert(jobs[i].at("job").get<std::string>());
+    }
+    std::this_thread::sleep_until(asked_at + kWaitGapAJob * ids.size());
+    asked_at = std::chrono::steady_clock::now();
+    const json answer = client.long_poll("/wait", {{"jobs", ids}, {"timeout_s", kWaitHoldS}}, kWaitHoldS);
+    std::map<json, const json*> news;
+    for (const json& job : answer.at("jobs")) news[job.at("job")] = &job;
+    for (json& job : jobs) {
+      if (const auto found = news.find(job.at("job")); found != news.end()) job = *found->second;
+    }
+  }
+}
+
 // The ladder stands for the rungs that it did not reach.
 std::string table_with_ladders(const Jobs& jobs) {
   Jobs reached;
@@ -156,29 +176,20 @@ JobList list_jobs(Client& client, const std::string& filters, uint64_t limit) {
   return list;
 }
 
-void wait_for(Client& client, Jobs& jobs, const std::function<void(json&)>& finished) {
-  ProgressLine progress;
-  std::chrono::steady_clock::time_point asked_at;
-  for (size_t told = 0;;) {
-    for (; told < jobs.size() && has_finished(jobs[told]); ++told) finished(jobs[told]);
-    if (told == jobs.size()) return;
-    progress.show(waiting_progress(jobs));
-    std::set<std::string> ids;
-    for (size_t i = told; i < jobs.size() && ids.size() < kMostIdsARequest; ++i) {
-      if (!has_finished(jobs[i])) ids.insert(jobs[i].at("job").get<std::string>());
-    }
-    std::this_thread::sleep_until(asked_at + kWaitGapAJob * ids.size());
-    asked_at = std::chrono::steady_clock::now();
-    const json answer = client.long_poll("/wait", {{"jobs", ids}, {"timeout_s", kWaitHoldS}}, kWaitHoldS);
-    std::map<json, const json*> news;
-    for (const json& job : answer.at("jobs")) news[job.at("job")] = &job;
-    for (json& job : std::span(jobs).subspan(told)) {
-      if (const auto found = news.find(job.at("job")); found != news.end()) job = *found->second;
-    }
+void wait_for(Client& client, Jobs& jobs) {
+  std::vector<std::string> ids;
+  for (const json& job : jobs) ids.push_back(job.at("job"));
+  for (Jobs awaited = jobs; !awaited.empty(); std::erase_if(awaited, has_finished)) {
+    see_each_finish(client, awaited);
+    ExitStatus status = ExitStatus::kOk;
+    jobs = fetch_jobs(client, ids, status, true);
+    if (status != ExitStatus::kOk) throw CommandError(status, "The cluster no longer has all these jobs.");
+    awaited = add_weakened_outcomes(client, jobs, true);
+    std::ranges::remove_copy_if(jobs, std::back_inserter(awaited), has_finished);
   }
 }
 
-void add_weakened_outcomes(Client& client, std::span<json> jobs, bool wait) {
+Jobs add_weakened_outcomes(Client& client, Jobs& jobs, bool outwait) {
   std::multimap<std::string, json*> weakenings;
   std::vector<std::string> ids;
   for (json& job : jobs) {
@@ -189,15 +200,15 @@ void add_weakened_outcomes(Client& client, std::span<json> jobs, bool wait) {
       weakenings.emplace(ids.back(), &weakening);
     }
   }
-  if (ids.empty()) return;
+  if (ids.empty()) return {};
   ExitStatus unused = ExitStatus::kOk;
-  Jobs weakened = fetch_jobs(client, ids, unused, wait);
-  if (wait) wait_for(client, weakened, [](const json&) {});
+  Jobs weakened = fetch_jobs(client, ids, unused, outwait);
   // A job that the cluster no longer knows is left out of the answer.
   for (const json& job : weakened) {
     const auto [first, last] = weakenings.equal_range(job.at("job").get<std::string>());
     for (auto entry = first; entry != last; ++entry) add_outcome(*entry->second, job);
   }
+  return weakened;
 }
 
 ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options) {
@@ -218,14 +229,8 @@ ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options) {
 }
 
 ExitStatus wait_and_show(Client& client, Jobs jobs, const ShowOptions& options) {
-  ExitStatus status = ExitStatus::kOk;
-  wait_for(client, jobs, [&](json& job) {
-    if (!options.json) return;
-    add_weakened_outcomes(client, {&job, 1}, true);
-    status = worse(status, show_result(job, "", options));
-  });
-  if (!options.json) add_weakened_outcomes(client, jobs, true);
-  return options.json ? status : show_jobs(client, std::move(jobs), options);
+  wait_for(client, jobs);
+  return show_jobs(client, std::move(jobs), options);
 }
 
 }  // namespace ringcheck::cli

@@ -2,9 +2,7 @@
 // docs/api.md. For one thread.
 #pragma once
 
-#include <functional>
 #include <nlohmann/json_fwd.hpp>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -57,12 +55,12 @@ struct JobList {
 // `filters` is empty, or pairs as "&user=ada".
 JobList list_jobs(Client& client, const std::string& filters, uint64_t limit);
 
-// Replaces each job with its result, and shows progress meanwhile. Calls `finished` for each in their order,
-// as soon as it and all before it have finished.
-void wait_for(Client& client, Jobs& jobs, const std::function<void(nlohmann::json&)>& finished);
+// Replaces each job with its result, and those of its weakenings, and shows progress meanwhile. A revocation
+// can reopen a finished job, so all results are read after the last job has ended.
+void wait_for(Client& client, Jobs& jobs);
 
-// Gives each item of the jobs' `weakenings` the outcome of its own job: so far, or with `wait` in the end.
-void add_weakened_outcomes(Client& client, std::span<nlohmann::json> jobs, bool wait);
+// Gives each item of the jobs' `weakenings` the outcome of its own job so far. Returns those jobs.
+Jobs add_weakened_outcomes(Client& client, Jobs& jobs, bool outwait = false);
 
 // One job in full, or several as a table with the main findings under each.
 ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options);

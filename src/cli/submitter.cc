@@ -20,6 +20,13 @@ std::span<const json> first_batch(std::span<const json> entries, size_t most) {
   return entries.first(count);
 }
 
+json jobs_in(const json& answer, size_t count) {
+  if (answer.contains("jobs") && answer.at("jobs").size() == count) return answer.at("jobs");
+  ApiError error(ExitStatus::kRefused, "The answer to the submission is not the API's.");
+  error.fate_unknown = true;
+  throw ApiError(error);
+}
+
 }  // namespace
 
 std::optional<RefusedEntry> Submitter::submit(std::span<const json> entries,
@@ -29,9 +36,9 @@ std::optional<RefusedEntry> Submitter::submit(std::span<const json> entries,
     json request = identity_json(user_);
     request["jobs"] = std::vector(batch.begin(), batch.end());
     try {
-      const json answer = client_.post("/jobs", request);
+      const json jobs = jobs_in(client_.post("/jobs", request), batch.size());
       for (const json& entry : batch) doubtful_keys_.erase(entry.at("key").get<std::string>());
-      std::ranges::for_each(answer.at("jobs"), saved);
+      std::ranges::for_each(jobs, saved);
       entries = entries.subspan(batch.size());
     } catch (const ApiError& error) {
       if (error.fate_unknown) {
@@ -50,10 +57,11 @@ std::optional<RefusedEntry> Submitter::submit(std::span<const json> entries,
 RefusedEntry Submitter::blame(const json& entry, const ApiError& error) {
   const std::string key = entry.at("key");
   if (error.code == "key_conflict") doubtful_keys_.erase(key);
-  return {entry, !doubtful_keys_.contains(key)
-                     ? error.what()
-                     : fmt::format("{}\nAn earlier try got no answer, and may have saved it with the key {}.",
-                                   error.what(), key)};
+  return {entry, error.code,
+          !doubtful_keys_.contains(key)
+              ? error.what()
+              : fmt::format("{}\nAn earlier try got no answer, and may have saved it with the key {}.",
+                            error.what(), key)};
 }
 
 }  // namespace ringcheck::cli

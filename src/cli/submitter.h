@@ -15,6 +15,7 @@ namespace ringcheck::cli {
 
 struct RefusedEntry {
   nlohmann::json entry;
+  std::string code;  // The API's.
   std::string why;
 };
 

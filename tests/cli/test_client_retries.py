@@ -7,6 +7,7 @@ import pytest
 from cli_support import LANES, ROOT, run, run_json
 
 RESULT = json.loads((ROOT / "tests/report/golden/safe.json").read_text())
+REFUSALS = {400: "bad_request", 401: "unauthorized", 413: "too_large", 503: "unavailable"}
 
 
 class Coordinators:
@@ -17,8 +18,7 @@ class Coordinators:
 
     def answer(self, path, body):
         fault = self.script.pop(0) if self.script else self.always
-        if fault in (400, 401, 413, 503):
-            code = "too_large" if fault == 413 else "refused"
+        if code := REFUSALS.get(fault):
             return fault, {"error": {"code": code, "message": f"refusal {fault}"}}
         if path.endswith("/wait"):
             state = {"state": "running", "verdict": None} if fault == "running" else {}
@@ -26,6 +26,8 @@ class Coordinators:
         else:
             jobs = [self.jobs.setdefault(entry["key"], {**RESULT, "job": str(len(self.jobs) + 1)})
                     for entry in body.get("jobs", [])]
+        if isinstance(fault, tuple):  # A proxy's own status and body, after it has passed the request on.
+            return fault
         if fault == 504:
             return fault, {"error": {"code": "fate_unknown", "message": "no commit yet"}}
         return (None, None) if fault == "hang up" else (200, {"jobs": jobs})
@@ -44,7 +46,7 @@ class Handler(BaseHTTPRequestHandler):
         if status is not None:
             self.send_response(status)
             self.end_headers()
-            self.wfile.write(json.dumps(answer).encode())
+            self.wfile.write(answer if isinstance(answer, bytes) else json.dumps(answer).encode())
 
     def log_message(self, *_):
         pass
@@ -96,6 +98,50 @@ def test_a_later_refusal_does_not_settle_a_lost_answer(cluster, refusal):
     cluster.script, cluster.always = ["hang up", refusal], 503
     message = run("submit", LANES, "-DLANES=1,2", "--patience=1", cluster.option, status=4).stderr
     assert len(cluster.jobs) == 2 and "Nothing was saved" not in message and "--key" in message
+
+
+@pytest.mark.parametrize("answer", [
+    (503, b"no upstream"), (429, b"{}"), (408, b""), (200, b"<html>Sign in</html>"), (202, b'{"ok": true}'),
+    (504, b'{"error": "late"}'), (502, b'{"error": {"code": 502, "message": "down", "index": "x"}}'),
+    (503, b'{"error": {"code": "ServiceUnavailable", "message": "down"}}')])
+def test_a_proxys_own_answer_leaves_the_fate_unknown(cluster, answer):
+    cluster.always = answer
+    message = run("submit", LANES, "--patience=0.2", cluster.option, status=4).stderr
+    assert len(cluster.jobs) == 1 and "Nothing was saved" not in message
+    assert f"--key {next(iter(cluster.jobs))} " in message
+
+
+@pytest.mark.parametrize("refusal, code, status",
+                         [(409, "key_conflict", 2), (400, "bad_request", 2), (400, "bad_variant", 3)])
+def test_only_a_size_that_is_refused_makes_a_ladder_incomplete(cluster, refusal, code, status):
+    cluster.answer = lambda *_: (refusal, {"error": {"code": code, "message": "no", "index": 0}})
+    run("submit", LANES, "--grow=LANES=1..2", cluster.option, status=status)
+
+
+@pytest.mark.parametrize("command", ["wait", "wait --json", "nightly --wait"])
+def test_a_safe_that_is_voided_during_a_wait_does_not_pass(cluster, tmp_path, command):
+    running = {"state": "running", "verdict": None}
+    cancelled = {"verdict": "incomplete", "reason": "cancelled", "cause": "stopped"}
+    # What jobs 1 and 2 are at each request. The first is voided, and cancelled, after it was seen safe.
+    history = [({}, running), ({}, running), (running, {}), (running, {}), (cancelled, {})]
+    entries, own = {"1": {}, "2": {}}, {"user": "ada", "build": "ours"}
+
+    def answer(path, body):
+        if path.endswith("/runs"):
+            return 200, {}
+        if path.endswith("/jobs"):
+            entries.update(zip("12", body["jobs"]))
+        now = dict(zip("12", history.pop(0) if history[1:] else history[0]))
+        ids = body["jobs"] if path.endswith("/wait") else "12"
+        return 200, {"jobs": [{**RESULT, **entries[job], **now[job], "job": job, **own}
+                              for job in ids]}
+
+    cluster.answer = answer
+    cluster.pages = {"/api/v1/cluster": {"build": "ours"}, "/api/v1/runs": {"runs": []},
+                     "/api/v1/jobs": {"jobs": [], "total": 0, "next": None}}
+    (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": str(LANES), "params": {"LANES": [1, 2]}}]}))
+    subjects = [tmp_path / "m.json", "--user=ada"] if "nightly" in command else [1, 2]
+    assert "cancelled" in run(*command.split(), *subjects, cluster.option, status=3).stdout
 
 
 def test_a_request_that_takes_too_long_is_split(cluster):

@@ -87,8 +87,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
       print_output((options.report.json ? json_line(job) : job.at("job").get<std::string>()) + '\n');
     return status(jobs);
   }
-  wait_for(client, jobs, [](const json&) {});
-  add_weakened_outcomes(client, jobs, true);
+  wait_for(client, jobs);
   Night night = compare_night(client, {.manifest = manifest.name}, date, {.jobs = jobs}, options.report);
   night.skipped = skipped;
   return write_report(night, options.report);

@@ -107,7 +107,8 @@ ExitStatus run_submit(const SubmitOptions& options) {
       fmt::format("Run the same command with --key {} to retry it without making any job twice.", key);
   try {
     for (size_t dropped = 0; const auto refused = submitter.submit(unsaved, saved); dropped = jobs.size()) {
-      status = worse(status, status_of_refusal(refused->entry.contains("rung")));
+      const bool is_of_its_size = refused->code == "bad_variant" || refused->code == "too_large";
+      status = worse(status, status_of_refusal(is_of_its_size && refused->entry.contains("rung")));
       print_not_submitted(refused->entry.at("file"), refused->entry.at("variant").at("defines"),
                           refused->why);
       unsaved.erase(unsaved.begin(), unsaved.begin() + static_cast<ptrdiff_t>(jobs.size() - dropped));

@@ -29,7 +29,6 @@ constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kTransferTimeout = 60s;
 
 // With this status a client turns to the next coordinator, which in an upgrade may still serve it.
-constexpr RefusalKind kTlsRequired{503, "tls_required"};
 
 constexpr const char* kPagePolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; "

@@ -1,6 +1,7 @@
 // Why a request was not carried out, in the terms of docs/api.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <stdexcept>
@@ -26,8 +27,12 @@ inline constexpr RefusalKind kTooLarge{413, "too_large"};
 inline constexpr RefusalKind kBusy{429, "busy"};
 inline constexpr RefusalKind kInternal{500, "internal"};
 inline constexpr RefusalKind kUnavailable{503, "unavailable"};
+inline constexpr RefusalKind kTlsRequired{503, "tls_required"};
 inline constexpr RefusalKind kFateUnknown{504, "fate_unknown"};
 inline constexpr RefusalKind kStoreFull{507, "store_full"};
+inline constexpr std::array kRefusalKinds = {kBadRequest,  kBadVariant,  kUnauthorized, kForbidden, kNotFound,
+                                             kKeyConflict, kOvertaken,   kTooLarge,     kBusy,      kInternal,
+                                             kUnavailable, kTlsRequired, kFateUnknown,  kStoreFull};
 
 // Except for kFateUnknown, the request has changed nothing that a client can see, and never will.
 struct Refusal : std::runtime_error {
