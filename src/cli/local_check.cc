@@ -367,7 +367,8 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
       continue;
     }
     JobVerdict& verdict = std::get<JobVerdict>(step);
-    if (cancel || verdict.outcome.cause != Cause::kNone ||
+    // The alarm hears of a stop later than a child does, whose findings the verdict then lacks.
+    if (cancel || stop.stop_requested() || verdict.outcome.cause != Cause::kNone ||
         (options.assumptions && verdict.is(Verdict::kSafe)))
       break;
     return result_of(std::move(verdict), progress.watch.seconds());

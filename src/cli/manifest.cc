@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -201,6 +202,8 @@ void add_sweep(Manifest& manifest, ManifestEntry entry, const Sweep& sweep,
       throw InputError("the sweeps make more than " + counted(kMaxSweptVariants, "variant"));
   }
 }
+
+bool has_json_suffix(const std::string& path) { return boost::iends_with(path, ".json"); }
 
 Manifest sweep_manifest(const std::vector<std::string>& files, const std::vector<std::string>& defines,
                         const JobLimits& limits, const std::optional<Growth>& growth) {

@@ -55,4 +55,7 @@ struct LoadedEntry {
 // of a sweep, which would then check nothing.
 std::vector<LoadedEntry> load_entries(const Manifest& manifest);
 
+// In upper or lower case. That tells a manifest from a variant.
+bool has_json_suffix(const std::string& path);
+
 }  // namespace ringcheck::cli

@@ -29,7 +29,7 @@ std::vector<std::string> words_after(const std::string& option, std::span<const 
 bool would_lose_json(const CLI::Option& option, const std::string& path) {
   std::error_code error;
   char first = 0;
-  if (path.ends_with(".json") && std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> first;
+  if (has_json_suffix(path) && std::filesystem::is_regular_file(path, error)) std::ifstream(path) >> first;
   return (option.get_name() == "--junit" || option.get_name() == "--html") && (first == '{' || first == '/');
 }
 

@@ -90,7 +90,8 @@ void add_exhaustive_option(CLI::App& app, bool& exhaustive) {
   // Gains the exact counts and caveats of the whole variant. Off, since independent parts then multiply their
   // states instead of adding them, and no random run gives an early trace. Turn it on if a caveat says that
   // the method cannot tell. journal/side-methods.md has the times.
-  app.add_flag("--exhaustive", exhaustive, "Search the whole variant breadth-first, with no shortcut");
+  app.add_flag("--exhaustive", exhaustive,
+               "Search the whole variant breadth-first: no proof, parts or random runs");
 }
 
 void add_assumptions_option(CLI::App& app, bool& assumptions) {

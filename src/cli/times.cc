@@ -26,9 +26,10 @@ std::optional<int64_t> parse_duration(const std::string& text) {
 
 std::optional<int64_t> parse_clock_time(const std::string& text, int64_t now_ms) {
   std::tm time = fmt::localtime(static_cast<std::time_t>(now_ms / 1000));
-  const bool has_date = is_date(text.substr(0, text.find(' ')));
-  if (strptime(text.c_str(), has_date ? "%Y-%m-%d %H:%M" : "%H:%M", &time) != text.data() + text.size())
-    return {};
+  const size_t gap = text.find_first_of(" T");
+  const bool has_date = gap != std::string::npos && is_date(text.substr(0, gap));
+  const std::string form = has_date ? fmt::format("%Y-%m-%d{}%H:%M", text[gap]) : "%H:%M";
+  if (strptime(text.c_str(), form.c_str(), &time) != text.data() + text.size()) return {};
   time.tm_sec = 0;
   time.tm_isdst = -1;
   const auto days_later = [&](int days) {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 namespace ringcheck {
 namespace {
@@ -48,7 +49,23 @@ std::string ladder_label(const std::vector<NightRow>& rungs) {
   return fmt::format("{}, growing {}", label, listed(growing));
 }
 
-// The row is that of the first violation, or else of the first rung that was not proved.
+// Each text that some rungs have in that list, once, with their sizes.
+std::vector<std::string> by_size(const std::vector<const NightRow*>& rungs,
+                                 std::vector<std::string> NightRow::* list) {
+  std::vector<std::string> texts;
+  std::map<std::string, std::vector<uint64_t>> sizes;
+  for (const NightRow* rung : rungs) {
+    for (const std::string& text : rung->*list) {
+      if (!sizes.contains(text)) texts.push_back(text);
+      sizes[text].push_back(rung->rung.size);
+    }
+  }
+  for (std::string& text : texts) text = fmt::format("with {}: {}", sizes_text(*rungs[0], sizes[text]), text);
+  return texts;
+}
+
+// The row is that of the first violation, or else of the first rung that was not proved. It has what
+// every safe rung says of itself.
 NightRow folded(std::vector<NightRow> rungs) {
   std::ranges::sort(rungs, {}, [](const NightRow& row) { return row.rung.size; });
   auto deciding = std::ranges::find(rungs, NightRow::kUnexpected, &NightRow::standing);
@@ -56,20 +73,22 @@ NightRow folded(std::vector<NightRow> rungs) {
     deciding = std::ranges::find_if(
         rungs, [](const NightRow& row) { return row.standing != NightRow::kAsExpected; });
   NightRow row = deciding == rungs.end() ? rungs.back() : *deciding;
-  const auto at = [](const NightRow& rung, const std::string& text) {
-    return fmt::format("with {}: {}", sizes_text(rung, {rung.rung.size}), text);
-  };
-  if (!row.problem.empty()) row.problem = at(row, row.problem);
+  if (!row.problem.empty())
+    row.problem = fmt::format("with {}: {}", sizes_text(row, {row.rung.size}), row.problem);
   row.label = ladder_label(rungs);
   row.sizes.clear();
   row.seconds = 0;
-  const NightRow* proved = nullptr;  // The largest.
+  std::vector<const NightRow*> safe;
   for (const NightRow& rung : rungs) {
     row.sizes.push_back(rung.sizes.at(0));
     row.seconds += rung.seconds;
-    if (row.sizes.back().outcome == SizeRow::kProved) proved = &rung;
+    if (rung.verdict == "safe") safe.push_back(&rung);
   }
-  if (row.standing == NightRow::kNotSubmitted && proved != nullptr) {
+  if (row.verdict == "safe") row.findings.clear();
+  std::ranges::copy(by_size(safe, &NightRow::findings), std::back_inserter(row.findings));
+  row.weakenings = by_size(safe, &NightRow::weakenings);
+  row.no_longer_reached = by_size(safe, &NightRow::no_longer_reached);
+  if (row.standing == NightRow::kNotSubmitted && !sizes_with(row, SizeRow::kProved).empty()) {
     row.standing = NightRow::kUndecided;
     row.verdict = "incomplete";
   }
@@ -78,12 +97,26 @@ NightRow folded(std::vector<NightRow> rungs) {
     row.verdict = "incomplete";
     row.problem = sizes_text(row, {row.rung.asked}) + " has no job";
   }
-  if (row.standing == NightRow::kUndecided && proved != nullptr && proved->rung.size != row.rung.size) {
-    for (const std::string& caveat : proved->findings) row.findings.push_back(at(*proved, caveat));
-    for (const std::string& weakening : proved->weakenings) row.weakenings.push_back(at(*proved, weakening));
-    row.no_longer_reached = proved->no_longer_reached;
-  }
   return row;
+}
+
+std::vector<std::vector<NightRow>> by_ladder(std::vector<NightRow> rows) {
+  std::map<std::pair<std::string, std::string>, size_t> places;
+  std::vector<std::vector<NightRow>> groups;
+  for (NightRow& row : rows) {
+    const size_t place = row.rung
+                             ? places.try_emplace({row.user, row.rung.ladder}, groups.size()).first->second
+                             : groups.size();
+    if (place == groups.size()) groups.emplace_back();
+    groups[place].push_back(std::move(row));
+  }
+  return groups;
+}
+
+void compare_ladders(NightRow& row, const NightRow& before) {
+  row.job_before = before.finished ? before.job : "";
+  row.verdict_before = before.finished ? before.verdict : "";
+  row.changed = row.finished && before.finished && row.verdict != before.verdict;
 }
 
 // From 0 to 1, on a logarithmic scale.
@@ -127,19 +160,25 @@ std::string plot_svg(const NightRow& row) {
 
 }  // namespace
 
-void fold_ladders(std::vector<NightRow>& rows) {
-  std::map<std::pair<std::string, std::string>, size_t> places;
-  std::vector<std::vector<NightRow>> groups;
-  for (NightRow& row : rows) {
-    const size_t place = row.rung
-                             ? places.try_emplace({row.user, row.rung.ladder}, groups.size()).first->second
-                             : groups.size();
-    if (place == groups.size()) groups.emplace_back();
-    groups[place].push_back(std::move(row));
+void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_before) {
+  std::vector<NightRow> ladders_before;
+  std::map<std::string, size_t> ladder_of_job;
+  for (std::vector<NightRow>& rungs : by_ladder(std::move(rungs_before))) {
+    for (const NightRow& rung : rungs) ladder_of_job[rung.job] = ladders_before.size();
+    ladders_before.push_back(folded(std::move(rungs)));
   }
-  rows.clear();
-  for (std::vector<NightRow>& group : groups)
-    rows.push_back(group[0].rung ? folded(std::move(group)) : std::move(group[0]));
+  for (std::vector<NightRow>& group : by_ladder(std::exchange(rows, {}))) {
+    if (!group[0].rung) {
+      rows.push_back(std::move(group[0]));
+      continue;
+    }
+    const auto paired = std::ranges::find_if(
+        group, [&](const NightRow& rung) { return ladder_of_job.contains(rung.job_before); });
+    const NightRow* before =
+        paired == group.end() ? nullptr : &ladders_before[ladder_of_job.at(paired->job_before)];
+    rows.push_back(folded(std::move(group)));
+    if (before != nullptr) compare_ladders(rows.back(), *before);
+  }
 }
 
 std::string ladder_summary(const NightRow& row) {

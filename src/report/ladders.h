@@ -7,8 +7,8 @@
 namespace ringcheck {
 
 // Puts one row in the place of the rungs of each ladder. It is as expected only if all of them are, up to the
-// size that was asked for.
-void fold_ladders(std::vector<NightRow>& rows);
+// size that was asked for. It is compared with the ladder of `rungs_before` that its rungs were paired with.
+void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_before = {});
 
 // These take such a row.
 std::string ladder_summary(const NightRow& row);  // "asked for SLOTS=512; proved for SLOTS=1, 2 and 4".

@@ -146,8 +146,9 @@ std::string finding_of(const json& weakening, const json& safe) {
                        weakening.at("violation").at("depth").dump(), length.empty() ? "" : " " + length);
   }
   const char* undecided = job.is_null() ? "it was not searched" : "that job has not finished";
-  return fmt::format("It is unknown with {}: {}.", what,
-                     verdict.is_null() ? undecided : weakening.at("reason").get<std::string>());
+  const std::string reason = verdict.is_null() ? undecided : weakening.at("reason").get<std::string>();
+  // An error of the compiler goes on to quote the source.
+  return fmt::format("It is unknown with {}: {}.", what, reason.substr(0, reason.find('\n')));
 }
 
 std::string how_it_breaks(const json& weakening) {

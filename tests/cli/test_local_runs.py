@@ -129,3 +129,24 @@ def test_an_interrupt_leaves_the_rest_undecided(workers):
         process.send_signal(signal.SIGINT)
         rest = [json.loads(line) for line in process.stdout]
     assert process.returncode == 3 and [one["standing"] for one in rest] == ["undecided"] * 2
+
+
+def test_a_manifests_suffix_may_be_in_capitals(tmp_path):
+    (tmp_path / "NIGHT.JSON").write_text(json.dumps({"jobs": [{"file": str(LANES)}]}))
+    assert "1 as expected" in run("check", tmp_path / "NIGHT.JSON", status=0).stdout
+
+
+def test_a_sweep_keeps_a_hidden_violation_whose_search_outlasts_the_first_attempt(tmp_path):
+    """With a larger `unplaced`, the flag can pass the data, and then the long loop runs."""
+    (tmp_path / "a.ring").write_text("""param SEED = 0; fabric { } host a { }
+        host b { mem data[3]: bool; mem flag: bool; } qp q: a <-> b { unplaced = 2; } qp side: a <-> b;
+        process p on a { for (i in 0..2) { write(q, b.data[i], true); poll(q); } write(side, b.flag, true); }
+        process r on b {
+          var hash: mod 251 = SEED;
+          await (flag);
+          if (data[0]) { return; }
+          for (i in 0..99) { for (j in 1..12000) { hash = 3 * hash + j; } await (data[i % 3]); }
+          assert(hash > 250);
+        }""")
+    results = run_json("check", tmp_path / "a.ring", "-DSEED=1,2,3", "--workers=3", "--memory=2G", status=0)
+    assert ["hides a violation" in result["caveats"][0] for result in results] == [True] * 3

@@ -56,7 +56,7 @@ def test_rungs_that_were_not_reached_count_apart(browser, cluster, manifest):
     for kind, ids in ("not_reached", skipped), ("incomplete", undecided):
         assert {job["job"] for job in cluster.jobs("status", "--verdict", kind)} == ids
         assert cluster.call(1, "/summary")[kind] == len(ids)
-        sample = f'jobs_finished_total{{verdict="{kind.replace("_", " ")}"}} {len(ids)}\n'
+        sample = f'jobs_finished_total{{verdict="{kind}"}} {len(ids)}\n'
         assert sample in cluster.exchange(2, "/metrics")[1].decode()
     table = cluster.run("status", "--verdict", "not_reached", "--all").stdout
     assert table.count("not reached") == len(skipped) and "incomplete" not in table

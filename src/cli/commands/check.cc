@@ -43,10 +43,8 @@ void show_other_kinds(const std::vector<Trace>& traces, const ShowOptions& optio
   if (!options.json && !kinds.empty()) print_output(fmt::format("\nKinds found: {}.\n", listed(kinds)));
 }
 
-bool is_manifest(const std::string& file) { return file.ends_with(".json"); }
-
 Manifest variants_to_check(const CheckCommand& command) {
-  if (std::ranges::none_of(command.files, is_manifest))
+  if (std::ranges::none_of(command.files, has_json_suffix))
     return sweep_manifest(command.files, command.defines, {}, command.growth);
   if (command.files.size() > 1 || !command.defines.empty() || command.growth)
     throw InputError(
@@ -91,7 +89,7 @@ ExitStatus run_check(const CheckCommand& command) {
     if (manifest.entries.size() != 1) throw InputError("error: --profile takes one variant");
     return show_profile(manifest.entries[0], options.show);
   }
-  if (manifest.entries.size() > 1 || is_manifest(command.files[0]) || !command.junit.empty() ||
+  if (manifest.entries.size() > 1 || has_json_suffix(command.files[0]) || !command.junit.empty() ||
       command.growth) {
     if (options.all_kinds) throw InputError("error: --all-kinds takes one variant, and no --junit");
     return check_manifest(manifest, options, command.junit);

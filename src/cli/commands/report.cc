@@ -29,7 +29,7 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   void_old_reports(options.report);
   check_report_outputs(options.report);
   NightScope scope{options.manifest, options.user};
-  const bool is_path = !is_plain_name(scope.manifest) || scope.manifest.ends_with(".json");
+  const bool is_path = !is_plain_name(scope.manifest) || has_json_suffix(scope.manifest);
   std::optional<Manifest> manifest;
   if (!scope.manifest.empty() && is_path)
     scope.manifest = manifest.emplace(read_manifest(scope.manifest)).name;

@@ -82,7 +82,7 @@ std::string metrics_text(const json& cluster, const json& summary, const json& f
     page.add("jobs", "Unfinished jobs.", "state", picked(summary, {"queued", "running"}));
     page.add("jobs_submitted_total", "Jobs saved.", summary.at("jobs"));
     std::map<std::string, uint64_t> finished = picked(summary, {"safe", "violation", "incomplete"});
-    finished["not reached"] = summary.at("not_reached");
+    finished["not_reached"] = summary.at("not_reached");
     page.add("jobs_finished_total", "Results saved.", "verdict", finished);
     page.add("states_total", "States of the finished jobs.", summary.at("states"));
   }

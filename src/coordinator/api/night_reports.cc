@@ -38,6 +38,7 @@ std::vector<json> outlines(const JobLog& log, const std::vector<JobId>& newest_f
     jobs.push_back({{"job", std::to_string(id)},
                     {"user", job.user},
                     {"tags", job.tags},
+                    {"is_rung", static_cast<bool>(job.rung)},
                     {"file", content_hash(job.file + job.params)},
                     {"params", json::object()}});
   }
@@ -72,6 +73,17 @@ class JobReader {
   std::deque<json> held_;
   size_t given_ = 0;
 };
+
+std::vector<NightRow> judge_rungs(const JobViews& views, const std::vector<json>& outlined) {
+  std::vector<JobId> ids;
+  for (const json& job : outlined) {
+    if (job.at("is_rung") == true) ids.push_back(id_of(job));
+  }
+  std::vector<NightRow> rungs(ids.size());
+  JobReader reader(views, std::move(ids));
+  std::ranges::generate(rungs, [&] { return judge_job(reader.next(), false); });
+  return rungs;
+}
 
 // It keeps the first of each list, and the start of each text.
 void abridge(json& value) {
@@ -194,7 +206,7 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
       judged.count(night, row);
     }
   }
-  fold_ladders(night.rows);
+  fold_ladders(night.rows, judge_rungs(views_, before));
   add_unfinished_runs(night, nights.runs);
   for (const NightRow& row : night.rows) judged.count(night, row);
 
