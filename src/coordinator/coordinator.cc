@@ -124,6 +124,7 @@ void run_coordinator(const CoordinatorOptions& options) {
     PeerStatus status = gate.status();
     status.ready = status.running && log.ready();
     status.checking = scrubber.checking();
+    status.troubled = !log.troubles().lasting().empty();
     status.token = leadership.token();
     status.release = own_release();
     return status;

@@ -77,6 +77,11 @@ class Dashboard:
             self.press(Keys.TAB)
         raise AssertionError(f"Tab never reached {name!r}")
 
+    def stored(self, storage):
+        """The keys of all that the browser keeps, but for the cluster's bookmark."""
+        keys = self.browser.execute_script(f"return Object.keys({storage})")
+        return [key for key in keys if not key.startswith("ringcheck-bookmark ")]
+
     def screenshot(self, name):
         """For a look at the pages, if $RINGCHECK_SCREENSHOTS names a folder."""
         if folder := os.environ.get("RINGCHECK_SCREENSHOTS"):

@@ -66,7 +66,7 @@ def test_a_token_signs_in_until_it_is_revoked(page, cluster):
     assert token not in page.browser.current_url and page.browser.get_cookies() == []
     cluster.call(0, "/revoke", {"user": "eve"})
     page.expect("#sign-in", "This token was revoked.")
-    assert page.browser.execute_script("return sessionStorage.length + localStorage.length") == 0
+    assert page.stored("sessionStorage") == page.stored("localStorage") == []
 
 
 def test_https_needs_the_clusters_authority(cluster, tmp_path):
@@ -127,7 +127,7 @@ def test_a_safe_says_what_it_did_not_cover(page, cluster):
     job, = finish(cluster, "cy", job_of(ROOT / "tests/cli/weak-safe.ring"))
     page.sign_in().type("#go input", job + Keys.ENTER)
     result = cluster.call(0, f"/jobs/{job}")
-    page.expect(".caveats li", [caveat.replace("`", "") for caveat in result["caveats"]])
+    page.expect(".caveats li", result["caveats"])
     assert 'The cover "first slot".' in page.texts(".covered li") and "third" not in page.text(".covered")
     assert len(page.find(".chart polyline").get_attribute("points").split()) == len(result["levels"])
     page.screenshot("safe")
@@ -140,11 +140,11 @@ def test_a_safe_leads_to_the_jobs_that_weaken_it(page, cluster):
     weakened = {item["setting"]: item["job"] for item in cluster.call(0, f"/jobs/{job}")["weakenings"]}
     page.sign_in().go(f"job/{job}")
     page.expect("#findings", f"placement = anyviolation (assertion) job {weakened['placement']}")
-    page.expect("#job", "Fabric 5, build ")
+    page.expect("#job", f"Fabric {cluster.call(0, '/cluster')['fabric_version']}, build ")
     page.screenshot("weakenings")
     page.follow(weakened["placement"])
     page.expect(".heading", "fabric.placement=any")
-    page.expect("#job", f"Job {job}, which is safe.")
+    page.expect("#job", f"Job {job}, which is safe")
 
 
 def test_a_night_opens_with_what_is_unexpected(page, cluster):
@@ -224,7 +224,7 @@ def test_a_result_names_its_method_and_claims_nothing_that_it_cannot_tell(page, 
         const [job, done] = arguments;
         job.coverage.unknown = ["waited"];
         import("./dashboard/result.js").then(({ findings }) =>
-          done(findings(job, []).map((part) => part?.textContent).join(" ")));""",
+          done(findings(job, [], {}).map((part) => part?.textContent).join(" ")));""",
                                               cluster.call(0, f"/jobs/{small}"))
     assert "Every statement" in shown and "No bound" not in shown
 
@@ -316,7 +316,7 @@ def test_editing_a_job_again_keeps_a_draft_and_no_old_option(page, cluster):
     newest = cluster.call(0, "/jobs?limit=1")["jobs"][0]
     assert (newest["user"], newest["reused_from"]) == ("admin", None)  # Only `exhaustive` sets it apart.
     page.follow("Edit and submit again")
-    eventually(lambda: not page.find("[name=exhaustive]").is_selected())
+    assert page.find("main[aria-busy=false] [name=exhaustive]").is_selected()
     assert not page.find("#offer").is_displayed()
 
 
@@ -470,7 +470,7 @@ def test_workers_drains_and_recoveries(page, cluster):
     page.expect("#recoveries", victim)
     page.expect("#list tr:first-child .badge", ["away"])
     page.expect("#health.weak", "2 workers, 1 away")
-    assert "Start ringcheck worker" in page.text("#advice")
+    assert "Start `ringcheck worker`" in page.text("#advice")
     assert page.texts("#list tr:first-child button") == ["Retire"]
     page.screenshot("workers")
     cluster.call(0, "/cancel", {"jobs": [job]})

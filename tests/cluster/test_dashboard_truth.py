@@ -134,7 +134,7 @@ def test_a_draft_outlasts_a_reload_until_it_is_submitted(page):
     assert page.find("[name=max_states]").get_property("value") == "77"
     page.click("#send")
     page.expect("h1 .badge", ["safe"])
-    assert page.browser.execute_script("return localStorage.length") == 0
+    assert page.stored("localStorage") == []
 
 
 @pytest.mark.parametrize("way", ["signed-out", "revoked"])
@@ -380,3 +380,93 @@ def test_a_running_job_says_which_search_it_is_in_and_how_long_it_may_take(page,
     for ids in [job["job"]], []:
         eventually(lambda ids=ids: "independent" in cluster.run("status", *ids).stdout)
     assert "purpose" not in cluster.jobs("cancel", job["job"])[0]
+
+
+def test_a_safe_that_was_expected_to_fail_says_so(page, cluster):
+    page.go("job/" + finished(cluster, {"variant": variant_of(), "tags": {"expect": "violation"}}))
+    page.expect("h1", "safe expected violation")
+    assert "found on version" not in page.text("#findings")
+
+
+def test_a_weakening_shows_its_first_job_as_that_stands_now(page, cluster):
+    first = finished(cluster, {"variant": variant_of(), "assumptions": True})
+    page.go("job/" + cluster.call(0, f"/jobs/{first}")["weakenings"][0]["job"])
+    page.expect("#job", f"Job {first}, which is safe")
+    intercept(page, f"jobs/{first}",
+              'response = Response.json({ ...await response.json(), state: "queued", verdict: null });')
+    page.expect("#job", f"Job {first}, which is queued")
+
+
+def test_a_copy_has_its_jobs_settings_and_a_change_to_one_is_a_draft(page, cluster):
+    options = {"max_states": 5000, "max_depth": 70, "workers": 1, "max_time": 90.5, "trace": "first",
+               "reuse": False, "exhaustive": True, "assumptions": True}
+    page.go("submit?from=" + finished(cluster, {"variant": variant_of(), **options}))
+    page.expect("#send", ["Submit 1 job"])
+    page.type("[name=max_depth]", "80")
+    page.browser.refresh()
+    page.expect("#send", ["Submit 1 job"])
+    page.click("#send")
+    page.expect("h1 .badge", ["safe"])
+    copy = page.browser.current_url.split("/")[-1]
+    assert cluster.call(0, f"/jobs/{copy}/options") == {**options, "max_depth": 80}
+
+
+def test_an_edit_that_was_removed_can_be_had_back(page):
+    begin_draft(page, "// an hour's work")
+    page.click(".file button")
+    page.browser.refresh()
+    page.expect("#drafts", "another draft")
+    page.click("#drafts button")
+    assert drafted(page) == ["// an hour's work"]
+
+
+def test_a_form_that_was_submitted_before_says_so_and_can_go_anew(page, cluster, tmp_path):
+    fill_in(page, tmp_path, "anew", "N=2,2")
+    page.click("#send")
+    page.expect("h1 .badge", ["safe"])
+    page.follow("Submit")
+    page.click("main[aria-busy=false] #send")
+    page.expect("#outcome", "nothing new was started")
+    assert cluster.call(0, "/jobs?user=anew")["total"] == 1
+    page.click("#outcome button")
+    page.expect("h1 .badge", ["safe"])
+    assert cluster.call(0, "/jobs?user=anew")["total"] == 2
+
+
+@pytest.mark.parametrize("error", ['"late"', '{ code: "GatewayTimeout", message: "late" }'])
+def test_a_proxys_error_leaves_the_fate_of_a_submission_unknown(page, tmp_path, error):
+    fill_in(page, tmp_path, "proxied", "N=2")
+    intercept(page, "jobs", f"response = Response.json({{ error: {error} }}, {{ status: 504 }});")
+    page.click("#send")
+    page.expect("#outcome", "may or may not be saved")
+
+
+def test_a_users_backticks_stay(page, cluster):
+    job = finished(cluster, {"variant": variant_of(PICKY.replace("x = N", 'assert(x > 0, "`x` is 0`")'))})
+    for path, selector in ("", "#jobs"), (f"job/{job}", ".story"):
+        page.go(path)
+        page.expect(selector, "`x` is 0`")
+
+
+def test_a_ladder_says_why_it_is_incomplete(page, cluster, tmp_path):
+    manifest = {"jobs": [{"file": str(ROOT / "examples/lanes.ring"), "grow": "LANES=1..2",
+                          "finish_by": "2020-01-31T07:00"}]}
+    cluster.run("nightly", write(tmp_path / "late.json", json.dumps(manifest)), "--wait")
+    lowest = cluster.call(0, "/jobs?tag=manifest:late")["jobs"][-1]
+    page.expect("#news td.outcome", lowest["reason"])
+    page.go(f"job/{lowest['job']}")
+    page.expect("#job", "It searched no states")
+
+
+def test_verdicts_are_in_view_on_a_phone(page, cluster):
+    finished(cluster, litmus_job())
+    page.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                 {"width": 390, "height": 1400, "deviceScaleFactor": 1, "mobile": True})
+    try:
+        for part in "#news", "#jobs":
+            page.expect(f"{part} td .badge", "violation")
+        page.screenshot("phone")
+        assert page.browser.execute_script("""return [...document.querySelectorAll("td .badge")]
+            .every((badge) => badge.getBoundingClientRect().right <= 390)""")
+    finally:
+        page.browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})

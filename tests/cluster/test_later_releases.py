@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+from dashboard_page import Dashboard
 from later_releases import COMMITS, PORT, archive_of
 from local_cluster import COORDINATORS, LocalCluster
 from old_store import assert_store_is_whole, standings
@@ -79,3 +80,10 @@ def test_unfinished_jobs_end_under_the_build_that_found_their_verdict(cluster):
 
 def outcomes(job):
     return [(item["setting"], item["value"], item["verdict"]) for item in job["weakenings"]]
+
+
+def test_the_dashboard_warns_of_an_older_fabric(browser, cluster):
+    page = Dashboard(browser, cluster).sign_in()
+    page.go("job/" + next(job["job"] for job in cluster.said["jobs"] if job["verdict"] == "safe"))
+    page.expect("#findings .caveats", f"found on version {cluster.fabric} of the fabric")
+    browser.get("about:blank")

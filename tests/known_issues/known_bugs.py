@@ -36,3 +36,8 @@ def check(folder, text, *options):
     done = ringcheck("check", folder / "a.ring", "--json", "--workers=2", *options)
     assert done.returncode in (0, 1, 3), done.stderr
     return json.loads(done.stdout)
+
+
+def status_of(folder, text, *options):
+    (folder / "a.ring").write_text(text)
+    return ringcheck("check", folder / "a.ring", "--workers=2", *options).returncode

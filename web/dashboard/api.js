@@ -3,6 +3,7 @@
 const TOKEN = "ringcheck-token";
 // How long a coordinator may be silent. An answer that keeps coming may take any time.
 const [READ_SILENCE_MS, WORK_SILENCE_MS] = [8000, 60000];
+const NO_ANSWER = { code: "unreachable", message: "the coordinator does not answer" };
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 // `code` is the API's, or "unreachable" if there was no answer.
@@ -10,6 +11,12 @@ export class ApiError extends Error {
   constructor({ code, message, index }) {
     super(message);
     Object.assign(this, { code, index });
+  }
+
+  // Only the API's own refusal tells that. A proxy may say anything.
+  get savedNothing() {
+    return ["bad_request", "bad_variant", "unauthorized", "forbidden", "key_conflict", "too_large", "busy",
+            "unavailable", "tls_required", "store_full"].includes(this.code);
   }
 
   // Whether the same request may succeed later.
@@ -31,6 +38,21 @@ export function forgetToken() {
   localStorage.removeItem(TOKEN);
 }
 
+let bookmarkKey = null;
+
+// A copy of a cluster must not get its original's bookmark, though one tunnel may lead to both.
+export function useBookmarkOf({ coordinators }) {
+  bookmarkKey = `ringcheck-bookmark ${coordinators.map(({ host, api_port: port }) => `${host}:${port}`)}`;
+}
+
+function keepBookmark(key, bookmark) {
+  try {
+    if (bookmark) localStorage.setItem(key, bookmark);
+  } catch (error) {
+    if (error.name !== "QuotaExceededError") throw error;
+  }
+}
+
 // Leaves out the parameters that are empty.
 export function queryString(parameters) {
   const text = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value)).toString();
@@ -44,24 +66,28 @@ async function call(route, { body, headers, token = savedToken(), silenceMs = RE
     clearTimeout(timer);
     timer = setTimeout(() => silence.abort(), silenceMs);
   };
+  const key = bookmarkKey;
+  const bookmark = key && localStorage.getItem(key);
   const watch = new TransformStream({ transform(chunk, next) { heard(); next.enqueue(chunk); } });
   try {
     heard();
     const response = await fetch(`api/v1/${route}`, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
-      headers: { ...headers, Authorization: `Bearer ${token}` },
+      headers: { ...headers, ...bookmark && { Bookmark: bookmark }, Authorization: `Bearer ${token}` },
       signal: silence.signal,
     });
+    if (key) keepBookmark(key, response.headers.get("Bookmark"));
     const text = await new Response(response.body.pipeThrough(watch)).text();
     if (response.ok) return text;
     refusal = JSON.parse(text).error;
   } catch {
-    refusal = { code: "unreachable", message: "the coordinator does not answer" };
+    refusal = null;
   } finally {
     clearTimeout(timer);
   }
-  throw new ApiError(refusal);
+  const isTheApis = typeof refusal?.code === "string" && typeof refusal.message === "string";
+  throw new ApiError(isTheApis ? refusal : NO_ANSWER);
 }
 
 // An integer that a double cannot hold, such as a 64-bit parameter, becomes a string.

@@ -1,4 +1,4 @@
-// The header's word on the cluster, and the banner that says when the page is not up to date.
+// The header's word on the cluster, and the banner that says what is wrong with it.
 import { byId, html } from "../trace/dom.js";
 import { patch } from "./patch.js";
 import { linkTo } from "./route.js";
@@ -17,11 +17,29 @@ function unwellWorkers({ worker_states: states }) {
     .map((state) => `${commas(states[state])} ${state}`);
 }
 
+// A coordinator gives the sentences of its own troubles, and of the others only whether they have any.
+function troubleLines({ troubles, coordinators, coordinator: own }) {
+  return [
+    ...troubles.map((text) => html("p", {}, html("b", {}, `Coordinator ${own}: `), text)),
+    ...coordinators.filter(({ index, troubled }) => troubled && index !== own).map((other) =>
+      html("p", {}, html("b", {}, `Coordinator ${other.index} is in trouble.`), " See ",
+        coordinatorLink(other), "."))];
+}
+
+const START_AGAIN = "again, or mend the network between them.";
+
+function coordinatorAdvice({ coordinators }) {
+  return coordinators.filter(({ state }) => state !== "ready").map(({ index, host, state }) =>
+    html("p", {}, html("b", {}, `Coordinator ${index} on ${host} is ${state}.`),
+      state === "unreachable" ? ` An administrator should start it ${START_AGAIN}`
+        : " If that lasts, its log says what it waits for."));
+}
+
 // `cluster` is the last answer to /cluster, and `answers` whether it is fresh.
 export function showHealth(cluster, answers) {
   const ready = cluster.coordinators.filter(({ state }) => state === "ready").length;
   const workers = cluster.workers === null ? "no scheduler" : counted(cluster.workers, "worker");
-  const unwell = unwellWorkers(cluster);
+  const unwell = [...unwellWorkers(cluster), ...troubleLines(cluster).length > 0 ? ["in trouble"] : []];
   const serves = cluster.ready || cluster.leader !== null;
   const text = !serves ? "no majority"
     : [`${ready} of ${cluster.coordinators.length} coordinators`, workers, ...unwell].join(", ");
@@ -42,22 +60,20 @@ function wayOut(cluster) {
   const names = gone.map(({ index, host }) => `${index} on ${host}`).join(" or ");
   return [
     gone.length > 0 && !cluster.ready
-      ? ` An administrator should start coordinator ${names} again, or mend the network between them.` : "",
+      ? ` An administrator should start coordinator ${names} ${START_AGAIN}` : "",
     ...links, links.length > 0 ? "." : ""];
 }
 
 // `problem` is null when the page is up to date. `shownAt` is when the view last loaded, or null if it never
 // has.
 export function showTrouble(problem, cluster, shownAt) {
-  if (problem) {
-    patch(byId("trouble"), html("b", {}, sentence(problem)),
-      shownAt ? ` This is the page as it stood at ${moment(shownAt)}.` : "", " It will catch up by itself.",
-      wayOut(cluster));
-  } else if (cluster?.workers === 0) {
-    patch(byId("trouble"), html("b", {}, "No worker is in service, so no new job can start."),
-      " Jobs are kept. ",
-      html("a", { href: linkTo("workers") }, "See what to do"), ".");
-  } else {
-    patch(byId("trouble"));
-  }
+  const stale = problem && html("p", {}, html("b", {}, sentence(problem)),
+    shownAt ? ` This is the page as it stood at ${moment(shownAt)}.` : "", " It will catch up by itself.",
+    wayOut(cluster));
+  const noWorkers = !problem && cluster?.workers === 0 && html("p", {},
+    html("b", {}, "No worker is in service, so no new job can start."), " Jobs are kept. ",
+    html("a", { href: linkTo("workers") }, "See what to do"), ".");
+  const lines = [stale, noWorkers, cluster && troubleLines(cluster),
+                 cluster && !problem && coordinatorAdvice(cluster)];
+  patch(byId("trouble"), ...lines.filter(Boolean));
 }

@@ -3,7 +3,7 @@ import { html } from "../trace/dom.js";
 import { get } from "./api.js";
 import { cancelButton, handleCancels } from "./cancel.js";
 import { chart } from "./chart.js";
-import { facts, figure, jobLink, section, verdictBadge } from "./parts.js";
+import { facts, figure, jobLink, section, standingNote, verdictBadge } from "./parts.js";
 import { patch } from "./patch.js";
 import { findings, grounds, methodText } from "./result.js";
 import { linkTo } from "./route.js";
@@ -44,7 +44,7 @@ function workerNames(workers) {
   return html("details", {}, html("summary", {}, counted(names.length, "worker")), names.join(", "));
 }
 
-function record(job) {
+function record(job, original) {
   return [
     ["Submitted", [`${moment(job.submitted_at)} by `,
                    html("a", { href: linkTo("", { night: job.night, user: job.user }) }, job.user)]],
@@ -53,7 +53,7 @@ function record(job) {
                                    job.other_text ? "." : ", which was identical."]],
     ["Searched by", workerNames(job.searched_by ?? [])],
     ["Run again", job.voided_by && `It had ended safe on ${job.voided_by}, which was revoked.`],
-    ["Weakens", job.weakens && ["Job ", jobLink(job.weakens), ", which is safe."]],
+    ["Weakens", job.weakens && ["Job ", jobLink(job.weakens), ", which is ", verdictBadge(original)]],
     ["Tags", assignments(job.tags)],
   ];
 }
@@ -75,7 +75,7 @@ function heading(job, cluster, weakened, editable) {
   const href = linkTo("submit", { from: job.job });
   const edit = html("a", { class: "button", href }, "Edit and submit again");
   return html("div", { class: "heading" },
-    html("div", {}, html("h1", {}, verdictBadge(job), ` Job ${job.job}: ${job.file}`),
+    html("div", {}, html("h1", {}, verdictBadge(job), standingNote(job), ` Job ${job.job}: ${job.file}`),
       html("code", { class: "faint" }, assignments(job.params))),
     html("p", { class: "actions" }, cancelButton(job, cluster, weakened), editable ? edit : null));
 }
@@ -90,14 +90,15 @@ export function jobView({ id, refresh }) {
 
   async function load() {
     // In this order, a finished job never comes with the levels of a running one.
-    const job = await get(`jobs/${id}`);
-    const [progress, variant, ...weakened] = await Promise.all([
+    const job = await get(`jobs/${id}`, { judged: true });
+    const [progress, variant, original, ...weakened] = await Promise.all([
       get(`jobs/${id}/progress`), source.firstChild ? null : get(`jobs/${id}/variant`),
+      job.weakens && get(`jobs/${job.weakens}`),
       ...(job.weakenings ?? []).filter((item) => item.job).map((item) => get(`jobs/${item.job}`))]);
-    return { job, progress, variant, weakened };
+    return { job, progress, variant, original, weakened };
   }
 
-  function show({ job, progress, variant, weakened }, cluster) {
+  function show({ job, progress, variant, original, weakened }, cluster) {
     if (progress.state === "running") {
       rates = rates.filter(([seconds]) => seconds < progress.seconds);
       if (rates.length >= MOST_RATES) rates = rates.filter((_, index) => index % 2 === 0);
@@ -107,13 +108,14 @@ export function jobView({ id, refresh }) {
     const waiting = html("p", { class: "reason" }, `It waits for ${job.waiting ?? "the scheduler"}.`);
     if (variant) editable = hasText(variant);
     patch(body, heading(job, cluster, weakened, editable),
-      html("div", { id: "findings" }, findings(job, weakened)),
+      html("div", { id: "findings" }, findings(job, weakened, cluster)),
       job.state === "queued" || (job.waiting && !finished) ? waiting : [],
       job.purpose ? html("p", { id: "purpose" }, `${job.purpose} ${job.outlook ?? ""}`) : [],
       job.state === "queued" ? [] : section("Search", figures(job, progress), charts(progress, rates)),
-      section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job)])));
+      section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job, original)])));
     if (variant) patch(source, section("Source", sourceFiles(variant)));
-    return finished && job.verdict !== "safe";  // A `safe` is void once one of its workers is revoked.
+    // A `safe` is void once one of its workers is revoked.
+    return finished && job.verdict !== "safe" && !original;
   }
 
   return { root, title: `Job ${id}`, load, show };

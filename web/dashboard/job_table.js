@@ -1,7 +1,7 @@
 // Jobs as the rows of a table.
 import { html, prose } from "../trace/dom.js";
 import { cancelButton } from "./cancel.js";
-import { faint, jobLink, table, verdictBadge } from "./parts.js";
+import { faint, jobLink, standingNote, table, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
 import { assignments, commas, compact, counted, duration, rangeText, weakeningLabel } from "./words.js";
 
@@ -38,11 +38,8 @@ function weakenedCell({ weakenings }) {
 }
 
 function verdictCell(job) {
-  const plain = job.cause === "not_reached" || (job.standing === "as_expected" && job.verdict === "safe");
-  const standing = job.standing === "as_expected" ? faint(" as expected")
-    : html("b", { class: "weak" }, job.verdict === job.expected ? " undecided" : ` expected ${job.expected}`);
   const method = job.verdict === "safe" && job.method && job.method !== "breadth-first";
-  return [verdictBadge(job), job.standing && !plain ? standing : null,
+  return [verdictBadge(job), standingNote(job),
           job.weakens && faint(" weakens job ", jobLink(job.weakens)),
           method ? faint(` by ${job.method}`) : null, job.reused_from && faint(" reused"),
           noteCell(job), weakenedCell(job)];

@@ -25,10 +25,18 @@ function provedCell({ rungs }) {
   return links.length > 0 ? links.slice(1) : faint("no size");
 }
 
+// Why it ended where it did, and what its proved sizes leave open.
+function remarks({ problem, findings, weakenings }) {
+  const lines = [...findings, ...weakenings].map((text) => html("div", { class: "note" }, prose(text)));
+  const first = problem ? lines.shift() : null;
+  const rest = html("details", {}, html("summary", {}, counted(lines.length, "note")), lines);
+  return [first, lines.length > 0 ? rest : null];
+}
+
 // `rows` are those of the API's report that have a `ladder`, and `outcome` draws the verdict of one.
 export function ladderTable(rows, outcome) {
   const verdictCell = (row) => [outcome(row), row.problem && html("div", { class: "note" },
-    html("a", { href: linkTo(`job/${row.job}`) }, prose(sentence(row.problem))))].flat();
+    html("a", { href: linkTo(`job/${row.job}`) }, prose(sentence(row.problem)))), remarks(row)].flat();
   return rows.length === 0 ? null : section("Ladders, which say nothing of other sizes", table([
     ["User", "user", ({ user }) => user],
     ["Protocol", "", ({ variant }) => variant],

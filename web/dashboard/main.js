@@ -6,7 +6,7 @@
 //   load(query)          fetches what it shows, and changes nothing; may throw ApiError
 //   show(data, cluster)  shows that; returns true if it can never change again
 import { byId, html } from "../trace/dom.js";
-import { ApiError, forgetToken, get, savedToken } from "./api.js";
+import { ApiError, forgetToken, get, savedToken, useBookmarkOf } from "./api.js";
 import { showHealth, showTrouble } from "./health.js";
 import { jobView } from "./job.js";
 import { nightView } from "./night.js";
@@ -70,6 +70,7 @@ async function refresh() {
   }
   cluster = status.value ?? cluster;
   if (cluster?.user) useDraftsOf(cluster.user);
+  if (cluster) useBookmarkOf(cluster);
   if (cluster) showHealth(cluster, !status.reason);
   if (data.reason && !data.reason.passing) {
     showMessage(data.reason.message);

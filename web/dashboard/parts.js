@@ -16,6 +16,13 @@ export function verdictBadge({ verdict, state, violation, standing, cause }) {
   return found && !verdict ? html("span", {}, own, " ", found) : own;
 }
 
+// How a judged job's verdict compares with what was expected. Null where that goes without saying.
+export function standingNote({ standing, verdict, expected, cause }) {
+  if (!standing || cause === "not_reached") return null;
+  if (standing === "as_expected") return verdict === "safe" ? null : faint(" as expected");
+  return html("b", { class: "weak" }, verdict === expected ? " undecided" : ` expected ${expected}`);
+}
+
 export function jobLink(id) {
   return html("a", { href: linkTo(`job/${id}`) }, id);
 }

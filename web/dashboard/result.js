@@ -4,7 +4,6 @@ import { facts, jobLink, section, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
 import { assignments, commas, counted, sentence, weakeningLabel } from "./words.js";
 
-const FABRIC_VERSION = 4;
 const olderFabric = (version) =>
   `This was found on version ${version} of the fabric, the rules of 0.${version}.0. ` +
   "A new search may end differently.";
@@ -112,8 +111,9 @@ function lengths({ verdict, length }) {
     : `This is with ${parameter}=${searched}.${lower}`);
 }
 
-export function findings(job, weakened) {
-  const older = job.fabric_version < FABRIC_VERSION ? list("caveats", [olderFabric(job.fabric_version)])
+export function findings(job, weakened, cluster) {
+  const older = job.fabric_version < cluster.fabric_version
+    ? list("caveats", [olderFabric(job.fabric_version)])
     : job.other_text ? html("p", { class: "reason" }, otherText(job)) : null;
   if (job.verdict === "safe") return [older, lengths(job), safeFindings(job), weakenedJobs(job, weakened)];
   return [
@@ -137,7 +137,7 @@ export function methodText({ method, parts, verdict, states }) {
 }
 
 // Pairs for facts().
-export function grounds({ bounds, assumptions, collision_probability: chance, digest, build,
+export function grounds({ bounds, assumptions, states, collision_probability: chance, digest, build,
                           fabric_version: version }) {
   if (chance === undefined) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
@@ -146,7 +146,8 @@ export function grounds({ bounds, assumptions, collision_probability: chance, di
     ["Fabric", bounds && settings(bounds.fabric)],
     ["Queue pairs", pairs.length > 0 && facts(pairs)],
     ["Assumes", bounds && prose(sentence(assumptions.join("; ")))],
-    ["Collision", `The chance that two states shared a fingerprint is ${chance.toExponential(0)}.`],
+    ["Collision", states === 0 ? "It searched no states, so no two shared a fingerprint."
+      : `The chance that two states shared a fingerprint is ${chance > 0 ? chance.toExponential(0) : 0}.`],
     ["Version", `Fabric ${version}, build ${build}.`],
     ["Digest", digest && html("code", {}, digest)],
   ];

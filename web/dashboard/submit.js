@@ -12,7 +12,7 @@ import { assignments, counted, sentence } from "./words.js";
 const input = (name, attributes) => html("input", { name, autocomplete: "off", ...attributes });
 const count = (name, placeholder) => input(name, { type: "number", min: 1, step: 1, placeholder });
 
-const editor = new Editor(edited);
+const editor = new Editor(edited, () => drafts.fork());
 const plan = html("div", { id: "plan", "aria-live": "polite" });
 const outcome = html("div", { id: "outcome", role: "alert" });
 const send = html("button", { class: "primary", id: "send" }, "Submit");
@@ -27,10 +27,12 @@ const form = html("form", { id: "submit", hidden: "" }, heading, html("div", { c
       input("defines", { placeholder: "SLOTS=2,4 MESSAGES=6", spellcheck: false })),
     html("div", { class: "filters" }, field("Most states", count("max_states", "no limit")),
       field("Most depth", count("max_depth", "no limit")), field("Workers", count("workers", "as needed")),
+      field("Most seconds", input("max_time", { type: "number", step: "any", placeholder: "no limit" })),
       userField),
     html("label", {}, input("reuse", { type: "checkbox", checked: "" }), " Reuse an identical job's result"),
     html("label", {}, input("assumptions", { type: "checkbox" }), " If it is safe, try weaker fabrics"),
     html("label", {}, input("exhaustive", { type: "checkbox" }), " Search breadth-first alone (exhaustive)"),
+    html("label", {}, input("first_trace", { type: "checkbox" }), " Stop at the first trace"),
     plan, html("p", {}, send), outcome)));
 
 // By their text: the last request, and all whose fate is unknown. Sent again, one has the same keys, so it
@@ -42,7 +44,7 @@ let user = null;
 let drafts = null;
 let isAtRisk = false;  // The browser has no room for the draft.
 
-const draft = () => JSON.stringify([editor.files(), form.elements.defines.value]);
+const draft = () => JSON.stringify([editor.files(), settingValues()]);
 
 const variants = () => variantsOf(editor.files(), form.elements.defines.value);
 
@@ -51,6 +53,8 @@ const hasDraft = () => draft() !== kept && editor.files().some(({ text }) => tex
 const settings = () => [...form.querySelectorAll(".settings input")];
 
 const valueKey = (element) => element.type === "checkbox" ? "checked" : "value";
+
+const settingValues = () => Object.fromEntries(settings().map((one) => [one.name, one[valueKey(one)]]));
 
 function button(label, action) {
   const element = html("button", { type: "button" }, label);
@@ -61,8 +65,7 @@ function button(label, action) {
 function saveDraft() {
   isAtRisk = false;
   try {
-    const values = Object.fromEntries(settings().map((one) => [one.name, one[valueKey(one)]]));
-    if (hasDraft()) drafts.save({ files: editor.files(), values });
+    if (hasDraft()) drafts.save({ files: editor.files(), values: settingValues() });
     else drafts.discard();
   } catch (error) {
     if (error.name !== "QuotaExceededError") throw error;
@@ -145,11 +148,12 @@ function forgetSettledAttempts() {
 
 function request() {
   const { elements } = form;
-  const limits = Object.fromEntries(["max_states", "max_depth", "workers"]
+  const limits = Object.fromEntries(["max_states", "max_depth", "workers", "max_time"]
     .filter((name) => elements[name].value).map((name) => [name, elements[name].valueAsNumber]));
   const flags = Object.fromEntries(["reuse", "assumptions", "exhaustive"]
     .map((name) => [name, elements[name].checked]));
-  const jobs = variants().map((variant) => ({ variant, ...flags, ...limits }));
+  const trace = elements.first_trace.checked ? "first" : undefined;
+  const jobs = variants().map((variant) => ({ variant, ...flags, ...limits, trace }));
   const owner = userField.hidden ? undefined : elements.user.value.trim() || undefined;
   const text = JSON.stringify([owner, jobs]);
   if (!attempts.has(text)) {
@@ -163,7 +167,7 @@ function request() {
 
 function showRefusal(error, jobs, attempt) {
   // A later refusal says nothing of an earlier try.
-  attempt.inDoubt ||= ["unreachable", "fate_unknown", "internal"].includes(error.code);
+  attempt.inDoubt ||= !error.savedNothing;
   const variant = error.code === "bad_variant" && jobs[error.index].variant;
   const label = variant && `${variant.files[0].name} ${assignments(variant.defines)}`.trim();
   const why = variant ? `${label} does not compile.` : sentence(error.message);
@@ -176,13 +180,22 @@ function showRefusal(error, jobs, attempt) {
 }
 
 // The form stays in view only if it has something to say.
-function showSubmitted(jobs, skipped) {
+function showSubmitted(jobs, skipped, isRepeat) {
   const place = jobs.length === 1 ? [`job/${jobs[0].job}`] : ["", { user: jobs[0].user }];
-  patch(outcome, skipped.length === 0 ? null : html("p", {},
+  if (skipped.length === 0 && !isRepeat) {
+    patch(outcome);
+    go(...place);
+    return;
+  }
+  const anew = button("Submit anew", () => {
+    forgetSettledAttempts();
+    form.requestSubmit();
+  });
+  const excluded = [` Skipped ${counted(skipped.length, "combination")} that a `,
+                    html("code", {}, "require"), " excludes."];
+  outcome.replaceChildren(html("p", {},
     "Submitted ", html("a", { href: linkTo(...place) }, counted(jobs.length, "job")),
-    `. Skipped ${counted(skipped.length, "combination")} that a `,
-    html("code", {}, "require"), " excludes."));
-  if (skipped.length === 0) go(...place);
+    isRepeat ? [" earlier, so nothing new was started. ", anew] : ".", skipped.length > 0 ? excluded : null));
 }
 
 // Two tabs that have one draft open part ways at the first edit.
@@ -210,7 +223,8 @@ form.addEventListener("submit", async (event) => {
     kept = sent;
     markSaved();
     saveDraft();
-    showSubmitted(jobs, skipped);
+    showSubmitted(jobs, skipped, attempt.acknowledged);
+    attempt.acknowledged = true;
   } catch (error) {
     if (drafts === sender) showRefusal(error, body.jobs, attempt);
   } finally {
@@ -220,37 +234,43 @@ form.addEventListener("submit", async (event) => {
 });
 
 async function load({ from }) {
-  const variant = /^\d+$/.test(from) ? await get(`jobs/${from}/variant`) : null;
-  if (variant && !hasText(variant)) throw new ApiError({ message: `the text of job ${from} was not kept` });
-  return { from, variant };
+  if (!/^\d+$/.test(from)) return {};
+  const [variant, options] = await Promise.all([get(`jobs/${from}/variant`), get(`jobs/${from}/options`)]);
+  if (!hasText(variant)) throw new ApiError({ message: `the text of job ${from} was not kept` });
+  return { job: { id: from, variant, options } };
 }
 
-function copyJob(variant) {
-  fill(variant.files, { defines: assignments(variant.defines) });
+function copyJob({ id, variant, options }) {
+  fill(variant.files,
+    { ...options, first_trace: options.trace === "first", defines: assignments(variant.defines) });
+  if (options.finish_by) {
+    patch(outcome, html("p", { class: "reason" },
+      `Job ${id} was to finish by ${moment(options.finish_by)}. The new one has no such hour.`));
+  }
   editor.markSent()();
   kept = draft();
   forgetSettledAttempts();
   saveDraft();
 }
 
-function offerJob(from, variant) {
+function offerJob(job) {
   const choice = (label, action) => button(label, () => {
     action();
     offer.hidden = true;
     showPlan();
   });
   offer.replaceChildren("The form holds a draft that you have not submitted. ",
-    choice(`Replace it with job ${from}`, () => copyJob(variant)), " ", choice("Keep the draft", () => {}));
+    choice(`Replace it with job ${job.id}`, () => copyJob(job)), " ", choice("Keep the draft", () => {}));
 }
 
-function show({ from, variant }, cluster) {
+function show({ job }, cluster) {
   readOnly = cluster.read_only;
   userField.hidden = !cluster.admin;
   form.elements.user.placeholder = cluster.user;
-  offer.hidden = !variant || !hasDraft();
-  if (variant) {
-    if (offer.hidden) copyJob(variant);
-    else offerJob(from, variant);
+  offer.hidden = !job || !hasDraft();
+  if (job) {
+    if (offer.hidden) copyJob(job);
+    else offerJob(job);
     history.replaceState(null, "", linkTo("submit"));  // Coming back must not undo the edits.
   }
   showPlan();

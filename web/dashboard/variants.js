@@ -74,8 +74,9 @@ export function expandSweep(text) {
       throw new Error(
         `"${word}" could be one number or a sweep. Write ${name}=${values.join("")} or ${name}=[${list}].`);
     }
-    requireFew(all.length * values.length);
-    all = all.flatMap((defines) => values.map((value) => ({ ...defines, [name]: value })));
+    const distinct = [...new Set(values)];
+    requireFew(all.length * distinct.length);
+    all = all.flatMap((defines) => distinct.map((value) => ({ ...defines, [name]: value })));
   }
   return all;
 }

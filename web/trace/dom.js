@@ -16,9 +16,9 @@ export function svg(tag, attributes, ...children) {
   return filled(document.createElementNS(namespace, tag), attributes, children);
 }
 
-// A sentence, with what stands between backticks as code.
+// A sentence, with what stands between backticks as code. They stay, since they may be part of a user's text.
 export function prose(text) {
-  return text.split("`").map((part, index) => index % 2 === 1 ? html("code", {}, part) : part);
+  return text.split(/(`[^`]*`)/).map((part, index) => index % 2 === 1 ? html("code", {}, part) : part);
 }
 
 export function byId(id) {

@@ -288,6 +288,7 @@ json Api::cluster_object(const Caller& caller, bool confirmed) const {
                  {"leader", serves && leader ? json(*leader) : json()},
                  {"token", log_.read([](const JobIndex& index) { return index.tenure().token; })},
                  {"build", build_id()},
+                 {"fabric_version", kFabricVersion},
                  {"time", api_time(unix_time_ms())},
                  {"store_bytes", log_.used_bytes()},
                  {"store_quota_bytes", store_.quota_bytes()}};
@@ -300,7 +301,8 @@ json Api::cluster_object(const Caller& caller, bool confirmed) const {
     object["coordinators"].push_back({{"index", member},
                                       {"host", peers_.address(member).host},
                                       {"api_port", peers_.address(member).api_port},
-                                      {"state", state}});
+                                      {"state", state},
+                                      {"troubled", peers_.status(member).troubled}});
   }
   return object;
 }

@@ -33,6 +33,21 @@ void add_weakened_verdicts(json& job, const JobIndex& index) {
   }
 }
 
+// As a submission would state them.
+json options_of(const Submission& job) {
+  json options = {{"reuse", job.reuse},
+                  {"assumptions", job.assumptions},
+                  {"exhaustive", job.exhaustive},
+                  {"trace", job.time.first_trace ? "first" : "shortest"}};
+  const SearchLimits defaults;
+  if (job.max_states != defaults.max_states) options["max_states"] = job.max_states;
+  if (job.max_depth != defaults.max_depth) options["max_depth"] = job.max_depth;
+  if (job.workers > 0) options["workers"] = job.workers;
+  if (job.time.max_ms > 0) options["max_time"] = api_time(job.time.max_ms);
+  if (job.time.finish_by_ms > 0) options["finish_by"] = api_time(job.time.finish_by_ms);
+  return options;
+}
+
 }  // namespace
 
 Response Api::submit(const Request& request) {
@@ -159,7 +174,12 @@ Response Api::about_job(const Request& request, const std::string& rest_of_path)
 
   const LiveJobs live = part.empty() ? views_.live() : nullptr;
   const Job job = views_.fresh(id);
-  if (part.empty()) return json_text_response(job_text(views_.object(job, live)));
+  if (part.empty()) {
+    json object = views_.object(job, live);
+    if (request.query.contains("judged") && JobQuery(request.query).judged()) add_standing(object);
+    return json_text_response(job_text(std::move(object)));
+  }
+  if (part == "/options") return json_response(options_of(job.submission));
   if (part == "/variant") return json_response(store_.load_variant(id));
   if (part != "/trace" && part != "/trace.html") {
     throw Refusal(kNotFound, fmt::format("a job has no {}", printable(part.substr(0, 64))));

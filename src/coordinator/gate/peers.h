@@ -37,6 +37,7 @@ struct PeerStatus {
   Sightings seen{};
   TetherView tethers{};
   Release release{};
+  bool troubled = false;  // It has lasting Troubles.
 
   const char* state() const;
 };

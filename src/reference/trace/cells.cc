@@ -84,8 +84,9 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
   const Thread& declared = program.threads[thread];
   const ThreadState& self = state.threads[thread];
   const Instruction& at = declared.code[self.pc];
+  const char* at_rest = declared.recovers ? "waits for a crash" : "ended";
   std::vector<Cell> cells = {{Cell::kPosition, declared.name, "at",
-                              at.code == Code::kEnd ? "ended" : file_and_line(program.variant, at.where)}};
+                              at.code == Code::kEnd ? at_rest : file_and_line(program.variant, at.where)}};
   for (uint32_t index = 0; index < declared.variables.size(); ++index) {
     const Variable& variable = declared.variables[index];
     if (!variable.name.empty()) {

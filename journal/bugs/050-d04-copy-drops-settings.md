@@ -1,0 +1,11 @@
+# "Edit and submit again" dropped limits and options
+
+State: fixed
+
+Found by a tester of the dashboard (a model). They went in silence.
+
+**Cause.** The API did not give them.
+
+**Fix.** `/jobs/ID/options` does, and the form has fields for `max_time` and `trace`. An hour to finish by has usually passed, so it is not copied, and the form says so.
+
+**Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.
