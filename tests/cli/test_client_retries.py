@@ -139,7 +139,8 @@ def test_a_safe_that_is_voided_during_a_wait_does_not_pass(cluster, tmp_path, co
     cluster.answer = answer
     cluster.pages = {"/api/v1/cluster": {"build": "ours"}, "/api/v1/runs": {"runs": []},
                      "/api/v1/jobs": {"jobs": [], "total": 0, "next": None}}
-    (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": str(LANES), "params": {"LANES": [1, 2]}}]}))
+    manifest = {"jobs": [{"file": str(LANES), "params": {"LANES": [1, 2]}}]}
+    (tmp_path / "m.json").write_text(json.dumps(manifest))
     subjects = [tmp_path / "m.json", "--user=ada"] if "nightly" in command else [1, 2]
     assert "cancelled" in run(*command.split(), *subjects, cluster.option, status=3).stdout
 

@@ -7,7 +7,7 @@ import { field } from "./parts.js";
 import { patch } from "./patch.js";
 import { go, linkTo } from "./route.js";
 import { hasText, variantsOf } from "./variants.js";
-import { assignments, counted, sentence } from "./words.js";
+import { assignments, counted, moment, sentence } from "./words.js";
 
 const input = (name, attributes) => html("input", { name, autocomplete: "off", ...attributes });
 const count = (name, placeholder) => input(name, { type: "number", min: 1, step: 1, placeholder });
