@@ -14,4 +14,4 @@
 
 **Not taken.** Cutting the lists as reports merge still lets a member hear a beam from each neighbour. Breaking ties by a hash would change traces.
 
-**Left.** The widest beam is 32 MiB, in several copies, whatever `--memory` is.
+**The same elsewhere.** One widest beam of 32 MiB, in its several copies, did not fit in `--memory 256M` either. Its states alone now take 8 MiB at most. That narrows the last try for states of over 40 bytes, so a hop that only such a try found now takes closer waypoints, and may give another trace of the same depth. This was checked by hand, on 4,096 tied states of 32 KB, and has no test.

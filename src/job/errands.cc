@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/interruption.h"
+#include "base/memory_limit.h"
 #include "base/wire.h"
 #include "job/filling_runs.h"
 #include "job/length/points.h"
@@ -294,11 +295,14 @@ std::vector<ReductionOff> Errands::reductions_off(std::span<const Program> progr
   std::vector<ReductionOff> all;
   try {
     const Interruptible analysis(control_ ? control_->stop : std::stop_token());
+    const Refusable refusable;
     for (const Program& program : programs) {
       for (ReductionOff& off : ringcheck::reductions_off(program, reductions)) add_to(all, std::move(off));
     }
     return all;
   } catch (const Interrupted&) {
+    return {};
+  } catch (const std::bad_alloc&) {
     return {};
   } catch (const InputError&) {
     return {};  // The verdict says why it cannot be compiled.

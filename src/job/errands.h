@@ -47,7 +47,7 @@ class Errands {
   std::vector<CheaperSetting> cheaper_settings(const Program& program, const Profile& profile) const;
 
   // Of all those programs together. It only analyses them, in this process, and gives nothing if it is
-  // stopped.
+  // stopped or lacks the memory.
   std::vector<ReductionOff> reductions_off(std::span<const Program> programs, Reductions reductions) const;
 
  private:

@@ -3,6 +3,7 @@
 // Not thread-safe, and it must outlive the disks that it gives out.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <mutex>
@@ -50,6 +51,9 @@ class LogFolder {
   std::string take_fault() { return fault_.take(); }
   // Writes and syncs a small file, and says what went wrong, if anything. Any thread may call it.
   std::string test_disk() const;
+
+  // Counts a little of the limit as used, for the worker's other files. Call it once.
+  void spare_room() { quota_->count(std::min<uint64_t>(quota_->limit_bytes() / 64, 1 << 20)); }
 
   // Raises a default limit if much more is free by now, and says whether it did.
   bool raise_default_limit();

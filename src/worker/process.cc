@@ -121,6 +121,7 @@ class Process final : public WorkerHost {
                 },
                 [this](WorkerId peer) { worker_->link_reset(peer); },
                 [this](WorkerId peer) { worker_->unreached(peer); }}) {
+    logs_.spare_room();
     net::Address advertised = options.advertise;
     const uint16_t port = peers_.listen(options.listen);
     if (advertised.port == 0) advertised.port = port;

@@ -50,6 +50,20 @@ def test_random_runs_over_wide_states_keep_to_the_memory(tmp_path):
     assert result["verdict"] == "violation" and memory_bytes < LEAST_BYTES * 2 / 3
 
 
+@pytest.mark.parametrize("text, verdict", [
+    ("""fabric { } host a { } host b { mem seen: bool; } qp q: a <-> b;
+        process picker on a { var n: 0..16000000 = any(0, 16000000); write(q, b.seen, true); poll(q); }
+        process waiter on b { await (seen); }""", "safe"),
+    ("fabric { } host h { mem x: 0..3; } process writer on h { x = 1; } process reader on h { %s }"
+     % ("assert(x != 3);" * 6000), None),
+], ids=["the look for a reused slot", "the list of reductions that were off"])
+def test_what_explains_a_result_keeps_to_the_memory(tmp_path, text, verdict):
+    (tmp_path / "scratch").mkdir()
+    (tmp_path / "a.ring").write_text(text)
+    result, memory_bytes, _ = measured_check(tmp_path / "a.ring", scratch=tmp_path / "scratch")
+    assert result["verdict"] == (verdict or result["verdict"]) and memory_bytes <= LEAST_BYTES
+
+
 def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path):
     variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DSLOTS=8", "-DWINDOW=4", "-DMESSAGES=11",
                "--exhaustive", "--small-steps"]

@@ -11,14 +11,16 @@
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "reference/fabric/fabric.h"
-#include "reference/trace/step_words.h"
+#include "reference/fabric/sample_steps.h"
 
 namespace ringcheck {
 namespace {
 
 constexpr uint64_t kWitnessRuns = 8;
 constexpr uint64_t kWitnessSteps = 4'000;  // Of a run, since it last wrote a word for the first time.
-constexpr uint64_t kMostWitnessSteps = 1'000'000;
+constexpr int64_t kMostWitnessSteps = 1'000'000;
+// A step counts once more for so many statements, choices or actors that it goes through.
+constexpr uint64_t kWorkOfWitnessStep = 32;
 constexpr uint64_t kStepsAfterDone = 200;
 
 bool is_progress(const Program& program, const Instruction& at) {
@@ -30,6 +32,14 @@ bool may_repeat_a_write(Step step) {
 }
 
 bool is_arrival(Step step) { return step.kind == StepKind::kPlace || step.kind == StepKind::kAccept; }
+
+struct WitnessedStep final : Observer {
+  void reached(uint32_t /*point*/) override { ++statements; }
+  void wrote(uint32_t address, int64_t value) override { writes.push_back({address, value}); }
+
+  uint64_t statements = 0;
+  std::vector<BufferedStore> writes;
+};
 
 class ReuseWitness {
  public:
@@ -62,12 +72,12 @@ class ReuseWitness {
     loaded_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
-    std::vector<Step> steps;
     bool running = fabric_.start(state).ok();
     memory_.assign(state.memory.begin(), state.memory.end());
     for (; running && !open_.empty() && budget_ > 0 && idle_ < kWitnessSteps; --budget_, ++idle_) {
-      steps.clear();
-      fabric_.list_all(state, steps);
+      std::vector<Step> steps = sample_steps(fabric_, state, random_);
+      charge(steps.size() + program_.threads.size() + program_.queue_pairs.size() +
+             (program_.invariants.empty() ? 0 : program_.exprs.size() / kWorkOfWitnessStep));
       if (!with_faults) std::erase_if(steps, may_repeat_a_write);
       if (steps.empty() || (idle_ > kStepsAfterDone && fabric_.done(state))) return;
       Step step = steps[random_() % steps.size()];
@@ -77,10 +87,13 @@ class ReuseWitness {
     }
   }
 
+  void charge(uint64_t work) { budget_ -= static_cast<int64_t>(work / kWorkOfWitnessStep); }
+
   bool take(State& state, Step step) {
     if (step.kind == StepKind::kThread) note_load(state, step.actor);
-    Effects effects;
+    WitnessedStep effects;
     const Outcome outcome = fabric_.apply(state, step, &effects);
+    charge(effects.statements);
     for (const auto& write : effects.writes) {
       const bool changes = std::exchange(memory_[write.address], write.value) != write.value;
       if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore)
@@ -127,7 +140,7 @@ class ReuseWitness {
   std::set<uint32_t> written_arrays_;
   std::set<uint32_t> open_;
   std::set<uint32_t> reused_;
-  uint64_t budget_ = kMostWitnessSteps;
+  int64_t budget_ = kMostWitnessSteps;
 
   // Of the run.
   std::vector<Word> words_;

@@ -1,0 +1,15 @@
+# The look for a reused slot passed every limit
+
+**Found by** a tester of stress (a model).
+
+**How it showed.** A safe variant of 6 states, with an `any` of 2^24 values, took minutes and 800 MiB for its caveat.
+
+**Cause.** The runs listed every value of the `any` at each of up to a million steps, and counted only steps.
+
+**Fix.** They sample a wide choice, and a step counts by the statements, choices and actors that it goes through. So they end within seconds.
+
+**Cost.** A variant with dear steps gets fewer of them, and so may keep a caveat that more would have lifted.
+
+**Test.** `test_what_explains_a_result_keeps_to_the_memory`.
+
+**Left.** The runs heed no stop token, so a cancel can wait for those seconds.
