@@ -6,7 +6,7 @@
 
 **Cause.** Deaths under a job added up whatever lay between them, and at four a worker was shunned, and its logs left.
 
-**Fix.** Logs are left only after four deaths with no new level. A worker is shunned only in favour of one that has died less often.
+**Fix.** Logs are left only after four deaths with no new level. A worker is shunned only in favour of one that has died less often, and members that die together under a job that gets on are not struck.
 
 **Cost.** None.
 

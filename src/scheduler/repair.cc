@@ -38,6 +38,13 @@ void charge_death(State& state, const WorkerEntry& worker) {
     }
     Strike& death = note_trouble(state, job, Strike::kDeath, worker, fmt::format("{} died", worker.name));
     death.until_ms += state.elapsed_ms(job);
+    // It went with another member, as in a power cut, and the job had got on since the last time.
+    const auto is_next = [&](const MemberEntry& other) {
+      return other.worker != &worker && other.worker->link == 0;
+    };
+    if (death.in_a_row == 1 &&
+        (job.change == GroupChange::kLoss || std::ranges::any_of(job.members, is_next)))
+      --death.times;
     if (!job.changed() && 4 * job.members.size() <= state.present) death.process = worker.id;
     const auto deaths = std::ranges::count_if(job.note.strikes.of(Strike::kDeath),
                                               [](const Strike& each) { return each.process != 0; });

@@ -288,6 +288,18 @@ TEST(Holders, NoNumberOfPowerCutsCostsAJobThatGetsOnItsLogs) {
   EXPECT_NEAR(fleet.searches[job].searched, 5e9, 1);
 }
 
+TEST(Holders, PowerCutsOfOneRackDoNotLeaveAJobOnlyTheWorkerOutsideIt) {
+  ModelFleet fleet(7);
+  const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01});
+  for (int cuts = 0; cuts < 6; ++cuts) {
+    fleet.run_for(20);
+    EXPECT_GE(fleet.group_of(job).size(), 5);
+    for (size_t node = 0; node < 6; ++node) fleet.kill(node);
+    fleet.run_for(5);
+    for (size_t node = 0; node < 6; ++node) fleet.restart(node);
+  }
+}
+
 TEST(Notes, OneOfTheFirstReleaseIsRead) {
   ModelFleet fleet(4);
   fleet.stop_scheduler();
