@@ -11,6 +11,8 @@
 
 namespace ringcheck {
 
+inline constexpr std::string_view kStoresName = "stores";
+
 inline std::string_view kind_of(std::string_view bound) { return bound.substr(0, bound.find('.')); }
 
 // The setting by which a variant states it.

@@ -44,21 +44,6 @@ Bounds holding_up(const Program& written, const Program& searched, const Trace& 
   return without_visible(written, needs_of(written, searched, reached.flags, Claimed::kShortest).waiting);
 }
 
-Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
-                     const Trace& trace) {
-  if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty()) return needs;
-  Needs needs;
-  needs.waiting = holding_up(written, searched, trace);
-  const std::optional<Bounds> larger = needs.empty() ? std::nullopt : raise_bounds(written, raised, needs);
-  if (!larger) return needs;
-  try {
-    replay(with_bounds(written, *larger), trace);
-    return {};
-  } catch (const ReplayError&) {
-    return needs;
-  }
-}
-
 CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Trace& trace) {
   if (const std::string why = why_misnumbered(searched, trace); !why.empty())
     return cycles_left_open(Cause::kLeftOutRuns, fmt::format("it found one, but {}", why));
@@ -105,6 +90,21 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
 }
 
 }  // namespace
+
+Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
+                     const Trace& trace) {
+  if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty()) return needs;
+  Needs needs;
+  needs.waiting = holding_up(written, searched, trace);
+  const std::optional<Bounds> larger = needs.empty() ? std::nullopt : raise_bounds(written, raised, needs);
+  if (!larger) return needs;
+  try {
+    replay(with_bounds(written, *larger), trace);
+    return {};
+  } catch (const ReplayError&) {
+    return needs;
+  }
+}
 
 CyclesJudged judge_cycles(const CycleRequest& request) {
   try {

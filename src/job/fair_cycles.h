@@ -23,6 +23,9 @@ struct CyclesJudged {
 // Nothing limits its memory, so it is an errand.
 CyclesJudged judge_cycles(const CycleRequest& request);
 
+// As needs_of_trace(), for a trace of `starved`. `searched` is `written` with `raised`.
+Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched, const Trace& trace);
+
 // It stays safe only if every cycle was seen.
 void add_cycles(JobVerdict& safe, CyclesJudged cycles);
 

@@ -42,7 +42,7 @@ def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
     assert saved["version"] == 3 and saved["cycle"] and len(saved["steps"]) == violation["depth"]
     _, cycle = one_line(run("replay", trace, status=1).stdout).split("The cycle begins here")
     assert "so the compare fails" in cycle
-    assert "violation (starved)" in one_line(run("replay", trace, "-Dfabric.cpu=sc", status=3).stdout)
+    assert "violation (starved)" in one_line(run("replay", trace, "-Dfabric.cpu=sc", status=1).stdout)
     run("replay", trace, "-DBARGE=false", status=0)
 
 

@@ -136,12 +136,12 @@ def test_a_default_bound_does_not_pass_an_edit_that_mends_nothing(tmp_path):
     assert run_json("replay", trace, "--on", file, status=1)[0]["violation"]["kind"] == "assertion"
 
 
-@pytest.mark.parametrize("last, status", [(0, 0), (1, 3)])
+@pytest.mark.parametrize("last, status", [(0, 0), (1, 1)])
 def test_a_sample_does_not_pass_a_fix(variant, tmp_path, last, status):
     code = f"for (i in 1..40000) {{ y = i % 2; mfence; }} await (y == {last});"
     new = ["", f"host c {{ mem y: 0..1; }} process r on c {{ {code} }}"]
     answer = replayed(variant, tmp_path, ["write(q, b.x, 1); assert(false);"], new, status=status)
-    assert (answer["outcome"], answer["decided"]) == ("blocked", status == 0)
+    assert answer["outcome"] == ("violates" if status else "blocked")
 
 
 def test_a_replay_inherits_parameters_before_it_compiles(variant, tmp_path):

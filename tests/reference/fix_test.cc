@@ -100,16 +100,15 @@ TEST(SearchOn, FindsTheHangThatAFixBrings) {
   }
 }
 
-TEST(SearchOn, SaysWhetherItSawAllThatFollows) {
+TEST(SearchOn, ClaimsNothingIfItFindsNothing) {
   const Program other = data_then_flag("flush(q); poll(q);");
-  Transplant whole = tried_on(data_then_flag(""), other);
-  Transplant part = whole;
-  search_on(other, whole);
-  search_on(other, part, 0);
-  EXPECT_EQ(whole.result, Transplant::kBlocked);
-  EXPECT_THAT(whole.explanation, HasSubstr("finds no violation in all"));
-  EXPECT_EQ(part.result, Transplant::kBlocked);
-  EXPECT_THAT(part.explanation, HasSubstr("finds no violation in the nearest 1 states"));
+  const Transplant before = tried_on(data_then_flag(""), other);
+  for (const uint64_t max_states : {kSearchOnStates, uint64_t{0}}) {
+    Transplant after = before;
+    search_on(other, after, max_states);
+    EXPECT_EQ(after.result, Transplant::kBlocked);
+    EXPECT_EQ(after.explanation, before.explanation);
+  }
 }
 
 TEST(Reuse, WitnessesReuseThatTheStateForgets) {

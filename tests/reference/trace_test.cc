@@ -81,7 +81,7 @@ TEST_F(TraceFile, SaysWhyItIsRefused) {
   EXPECT_THAT(reading("[1]"), testing::HasSubstr("`format`"));
   EXPECT_THAT(reading(std::string(1'000'000, '[')), testing::HasSubstr("nested"));
   EXPECT_THAT(reading(std::string(kMaxTraceBytes + 1, ' ')), testing::HasSubstr("larger than 512 MiB"));
-  EXPECT_THAT(with("version", 4), testing::HasSubstr("format version 4"));
+  EXPECT_THAT(with("version", 5), testing::HasSubstr("format version 5"));
   EXPECT_THAT(with("fabric", 99), testing::HasSubstr("version 99 of the fabric"));
   EXPECT_THAT(with("depth", 3), testing::HasSubstr("checksum"));
   EXPECT_THAT(with("note", "added"), testing::HasSubstr("checksum"));

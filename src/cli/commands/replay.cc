@@ -9,12 +9,9 @@
 #include "cli/options.h"
 #include "cli/terminal.h"
 #include "cli/variants.h"
-#include "job/replay.h"
+#include "job/retrial.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
-#include "reference/checker/refusals.h"
-#include "reference/checker/search_on.h"
-#include "reference/trace/numbering.h"
 #include "report/result.h"
 #include "report/trace_text.h"
 #include "report/verdict_text.h"
@@ -23,7 +20,6 @@ namespace ringcheck::cli {
 namespace {
 
 constexpr size_t kEventsBeforeBlock = 6;
-constexpr int kMostRaises = 3;
 constexpr uint64_t kStatesToCheck = 2'000'000;
 constexpr std::array<const char*, 3> kTransplantOutcomes = {"blocked", "harmless", "violates"};
 
@@ -36,16 +32,16 @@ struct ReplayOptions {
 
 // The changed variant takes the trace's -D options for the parameters that it still has and for settings, and
 // then the user's.
-Program changed_program(const Trace& trace, const ReplayOptions& options) {
+Program changed_program(const Variant& written, const ReplayOptions& options) {
   Defines defines = parse_defines(options.defines);
-  Defines inherited = trace.variant.defines;
+  Defines inherited = written.defines;
   for (const auto& [name, value] : defines) {
     if (name.starts_with(kSettingPrefix))
       forget_bounds_of_pairs(inherited, name.substr(kSettingPrefix.size()));
   }
   if (options.on.empty()) {
     defines.merge(inherited);
-    return build_program({trace.variant.files, defines});
+    return build_program({written.files, defines});
   }
   const std::set<std::string> parameters = parameter_names(options.on);
   Defines of_pairs;  // Those of the form fabric.NAME.PAIR, which count only if it still has that queue pair.
@@ -60,56 +56,44 @@ Program changed_program(const Trace& trace, const ReplayOptions& options) {
   return load_program(options.on, defines);
 }
 
-struct TriedWithRoom {
-  Program program;
+struct Retried {
   Transplant tried;
-  bool decided = false;
+  ExitStatus status = ExitStatus::kViolation;
 };
 
-// As in a check, a default bound that made a step wait must not decide, so the trace is tried again with more
-// room.
-TriedWithRoom try_with_room(const Program& program, const Trace& trace, const Program& changed) {
-  Bounds raised;
-  for (int raises = 0;; ++raises) {
-    TriedWithRoom attempt{with_bounds(changed, raised)};
-    const Program& other = attempt.program;
-    attempt.tried = transplant(program, trace, other);
-    SearchedOn found = search_on(other, attempt.tried);
-    Needs needs;
-    if (const std::optional<Trace>& broken = attempt.tried.trace) {
-      needs = needs_of_trace(changed, other, *broken);
-      attempt.decided = needs.empty() && why_misnumbered(other, *broken).empty() &&
-                        why_abort_is_in_doubt(other, *broken).empty();
-      if (attempt.decided) return attempt;
-      attempt.tried = {.event = attempt.tried.event, .explanation = "No violation is sure to follow."};
-    } else if (found.saw_all) {
-      found.reached.resize(other.points.count);
-      needs = needs_of(changed, other, found.reached, Claimed::kSafe);
-      attempt.decided = needs.empty() && !has_left_out_runs(other, found.reached) && !has_fair_goal(other);
-      needs.late_receives.clear();
-    }
-    if (needs.empty()) return attempt;
-    const std::optional<Bounds> larger = raise_bounds(changed, raised, needs);
-    if (!larger || raises == kMostRaises) {
-      attempt.tried.explanation += " But a default bound made a step wait there.";
-      return attempt;
-    }
-    raised = *larger;
-  }
-}
+// Unless the old run still leads to a violation, the status is that of a check of the whole variant.
+Retried retry_and_check(const Program& program, const Trace& trace, const Program& changed, Bounds room) {
+  Transplant tried = retry_trace(program, trace, changed, room);
+  if (tried.trace) return {std::move(tried)};
 
-// The search on from the old execution has seen only a sample, so only a `safe` can vouch for the rest.
-bool check_whole(const Program& other, Transplant& tried) {
   // One thread will do for so few states, and many would wait for each other at each level of a deep variant.
   const CheckOptions options{.workers = 1, .max_states = kStatesToCheck, .show = {.json = true}};
   limit_memory_for(options);
-  const JobVerdict verdict = verdict_of_check(other, options);
-  const bool safe = verdict.is(Verdict::kSafe);
+  const JobVerdict verdict = verdict_of_check(changed, options);
+  const Bounds first_room = room;
+  for (const auto& [name, value] : verdict.raised) room[name] = std::max(room[name], value);
+  if (room != first_room) tried = retry_trace(program, trace, changed, room);
+  if (tried.trace) return {std::move(tried)};
+
+  if (verdict.is(Verdict::kViolation)) {
+    Trace found = read_confirmed_trace(verdict.trace);
+    return {{.result = Transplant::kViolates,
+             .event = tried.event,
+             .where = found.violation.where,
+             .explanation = fmt::format(
+                 "The old execution was followed for {}, and no violation was seen from there. But a check of "
+                 "the whole variant finds a violation ({}): {}.",
+                 counted(tried.event, "event"), name_of(found.violation.kind), found.violation.message),
+             .trace = std::move(found)}};
+  }
+  const nlohmann::json result = result_json(verdict, 0);
   tried.explanation +=
-      safe ? " A check of the whole variant finds it safe."
-           : fmt::format(" So one may still follow: a check of the whole variant, up to {}, gives {}.",
-                         counted(kStatesToCheck, "state"), verdict_label(result_json(verdict, 0)));
-  return safe;
+      verdict.is(Verdict::kSafe)
+          ? " A check of the whole variant finds it safe."
+          : fmt::format(" That rules out nothing, and may rest on a default bound: a check of the whole variant, "
+                        "up to {}, gives {}.",
+                        counted(kStatesToCheck, "state"), verdict_label(result));
+  return {std::move(tried), status_of(result, {})};
 }
 
 std::string transplant_text(const Program& program, const Narration& old, const Program& other,
@@ -141,13 +125,15 @@ std::string transplant_text(const Program& program, const Narration& old, const 
     out += events_excerpt(program, old, tried.event - std::min<size_t>(tried.event, kEventsBeforeBlock),
                           tried.event + 1, style);
   }
-  return out + "\nThat rules out this one execution. `ringcheck check` tries all the others.\n";
+  return out + "\n`ringcheck check` gives the whole result.\n";
 }
 
 ExitStatus replay_changed(const Program& program, const Trace& trace, const ReplayOptions& options) {
-  const Program changed = changed_program(trace, options);
-  auto [other, tried, decided] = try_with_room(program, trace, changed);
-  decided = decided || check_whole(changed, tried);
+  Variant written = trace.variant;
+  const Bounds raised = take_raised_bounds(written);
+  const Program other = changed_program(written, options);
+  const auto [tried, status] = retry_and_check(program, trace, other, raised);
+  const bool decided = status != ExitStatus::kIncomplete;
   const Narration old = narrate(program, trace);
   const std::string new_trace = tried.trace ? write_trace(*tried.trace) : "";
   if (options.show.json) {
@@ -174,9 +160,7 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
   } else {
     save_trace(new_trace, options.show);
   }
-  return tried.result == Transplant::kViolates ? ExitStatus::kViolation
-         : decided                             ? ExitStatus::kOk
-                                               : ExitStatus::kIncomplete;
+  return status;
 }
 
 ExitStatus run_replay(const ReplayOptions& options) {

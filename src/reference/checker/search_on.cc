@@ -66,32 +66,20 @@ std::optional<Trace> run_at_random(const Onward& onward, const std::vector<Step>
 
 }  // namespace
 
-SearchedOn search_on(const Program& other, Transplant& tried, uint64_t max_states) {
-  if (tried.result == Transplant::kViolates) {
-    return {};
-  }
+void search_on(const Program& other, Transplant& tried, uint64_t max_states) {
+  if (tried.result == Transplant::kViolates) return;
   const Onward onward(other, tried.run);
   const ReferenceResult found = check_reference(onward, {.max_states = max_states});
-  if (found.verdict == ReferenceResult::kSafe) {
-    tried.explanation +=
-        fmt::format(" A search on from there finds no violation in all {} states that follow.", found.states);
-    return {true, found.coverage};
-  }
+  if (found.verdict == ReferenceResult::kSafe) return;
   tried.trace = found.traces.empty()
                     ? run_at_random(onward, tried.run)
                     : make_trace(other, found.traces[0].steps(), found.traces[0].violation.kind);
-  if (!tried.trace) {
-    tried.explanation += fmt::format(
-        " A search on from there finds no violation in the nearest {} states, or in {} random runs.",
-        found.states, kRunsOnward);
-    return {};
-  }
+  if (!tried.trace) return;
   const Violation& violation = tried.trace->violation;
   tried.result = Transplant::kViolates;
   tried.where = violation.where;
   tried.explanation += fmt::format(" But a search on from there finds a violation ({}): {}.",
                                    name_of(violation.kind), violation.message);
-  return {};
 }
 
 }  // namespace ringcheck

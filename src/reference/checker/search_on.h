@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "reference/trace/transplant.h"
 
@@ -11,13 +10,8 @@ namespace ringcheck {
 
 inline constexpr uint64_t kSearchOnStates = 30'000;
 
-struct SearchedOn {
-  bool saw_all = false;       // It has seen every state that follows, and no violation.
-  std::vector<bool> reached;  // The points of coverage, if so.
-};
-
-// Searches `other` from the end of `tried.run`, with the faults that are left, and adds what it finds to the
-// explanation. A violation of any kind makes the result kViolates.
-SearchedOn search_on(const Program& other, Transplant& tried, uint64_t max_states = kSearchOnStates);
+// Searches `other` from the end of `tried.run`, with the faults that are left. A violation of any kind makes
+// the result kViolates. To find none shows nothing.
+void search_on(const Program& other, Transplant& tried, uint64_t max_states = kSearchOnStates);
 
 }  // namespace ringcheck

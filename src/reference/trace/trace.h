@@ -19,7 +19,7 @@
 namespace ringcheck {
 
 // Version 1 has no `build` or `fabric`, and means the first fabric. Only version 3 has `packed` and `cycle`.
-inline constexpr int kTraceFormatVersion = 3;
+inline constexpr int kTraceFormatVersion = 4;
 
 // Whenever a trace that is being made has so many literal steps in `groups`, it packs them.
 inline constexpr size_t kPackedSteps = 2'000'000;

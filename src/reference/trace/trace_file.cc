@@ -44,16 +44,23 @@ std::string body_text(const Trace& trace) {
       trace.packed.empty() ? "" : fmt::format(" \"packed\": {},\n", compact(trace.packed));
   const std::string cycle =
       trace.cycle.empty() ? "" : fmt::format(",\n \"cycle\": {}", steps_text(trace.cycle));
+  const std::string raised = trace.variant.raised.empty() ? "" : fmt::format(" \"raised\": {},\n", compact(trace.variant.raised));
   const uint32_t fabric = trace.variant.fabric;
   return (fabric == kFirstFabric
               ? ""
-              : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) +
+              : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) + raised +
          fmt::format(
              " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n{} \"steps\": "
              "[{}],\n"
              " \"closing\": {}{}",
              compact(stated), trace.depth(), compact(trace.variant), steps_text(trace.opening), packed,
              groups, steps_text(trace.closing), cycle);
+}
+
+int least_version(const Trace& trace) {
+  if (trace.variant.fabric == kFirstFabric) return 1;
+  if (!trace.variant.raised.empty()) return 4;
+  return trace.packed.empty() && trace.cycle.empty() ? 2 : 3;
 }
 
 std::string checksum_of(std::string_view body) {
@@ -110,6 +117,7 @@ Trace parse_trace(std::string_view text) {
         fmt::format("it was found on version {} of the fabric, and this ringcheck knows versions {} to {}",
                     trace.variant.fabric, kFirstFabric, kFabricVersion));
   }
+  trace.variant.raised = json.value("raised", std::vector<std::string>());
   trace.packed = json.value("packed", std::vector<std::string>());
   if (trace.violation.kind == ViolationKind::kStarved) trace.cycle = parse_steps(json.at("cycle"));
   for (const std::string& block : trace.packed) trace.packed_depth += count_packed_groups(block);
@@ -128,9 +136,7 @@ Trace parse_trace(std::string_view text) {
 std::string write_trace(const Trace& trace) {
   const std::string body = body_text(trace);
   return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
-                     trace.variant.fabric == kFirstFabric          ? 1
-                     : trace.packed.empty() && trace.cycle.empty() ? 2
-                                                                   : 3,
+                     least_version(trace),
                      checksum_of(body), body);
 }
 

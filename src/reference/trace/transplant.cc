@@ -84,7 +84,10 @@ class Matcher {
     State state;
     State next;
     Outcome outcome = old.start(state);
-    for (const Step step : trace.steps()) {
+    std::vector<Step> steps = trace.steps();
+    cycle_begins_ = steps.size();
+    steps.insert(steps.end(), trace.cycle.begin(), trace.cycle.end());
+    for (const Step step : steps) {
       old_steps_.push_back(perform(old, state, step, next, outcome));
       std::swap(state, next);
       if (!old_steps_.back().work.empty()) {
@@ -155,6 +158,9 @@ class Matcher {
     decode(seen_[index], state_);
     if (has_old_violation(due == nullptr)) {
       return violates(node, kind_);
+    }
+    if (kind_ == ViolationKind::kStarved && due == nullptr) {
+      return starves(node);
     }
     std::vector<Step> steps;
     for (const StepKind kind : kSteps) {
@@ -244,8 +250,26 @@ class Matcher {
     return steps;
   }
 
+  // Nothing, unless the steps that match the old cycle are a cycle too, and starve a goal.
+  std::optional<Transplant> starves(const Node& last) const {
+    const Node* first = &last;
+    while (first->parent != kNone && nodes_[first->parent].matched >= cycle_begins_) {
+      first = &nodes_[first->parent];
+    }
+    const std::vector<Step> before = steps_to(*first);
+    const std::vector<Step> all = steps_to(last);
+    try {
+      return violates(last, make_trace(fabric_.program(), before, {all.begin() + std::ssize(before), all.end()}));
+    } catch (const ReplayError&) {
+      return std::nullopt;
+    }
+  }
+
   Transplant violates(const Node& last, ViolationKind kind) const {
-    Trace trace = make_trace(fabric_.program(), steps_to(last), kind);
+    return violates(last, make_trace(fabric_.program(), steps_to(last), kind));
+  }
+
+  Transplant violates(const Node& last, Trace trace) const {
     const std::string how = last.matched == old_steps_.size()
                                 ? "The old execution is still possible, and ends"
                                 : fmt::format(
@@ -262,10 +286,7 @@ class Matcher {
   Transplant harmless() const {
     return {.result = Transplant::kHarmless,
             .event = nodes_[furthest_].matched,
-            .explanation = fmt::format("Every event of the old execution is still possible, but {}.",
-                                       open_.empty() && large_searches_ < kMostLargeSearches
-                                           ? "without further faults its violation cannot follow"
-                                           : "its violation was not found in the states that follow"),
+            .explanation = "Every event of the old execution is still possible, but its violation was not found after them.",
             .run = steps_to(nodes_[furthest_])};
   }
 
@@ -307,6 +328,7 @@ class Matcher {
   ProgressSearch progress_;
   uint32_t large_searches_ = 0;
   std::vector<ToldStep> old_steps_;
+  size_t cycle_begins_ = 0;  // Among those.
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
   std::set<std::string> old_work_;
   StateSet seen_;
