@@ -15,7 +15,6 @@
 namespace ringcheck {
 namespace {
 
-constexpr std::string_view kStoresName = "stores";
 // Finding a queue endless means filling it. So a bound passes these only if the variant's own sizes put it
 // past.
 constexpr uint32_t kMostRaisedAtRequester = 255;
@@ -132,8 +131,11 @@ std::string_view setting_of(std::string_view bound) {
 }
 
 Variant with_bounds(Variant variant, const Bounds& bounds) {
-  for (const auto& [name, value] : bounds)
-    variant.defines[std::string(kSettingPrefix) + name] = std::to_string(value);
+  for (const auto& [name, value] : bounds) {
+    const std::string define = std::string(kSettingPrefix) + name;
+    variant.defines[define] = std::to_string(value);
+    if (std::ranges::count(variant.raised, define) == 0) variant.raised.push_back(define);
+  }
   return variant;
 }
 

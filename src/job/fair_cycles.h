@@ -24,7 +24,8 @@ struct CyclesJudged {
 CyclesJudged judge_cycles(const CycleRequest& request);
 
 // As needs_of_trace(), for a trace of `starved`. `searched` is `written` with `raised`.
-Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched, const Trace& trace);
+Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
+                     const Trace& trace);
 
 // It stays safe only if every cycle was seen.
 void add_cycles(JobVerdict& safe, CyclesJudged cycles);

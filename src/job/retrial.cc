@@ -23,8 +23,10 @@ bool was_raised(const Variant& of_trace, const std::string& define) {
 }
 
 bool stands(const Program& changed, const Bounds& room, const Program& roomy, const Trace& trace) {
-  const Needs needs = trace.cycle.empty() ? needs_of_trace(changed, roomy, trace) : needs_of_cycle(changed, room, roomy, trace);
-  return needs.empty() && why_misnumbered(roomy, trace).empty() && why_abort_is_in_doubt(roomy, trace).empty();
+  const Needs needs = trace.cycle.empty() ? needs_of_trace(changed, roomy, trace)
+                                          : needs_of_cycle(changed, room, roomy, trace);
+  return needs.empty() && why_misnumbered(roomy, trace).empty() &&
+         why_abort_is_in_doubt(roomy, trace).empty();
 }
 
 }  // namespace
@@ -46,8 +48,9 @@ Transplant retry_trace(const Program& program, const Trace& trace, const Program
   std::erase_if(room, [&](const auto& bound) {
     const std::string_view kind = kind_of(bound.first);
     if (kind == kLateReceivesOfPair.name || kind == kCopiesOfPair.name) return bound.second == 0;
-    return std::ranges::none_of(
-        defaults, [&](const DefaultBound& own) { return own.name == bound.first && own.value < bound.second; });
+    return std::ranges::none_of(defaults, [&](const DefaultBound& own) {
+      return own.name == bound.first && own.value < bound.second;
+    });
   });
   if (!can_be_searched(changed, room)) room.clear();
   const Program roomy = with_bounds(changed, room);

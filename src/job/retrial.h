@@ -1,5 +1,5 @@
-// Tries a trace on a changed variant, usually its fix. Following the old run can find a violation, and say where
-// that run stops. It can never show that there is none: only a job's verdict does. Thread-safe.
+// Tries a trace on a changed variant, usually its fix. Following the old run can find a violation, and say
+// where that run stops. It can never show that there is none: only a job's verdict does. Thread-safe.
 #pragma once
 
 #include "reference/trace/transplant.h"

@@ -77,22 +77,24 @@ Retried retry_and_check(const Program& program, const Trace& trace, const Progra
 
   if (verdict.is(Verdict::kViolation)) {
     Trace found = read_confirmed_trace(verdict.trace);
-    return {{.result = Transplant::kViolates,
-             .event = tried.event,
-             .where = found.violation.where,
-             .explanation = fmt::format(
-                 "The old execution was followed for {}, and no violation was seen from there. But a check of "
-                 "the whole variant finds a violation ({}): {}.",
-                 counted(tried.event, "event"), name_of(found.violation.kind), found.violation.message),
-             .trace = std::move(found)}};
+    return {
+        {.result = Transplant::kViolates,
+         .event = tried.event,
+         .where = found.violation.where,
+         .explanation = fmt::format(
+             "The old execution was followed for {}, and no violation was seen from there. But a check of "
+             "the whole variant finds a violation ({}): {}.",
+             counted(tried.event, "event"), name_of(found.violation.kind), found.violation.message),
+         .trace = std::move(found)}};
   }
   const nlohmann::json result = result_json(verdict, 0);
   tried.explanation +=
       verdict.is(Verdict::kSafe)
           ? " A check of the whole variant finds it safe."
-          : fmt::format(" That rules out nothing, and may rest on a default bound: a check of the whole variant, "
-                        "up to {}, gives {}.",
-                        counted(kStatesToCheck, "state"), verdict_label(result));
+          : fmt::format(
+                " That rules out nothing, and may rest on a default bound: a check of the whole variant, "
+                "up to {}, gives {}.",
+                counted(kStatesToCheck, "state"), verdict_label(result));
   return {std::move(tried), status_of(result, {})};
 }
 

@@ -44,11 +44,13 @@ std::string body_text(const Trace& trace) {
       trace.packed.empty() ? "" : fmt::format(" \"packed\": {},\n", compact(trace.packed));
   const std::string cycle =
       trace.cycle.empty() ? "" : fmt::format(",\n \"cycle\": {}", steps_text(trace.cycle));
-  const std::string raised = trace.variant.raised.empty() ? "" : fmt::format(" \"raised\": {},\n", compact(trace.variant.raised));
+  const std::string raised =
+      trace.variant.raised.empty() ? "" : fmt::format(" \"raised\": {},\n", compact(trace.variant.raised));
   const uint32_t fabric = trace.variant.fabric;
   return (fabric == kFirstFabric
               ? ""
-              : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) + raised +
+              : fmt::format(" \"build\": {},\n \"fabric\": {},\n", compact(trace.build), fabric)) +
+         raised +
          fmt::format(
              " \"violation\": {},\n \"depth\": {},\n \"variant\": {},\n \"opening\": {},\n{} \"steps\": "
              "[{}],\n"
@@ -136,8 +138,7 @@ Trace parse_trace(std::string_view text) {
 std::string write_trace(const Trace& trace) {
   const std::string body = body_text(trace);
   return fmt::format("{{\"format\": \"{}\",\n \"version\": {},\n \"checksum\": \"{}\",\n{}}}\n", kTraceFormat,
-                     least_version(trace),
-                     checksum_of(body), body);
+                     least_version(trace), checksum_of(body), body);
 }
 
 Trace read_trace(std::string_view text) {

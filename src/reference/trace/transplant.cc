@@ -259,7 +259,8 @@ class Matcher {
     const std::vector<Step> before = steps_to(*first);
     const std::vector<Step> all = steps_to(last);
     try {
-      return violates(last, make_trace(fabric_.program(), before, {all.begin() + std::ssize(before), all.end()}));
+      return violates(last,
+                      make_trace(fabric_.program(), before, {all.begin() + std::ssize(before), all.end()}));
     } catch (const ReplayError&) {
       return std::nullopt;
     }
@@ -284,10 +285,12 @@ class Matcher {
   }
 
   Transplant harmless() const {
-    return {.result = Transplant::kHarmless,
-            .event = nodes_[furthest_].matched,
-            .explanation = "Every event of the old execution is still possible, but its violation was not found after them.",
-            .run = steps_to(nodes_[furthest_])};
+    return {
+        .result = Transplant::kHarmless,
+        .event = nodes_[furthest_].matched,
+        .explanation =
+            "Every event of the old execution is still possible, but its violation was not found after them.",
+        .run = steps_to(nodes_[furthest_])};
   }
 
   Transplant blocked() {
@@ -328,7 +331,7 @@ class Matcher {
   ProgressSearch progress_;
   uint32_t large_searches_ = 0;
   std::vector<ToldStep> old_steps_;
-  size_t cycle_begins_ = 0;  // Among those.
+  size_t cycle_begins_ = 0;                             // Among those.
   std::unordered_map<std::string, uint32_t> last_due_;  // The last event with this text that is not optional.
   std::set<std::string> old_work_;
   StateSet seen_;
