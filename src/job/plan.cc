@@ -27,6 +27,8 @@ namespace {
 
 // The search for a hidden hang may have this many states, or as many as the search before it had.
 constexpr uint64_t kStatesForHangs = 1'000'000;
+// Likewise the search for a shorter violation by a stray, or this many times as many.
+constexpr uint64_t kGrowthByStrays = 16;
 constexpr uint64_t kFirstNumberedStates = 50'000;
 constexpr uint64_t kNumberedStatesToShorten = 500'000;
 constexpr uint64_t kStatesOfACompile = 4'000;
@@ -43,6 +45,12 @@ bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, 
          (needs_of(program, reductions) & Preserved::kFairRuns) == 0 &&
          ((has_avoidable_end(program) && outcome.undecided_depth.value_or(depth) < depth) ||
           least_depth_of_late_hang(outcome.coverage, outcome.first_levels) < std::max(depth, outcome.depth));
+}
+
+std::vector<bool> reached_by(const Search& search, const SearchOutcome& outcome) {
+  std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
+  reached.resize(search.program->points.count);
+  return reached;
 }
 
 PlanNote note_of(const auto& progress) {
@@ -210,7 +218,7 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
 }
 
 JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands) const {
-  return concluded(after_search(found), errands);
+  return concluded(after_search(found, errands), errands);
 }
 
 // Once for each part or length, whatever its bounds become.
@@ -256,6 +264,11 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   Progress next = progress_;
   if (std::exchange(next.defers, false))
     return JobPlan(job_, options_, std::move(next)).search_with_numbers(errands);
+  if (!next.room.heed_visible(due_)) {
+    next.round.clear();
+    next.open = {};
+    return go_on(next);
+  }
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
   next.proofs.take(due_, outcome, options_.proofs);
   if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
@@ -275,9 +288,12 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   return in_round(outcome, std::move(next), errands);
 }
 
-JobPlan::Step JobPlan::after_search(const ReferenceResult& found) const {
+JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands& errands) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
-  if (Progress next = progress_; next.room.follow_strays(due_, verdict)) return go_on(next);
+  const std::vector<bool> reached = verdict.reached();
+  if (Progress next = progress_;
+      verdict.outcome.cause == Cause::kLeftOutRuns && next.room.follow_strays(due_, *due_.program, reached))
+    return go_on(next);
   const auto is_real = [&](const Trace& trace) { return why_misnumbered(*due_.program, trace).empty(); };
   if (Progress next = progress_;
       !std::exchange(next.numbered, true) && !std::ranges::all_of(found.traces, is_real))
@@ -287,9 +303,34 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found) const {
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
+  if (has_left_out_runs(*due_.program, reached)) cast_doubt(verdict, Violated::kLeftOutRuns);
+  if (options_.chosen.value().late_receives && verdict.is(Verdict::kViolation) && !may_be_false &&
+      verdict.outcome.cause == Cause::kNone)
+    return after_all_kinds(std::move(verdict), errands);
   // The first round of the usual steps has runs that a search with late receives lacks.
   may_be_false |= verdict.is(Verdict::kSafe) && (!needs.empty() || !due_.raised.empty());
   return after_chosen(std::move(verdict), may_be_false);
+}
+
+// The search has gone on past its violations, but what it left open may hold another kind.
+JobPlan::Step JobPlan::after_all_kinds(JobVerdict verdict, const Errands& errands) const {
+  const std::vector<bool> reached = verdict.reached();
+  const Bounds waiting = needs_after(verdict.outcome, Claimed::kSafe).waiting;
+  Progress next = progress_;
+  next.room.heed_visible(due_);
+  next.room.raise_or_bear(due_, waiting, errands);
+  next.room.follow_strays(due_, *due_.program, reached);
+  if (next.room.raised != progress_.room.raised) return go_on(next, std::move(verdict));
+  SearchOutcome& outcome = verdict.outcome;
+  if (!waiting.empty()) {
+    outcome.cause = Cause::kDefaultBound;
+    outcome.reason = "other kinds of violation may need more room than a default bound gives; " +
+                     how_to_state(*job_, waiting);
+  } else if (has_left_out_runs(*due_.program, reached)) {
+    outcome.cause = Cause::kLeftOutRuns;
+    outcome.reason = "other kinds of violation may need strays or late loads that were not followed";
+  }
+  return verdict;
 }
 
 JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const {
@@ -381,7 +422,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
   const bool skips_a_size = !next.kept && std::ranges::any_of(replayed.needs.waiting, [&](const auto& bound) {
-    return is_visible(*due_.written, bound.first);
+    return next.room.visible.contains(bound.first);
   });
   if (next.phase != Phase::kLastResort && !skips_a_size && next.room.raise(due_, replayed.needs, errands)) {
     // Late receives make another program, of which the round's proofs say nothing.
@@ -479,6 +520,15 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     if (kept) cast_doubt(*kept, Violated::kUndecidedHang);
     return go_on(next, std::move(kept));
   }
+  const std::vector<bool> reached = reached_by(due_, outcome);
+  if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
+      next.room.follow_strays(due_, *due_.program, reached)) {
+    next.phase = Phase::kShorten;
+    if (next.room.states_for_strays == 0)
+      next.room.states_for_strays = std::max(kStatesForHangs, kGrowthByStrays * outcome.states);
+    if (kept) cast_doubt(*kept, Violated::kLeftOutRuns);
+    return go_on(next, std::move(kept));
+  }
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
   if (verdict.violations.empty()) return verdict;
   if (!shortens && outcome.verdict == Verdict::kSafe) {
@@ -490,6 +540,9 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   }
   if (outcome.undecided_depth.value_or(depth) < depth || (seeks_hang && !has_seen_all))
     cast_doubt(verdict, Violated::kUndecidedHang);
+  if (depth > 0 && (has_left_out_runs(*due_.program, reached) ||
+                    (next.room.states_for_strays != 0 && !has_seen_all && needs.empty())))
+    cast_doubt(verdict, Violated::kLeftOutRuns);
   if (depth > 0 && (!has_seen_all || !needs.empty())) cast_doubt(verdict, Violated::kDefaultBound);
   return verdict;
 }
@@ -510,7 +563,13 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
       next.room.anticipate(due_, needs_after(outcome, Claimed::kSafe).late_receives);
     return go_on(next);  // That was the opening.
   }
-  if (outcome.verdict == Verdict::kSafe) next.open.add(needs_after(outcome, Claimed::kSafe));
+  if (outcome.verdict == Verdict::kSafe) {
+    const Needs needs = needs_after(outcome, Claimed::kSafe);
+    // The round's last search may lack the code that fills these queues.
+    if (has_any_length(*job_) && !has_any_length(*due_.written))
+      next.room.ask_if_endless(due_, needs.waiting, errands);
+    next.open.add(needs);
+  }
   Round::Step step = round_->next(outcome, errands);
   if (auto* ends = std::get_if<Round::Ends>(&step))
     return after_round(std::move(*ends), std::move(next), errands);
@@ -531,7 +590,9 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     next.every_step = true;
     return go_on(next);
   }
-  if (next.phase != Phase::kLastResort && next.room.follow_strays(due_, verdict)) return go_on(next);
+  if (next.phase != Phase::kLastResort && cause == Cause::kLeftOutRuns &&
+      next.room.follow_strays(due_, *verdict.program, verdict.reached()))
+    return go_on(next);
   if (cause == Cause::kStateLimit || cause == Cause::kNoRoom) {
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
@@ -610,8 +671,7 @@ JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std:
 }
 
 Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
-  std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
-  reached.resize(due_.program->points.count);
+  const std::vector<bool> reached = reached_by(due_, outcome);
   return needs_of(*due_.written, *due_.program, reached, claim);
 }
 

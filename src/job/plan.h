@@ -131,7 +131,8 @@ class JobPlan {
   void weigh_marks_of(NextSearch& search, const Errands& errands) const;
   void add_reach_of_whole(NextSearch& search) const;
   Step after_search(SearchOutcome outcome, const Errands& errands) const;
-  Step after_search(const ReferenceResult& found) const;
+  Step after_search(const ReferenceResult& found, const Errands& errands) const;
+  Step after_all_kinds(JobVerdict verdict, const Errands& errands) const;
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
   void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;

@@ -18,22 +18,34 @@ auto& answers_for(auto& room, const Search& search) {
   return has_any_length(*search.written) ? room.endless_in_forms : room.endless;
 }
 
-void ask_if_endless(Room& room, const Search& search, const std::string& bound, const Errands& errands) {
-  auto& answers = answers_for(room, search);
-  if (room.raised.contains(bound) && !answers.contains(bound) && !room.is_endless(search, bound))
-    answers[bound] = errands.is_endless(search.written->variant, bound);
-}
-
 // Where only a violation is sought they keep in step, so that each size is tried that one `fabric` setting
 // could give them.
-std::optional<Bounds> with_visible_at(const Search& search, Bounds raised, uint32_t size) {
-  for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
-    if (bound.is_visible && bound.value < size) raised[bound.name] = std::max(raised[bound.name], size);
+std::optional<Bounds> with_visible_at(const Search& search, const Room& room, uint32_t size) {
+  Bounds raised = room.raised;
+  for (const auto& [name, usual] : room.visible) {
+    if (usual < size) raised[name] = std::max(raised[name], size);
   }
   return can_be_searched(*search.written, raised) ? std::optional(raised) : std::nullopt;
 }
 
 }  // namespace
+
+bool Room::heed_visible(const Search& search) {
+  bool stands = true;
+  for (const DefaultBound& bound : default_bounds(*search.written, *search.written)) {
+    if (bound.is_visible && visible.emplace(bound.name, bound.value).second)
+      stands &= raised.erase(bound.name) == 0;
+  }
+  return stands;
+}
+
+void Room::ask_if_endless(const Search& search, const Bounds& waiting, const Errands& errands) {
+  auto& answers = answers_for(*this, search);
+  for (const auto& [bound, value] : waiting) {
+    if (raised.contains(bound) && !answers.contains(bound) && !is_endless(search, bound))
+      answers[bound] = errands.is_endless(search.written->variant, bound);
+  }
+}
 
 bool Room::is_endless(const Search& search, const std::string& bound) const {
   const auto says_so = [&](const auto& answers) { return answers.contains(bound) && answers.at(bound); };
@@ -50,7 +62,8 @@ bool Room::may_suffice(const Search& search) const {
 std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) const {
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
-    if (shortens ? !bound.refuses : !bound.is_visible && !is_endless(search, bound.name))
+    const bool is_seen = bound.is_visible || visible.contains(bound.name);
+    if (shortens ? !bound.refuses : !is_seen && !is_endless(search, bound.name))
       points.push_back(bound.point);
   }
   return points;
@@ -58,7 +71,7 @@ std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) con
 
 // Each further raise halves it, since it makes a state cost at least twice as much.
 uint64_t Room::budget() const {
-  if (endless_raises == 0) return UINT64_MAX;
+  if (endless_raises == 0) return states_for_strays == 0 ? UINT64_MAX : states_for_strays;
   const uint32_t halvings = std::min(endless_raises - 1, 8U);
   return std::max(kStatesWhenRaised >> halvings,
                   std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states);
@@ -66,8 +79,8 @@ uint64_t Room::budget() const {
 
 void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands) {
   for (const auto& [name, value] : waiting) {
-    if (is_endless(search, name) || is_visible(*search.written, name)) continue;
-    ask_if_endless(*this, search, name, errands);
+    if (is_endless(search, name) || visible.contains(name)) continue;
+    ask_if_endless(search, {{name, value}}, errands);
     if (const auto larger =
             is_endless(search, name) ? std::nullopt : with_larger(*search.written, raised, name, value)) {
       raised = *larger;
@@ -100,11 +113,11 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   }
   bool raises_endless = false;
   for (const auto& [name, value] : needs.waiting) {
-    ask_if_endless(*this, search, name, errands);
+    ask_if_endless(search, {{name, value}}, errands);
     raises_endless |= is_endless(search, name);
     std::optional<Bounds> larger;
-    if (!is_endless(search, name) && is_visible(*search.written, name)) {
-      larger = with_visible_at(search, raised, value + 1);
+    if (!is_endless(search, name) && visible.contains(name)) {
+      larger = with_visible_at(search, *this, value + 1);
     } else if (!is_endless(search, name) || value < kEnoughForEndless) {
       larger = with_larger(*search.written, raised, name, value);
     }
@@ -119,11 +132,11 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
 }
 
 bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands) {
-  const auto is_seen = [&](const auto& bound) { return is_visible(*search.written, bound.first); };
+  const auto is_seen = [&](const auto& bound) { return visible.contains(bound.first); };
   if (!needs.late_receives.empty() || (!needs.empty() && std::ranges::none_of(needs.waiting, is_seen)))
     return raise(search, needs, errands);
+  ask_if_endless(search, needs.waiting, errands);
   for (const auto& bound : needs.waiting) {
-    ask_if_endless(*this, search, bound.first, errands);
     if (!is_seen(bound) || is_endless(search, bound.first)) skipped.insert(bound);
   }
   if (skipped.empty() && (!was_safe || !mixes.follow(needs.waiting))) skipped = needs.waiting;
@@ -136,10 +149,8 @@ bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, 
   return can_be_searched(*search.written, raised);
 }
 
-bool Room::follow_strays(const Search& search, const JobVerdict& verdict) {
-  const Program& program = *verdict.program;
-  if (verdict.outcome.cause != Cause::kLeftOutRuns || has_any_length(program)) return false;
-  const std::vector<bool> reached = verdict.reached();
+bool Room::follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached) {
+  if (has_any_length(program)) return false;
   const Bounds before = raised;
   for (uint32_t index = 0; index < program.queue_pairs.size(); ++index) {
     const QueuePair& pair = program.queue_pairs[index];

@@ -21,10 +21,21 @@ struct Room {
   std::map<std::string, bool> endless_in_forms;
   uint32_t endless_raises = 0;  // How often endless ones were raised, only to look for a violation.
   uint64_t first_states = 0;    // Of the largest search before that.
+  // The bounds that a thread of any search so far could see, with their defaults. The short lengths of a job
+  // for any length have code that the others lack.
+  Bounds visible;
   SizeMixes mixes;
   // What was full when some mix was left undecided. The job can then only find a violation.
   Bounds skipped;
-  bool anticipates = false;  // It has late receives, though no round without them has ended.
+  bool anticipates = false;        // It has late receives, though no round without them has ended.
+  uint64_t states_for_strays = 0;  // If it is not 0, they are followed only for a shorter violation.
+
+  // Notes the search's visible bounds. False if one had been raised past sizes that this search needs. It is
+  // then back at its default, and the round must start again.
+  bool heed_visible(const Search& search);
+
+  // Finds out whether each of them is endless, if it has been raised before.
+  void ask_if_endless(const Search& search, const Bounds& waiting, const Errands& errands);
 
   bool is_endless(const Search& search, const std::string& bound) const;
 
@@ -34,7 +45,7 @@ struct Room {
   // The points at which a search should end, since it would have to be repeated with more room.
   std::vector<uint32_t> stop_points(const Search& search, bool shortens) const;
 
-  // The states that a search may have. Only the raising of an endless bound has a budget.
+  // The states that a search may have. Only one that can give no `safe` has a budget.
   uint64_t budget() const;
 
   // For a search that ended at its first wait. A bound that proves endless goes back to its default, and ends
@@ -55,9 +66,8 @@ struct Room {
   // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
   bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
 
-  // Gives more `copies` to each queue pair that lacked them in a round with that verdict. False if none gets
-  // any.
-  bool follow_strays(const Search& search, const JobVerdict& verdict);
+  // Gives more `copies` to each queue pair that lacked them in a search of `program`. False if none gets any.
+  bool follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached);
 };
 
 }  // namespace ringcheck

@@ -26,7 +26,8 @@ using nlohmann::json;
 
 constexpr std::array kEngineNames = {"fast", "reference", "reference-literal", "simulate", "replay"};
 constexpr std::array kVerdictNames = {"safe", "violation", "incomplete"};
-constexpr std::array kDoubtNames = {"", "not_searched_for", "undecided_hang", "default_bound", "first_cycle"};
+constexpr std::array kDoubtNames = {
+    "", "not_searched_for", "undecided_hang", "default_bound", "first_cycle", "left_out_runs"};
 const char* name_in(const auto& names, auto value) { return names.at(static_cast<size_t>(value)); }
 
 // Every key, for a search that found nothing and says nothing.

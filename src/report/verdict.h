@@ -39,7 +39,14 @@ std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>&
 // A violation whose trace has replayed.
 struct Violated {
   // Why a shorter one could not be ruled out.
-  enum Doubt : uint8_t { kNoDoubt, kNotSearchedFor, kUndecidedHang, kDefaultBound, kFirstCycle };
+  enum Doubt : uint8_t {
+    kNoDoubt,
+    kNotSearchedFor,
+    kUndecidedHang,
+    kDefaultBound,
+    kFirstCycle,
+    kLeftOutRuns
+  };
 
   ViolationKind kind = ViolationKind::kAssertion;
   uint64_t depth = 0;

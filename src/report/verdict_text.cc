@@ -145,6 +145,7 @@ std::vector<std::string> queue_pair_settings(const json& pairs) {
 const char* why_not_minimal(const json& job) {
   const json& doubt = field(job.at("violation"), "doubt");
   if (doubt == "first_cycle") return "it is the first fair cycle that the search met";
+  if (doubt == "left_out_runs") return "some runs with strays or late loads were not followed";
   if (doubt == "default_bound")
     return "a default bound made a step wait, and more room may allow a shorter one";
   if (field(job, "engine") == "simulate") return "it comes from a random run";

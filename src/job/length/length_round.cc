@@ -7,6 +7,7 @@
 
 #include "base/wire.h"
 #include "job/default_bounds.h"
+#include "job/fair_cycles.h"
 #include "job/length/plan.h"
 #include "job/parts/sum.h"
 #include "language/frontend.h"
@@ -42,7 +43,14 @@ class LengthRound final : public Round {
   }
 
   Step next(const SearchOutcome& outcome, const Errands& errands) const override {
-    const JobVerdict own = verdict_of(due_.program, outcome);
+    JobVerdict own = verdict_of(due_.program, outcome);
+    // Only a short length can have a fair goal, in code that the forms lack.
+    if (own.is(Verdict::kSafe) && has_fair_goal(*due_.written)) {
+      add_cycles(own, errands.judge_cycles({due_.written->variant, due_.raised, due_.compile.reductions,
+                                            due_.limits.max_states}));
+      for (Violated& starved : own.violations) starved.length = progress_.length;
+      if (!own.is(Verdict::kSafe)) return Ends{for_round(own)};
+    }
     LengthProgress next = progress_;
     // The proof may lack this length's code, so a run that is left out here must keep the round from a
     // `safe`.

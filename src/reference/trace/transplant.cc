@@ -279,7 +279,7 @@ class Matcher {
                                       last.matched, old_steps_.size());
     std::string explanation =
         fmt::format("{} {} a violation ({}): {}.", how, last.matched == old_steps_.size() ? "in" : "to",
-                    name_of(kind), trace.violation.message);
+                    name_of(trace.violation.kind), trace.violation.message);
     return {Transplant::kViolates, last.matched, trace.violation.where, std::move(explanation),
             std::move(trace)};
   }

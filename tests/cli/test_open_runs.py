@@ -1,0 +1,124 @@
+"""What a search left open decides neither `minimal`, nor the list of kinds, nor a `safe` for every length."""
+import re
+
+import pytest
+from cli_support import one_line, run, run_json
+
+# A copy of the add can run again after the reset. The assertion fails with no stray, but only after the chat.
+TWO_BUGS = """
+param CHAT = 10; param MOST = 1;
+fabric { } host a { mem got: 0..3; } host b { mem next: 0..3; }
+qp counter: a <-> b; qp talk: a <-> b;
+process taker on a {
+  fetch_add(counter, b.next, 1, got); poll(counter);
+  for (n in 0..CHAT) { send(talk, 0); poll(talk); recv(talk); }
+  assert(false);
+}
+process owner on b {
+  for (n in 0..CHAT) { recv(talk); if (n == 0) { reset(counter); } send(talk, 0); poll(talk); }
+}
+invariant b.next <= MOST;
+"""
+
+# The first word can be missing only with more room than the default `unplaced`.
+NEEDS_ROOM = """
+fabric { } host a { } host b { mem first: bool; mem rest: mod 2; mem rung: bool; }
+qp mail: a <-> b; qp bell: a <-> b;
+process writer on a {
+  write(mail, b.first, true); poll(mail);
+  for (n in 1..6) { write(mail, b.rest, n); poll(mail); }
+  write(bell, b.rung, true);
+}
+process reader on b { await (rung); assert(first); }
+final b.rest == 1;
+"""
+
+SHORT_PATHS = """
+param N = 1; param BAD_SIZE = 0; param TRIES = 7;
+const ONE = N == 1;
+const NONE = N == 0;
+fabric { when_full = wait; } host a { } host b { mem x: bool; } qp q: a <-> b; stream s: N;
+process sender on a {
+  if (NONE) { for (n in 1..5) { write(q, b.x, true); } }
+  if (ONE && BAD_SIZE > 0) {
+    var room: 0..TRIES;
+    while (room < TRIES && has_room(q)) { write(q, b.x, true); room += 1; }
+    assert(room != BAD_SIZE);
+  }
+  for (n in 1..N) { deliver(s, n); }
+}
+process reaper on a { if (NONE) { poll(q); } }
+"""
+
+MOTH = """
+param N = 1; param STARVES = true;
+const ONE = N == 1;
+fabric { } host a { mem lit: bool; } stream s: N;
+process sender on a { for (n in 1..N) { deliver(s, n); } }
+service lamp on a { loop { lit = true; mfence; lit = !STARVES; mfence; progress; } }
+service moth on a { if (ONE) { loop { await (lit); fair progress; } } }
+"""
+
+
+@pytest.fixture
+def file_of(tmp_path):
+    def write(text):
+        (tmp_path / "a.ring").write_text(text)
+        return tmp_path / "a.ring"
+    return write
+
+
+def check(*arguments, status):
+    return run_json("check", *arguments, "--workers=1", status=status)[0]
+
+
+def all_kinds(*arguments):
+    text = run("check", *arguments, "--all-kinds", status=1).stdout
+    return set(re.findall(r"^violation \((\w+)\)", text, re.M)), one_line(text)
+
+
+def test_a_stray_gives_the_shortest_violation(file_of):
+    found = check(file_of(TWO_BUGS), status=1)["violation"]
+    assert (found["kind"], found["minimal"]) == ("invariant", True)
+
+
+def test_a_harmless_stray_leaves_the_trace_minimal(file_of):
+    found = check(file_of(TWO_BUGS), "-DMOST=3", status=1)["violation"]
+    assert (found["kind"], found["minimal"]) == ("assertion", True)
+
+
+@pytest.mark.parametrize("steps", ["--small-steps", "--reference"])
+def test_steps_that_follow_no_stray_call_no_trace_minimal(file_of, steps):
+    found = check(file_of(TWO_BUGS), steps, status=1)["violation"]
+    assert (found["minimal"], found["doubt"]) == (False, "left_out_runs")
+
+
+def test_all_kinds_has_those_that_need_a_stray(file_of):
+    assert all_kinds(file_of(TWO_BUGS), "-DCHAT=0")[0] == {"assertion", "invariant"}
+
+
+def test_all_kinds_has_those_that_need_more_room(file_of):
+    assert all_kinds(file_of(NEEDS_ROOM))[0] == {"assertion", "final"}
+
+
+def test_all_kinds_says_that_an_endless_bound_may_hide_one(file_of):
+    text = NEEDS_ROOM + """host c { mem beat: mod 2; } qp pulse: a <-> c;
+        service beater on a { loop { write(pulse, c.beat, 0); poll(pulse); write(pulse, c.beat, 1); poll(pulse); } }
+        process listener on c { await (beat == 1); assert(false); }"""
+    assert "Other kinds of violation may need more room" in all_kinds(file_of(text))[1]
+
+
+@pytest.mark.parametrize("size", [5, 6])
+def test_any_length_tries_each_size_that_only_one_length_can_see(file_of, size):
+    found = check(file_of(SHORT_PATHS), "-DN=any", f"-DBAD_SIZE={size}", status=1)["violation"]
+    assert found["kind"] == "assertion"
+
+
+def test_any_length_is_safe_once_those_sizes_are(file_of):
+    check(file_of(SHORT_PATHS), "-DN=any", "-DBAD_SIZE=1", status=0)
+
+
+def test_any_length_heeds_a_fair_goal_of_one_length(file_of):
+    file = file_of(MOTH)
+    assert check(file, "-DN=any", status=1)["violation"]["kind"] == "starved"
+    check(file, "-DN=any", "-DSTARVES=false", status=0)
