@@ -304,9 +304,12 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
   if (has_left_out_runs(*due_.program, reached)) cast_doubt(verdict, Violated::kLeftOutRuns);
-  if (options_.chosen.value().late_receives && verdict.is(Verdict::kViolation) && !may_be_false &&
-      verdict.outcome.cause == Cause::kNone)
-    return after_all_kinds(std::move(verdict), errands);
+  if (verdict.is(Verdict::kViolation) && !may_be_false && verdict.outcome.cause == Cause::kNone) {
+    if (options_.chosen.value().late_receives) return after_all_kinds(std::move(verdict), errands);
+    if (Progress next = progress_; next.room.follow_strays(due_, *due_.program, reached)) {
+      return go_on(next, std::move(verdict));
+    }
+  }
   // The first round of the usual steps has runs that a search with late receives lacks.
   may_be_false |= verdict.is(Verdict::kSafe) && (!needs.empty() || !due_.raised.empty());
   return after_chosen(std::move(verdict), may_be_false);

@@ -77,8 +77,9 @@ def all_kinds(*arguments):
     return set(re.findall(r"^violation \((\w+)\)", text, re.M)), one_line(text)
 
 
-def test_a_stray_gives_the_shortest_violation(file_of):
-    found = check(file_of(TWO_BUGS), status=1)["violation"]
+@pytest.mark.parametrize("steps", ["--exhaustive", "--reference"])
+def test_a_stray_gives_the_shortest_violation(file_of, steps):
+    found = check(file_of(TWO_BUGS), steps, status=1)["violation"]
     assert (found["kind"], found["minimal"]) == ("invariant", True)
 
 
@@ -87,9 +88,8 @@ def test_a_harmless_stray_leaves_the_trace_minimal(file_of):
     assert (found["kind"], found["minimal"]) == ("assertion", True)
 
 
-@pytest.mark.parametrize("steps", ["--small-steps", "--reference"])
-def test_steps_that_follow_no_stray_call_no_trace_minimal(file_of, steps):
-    found = check(file_of(TWO_BUGS), steps, status=1)["violation"]
+def test_steps_that_follow_no_stray_call_no_trace_minimal(file_of):
+    found = check(file_of(TWO_BUGS), "--small-steps", status=1)["violation"]
     assert (found["minimal"], found["doubt"]) == (False, "left_out_runs")
 
 

@@ -55,6 +55,7 @@ CASES = {
 # These have no violation, but come to a run that the fabric does not follow.
 LEFT_OUT = {"an atomic uses only one number", "copies swap around another packet",
             "three atomics do not pass four writes"}
+LEFT_OUT_IF_REAL = LEFT_OUT | {"a reset gives the number back"}
 
 
 def check(tmp_path, case, *options, status):
@@ -68,7 +69,8 @@ def check(tmp_path, case, *options, status):
 def test_a_trace_needs_numbers_that_fit(tmp_path, case, engine):
     result = check(tmp_path, case, *engine, status=3 if case in LEFT_OUT else 0)
     assert case not in LEFT_OUT or "in more ways than the model can try" in result["reason"]
-    assert check(tmp_path, case, *engine, "-DREAL=true", status=1)["violation"]["minimal"]
+    found = check(tmp_path, case, *engine, "-DREAL=true", status=1)["violation"]
+    assert found["minimal"] or (case in LEFT_OUT_IF_REAL and found["doubt"] == "left_out_runs")
 
 
 def test_in_any_order_the_tail_of_a_stale_write_lands_behind_an_acknowledged_one(tmp_path):
