@@ -103,7 +103,7 @@ def test_all_kinds_has_those_that_need_more_room(file_of):
 
 def test_all_kinds_says_that_an_endless_bound_may_hide_one(file_of):
     text = NEEDS_ROOM + """host c { mem beat: mod 2; } qp pulse: a <-> c;
-        service beater on a { loop { write(pulse, c.beat, 0); poll(pulse); write(pulse, c.beat, 1); poll(pulse); } }
+        service beater on a { loop { for (n in 0..1) { write(pulse, c.beat, n); poll(pulse); } } }
         process listener on c { await (beat == 1); assert(false); }"""
     assert "Other kinds of violation may need more room" in all_kinds(file_of(text))[1]
 

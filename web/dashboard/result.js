@@ -55,6 +55,9 @@ export function whyNotShortest({ violation, state, reason }) {
   if (violation.doubt === "first_cycle") {
     return "This may not be the shortest violation: it is the first fair cycle that the search met.";
   }
+  if (violation.doubt === "left_out_runs") {
+    return "This may not be the shortest violation: some runs with strays or late loads were not followed.";
+  }
   if (violation.doubt === "default_bound") {
     return "This may not be the shortest violation: a default bound made a step wait, " +
       "and more room may allow a shorter one.";
