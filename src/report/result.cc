@@ -130,6 +130,20 @@ void add_unconfirmed(json& coverage, const JobVerdict& verdict) {
   }
 }
 
+void add_short_point(json& coverage, const Variant& variant, const ShortPoint& point) {
+  json item = {{"file", variant.files.at(point.where.file).name}, {"line", point.where.line}};
+  if (point.kind == ShortPoint::kCover) {
+    coverage["covers"].push_back({{"name", point.name}, {"reached", point.reached}});
+  } else if (point.kind == ShortPoint::kAssume) {
+    item.update({{"held", point.reached}, {"cut", point.cut}});
+    coverage["assumed"].push_back(item);
+  } else {
+    coverage["statements"] = coverage.at("statements").get<size_t>() + 1;
+    item["column"] = point.where.column;
+    if (!point.reached) coverage["unreached_statements"].push_back(item);
+  }
+}
+
 void add_length(json& result, const JobVerdict& verdict, const LengthFacts& length) {
   result["length"] = {{"parameter", length.parameter},
                       {"from", length.from},
@@ -142,6 +156,8 @@ void add_length(json& result, const JobVerdict& verdict, const LengthFacts& leng
   for (const json phrase : length.assumptions) {
     if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
   }
+  for (const ShortPoint& point : length.short_points)
+    add_short_point(result["coverage"], verdict.program->variant, point);
 }
 
 json larger_json(const LargerSearch& larger) {

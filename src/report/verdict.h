@@ -70,6 +70,17 @@ struct LargerSearch {
   bool clears = false;  // More room would add no run, and this much adds no caveat.
 };
 
+// A point in code that only short lengths have, since a constant switches it off in the forms.
+struct ShortPoint {
+  enum Kind : uint8_t { kStatement, kCover, kAssume };
+
+  Kind kind = kStatement;
+  Location where;
+  std::string name;      // Of a cover.
+  bool reached = false;  // An `assume` held.
+  bool cut = false;      // An `assume` cut a run.
+};
+
 // For a parameter that is `any`.
 struct LengthFacts {
   std::string parameter;
@@ -78,6 +89,7 @@ struct LengthFacts {
   bool skipped = false;             // Some lower one is undecided.
   std::vector<uint32_t> possible_covers;  // Of Points::goals, those that no real run was seen to reach.
   std::vector<std::string> assumptions;   // What the model assumes of the short lengths.
+  std::vector<ShortPoint> short_points;
 };
 
 struct JobVerdict {

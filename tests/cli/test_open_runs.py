@@ -122,3 +122,14 @@ def test_any_length_heeds_a_fair_goal_of_one_length(file_of):
     file = file_of(MOTH)
     assert check(file, "-DN=any", status=1)["violation"]["kind"] == "starved"
     check(file, "-DN=any", "-DSTARVES=false", status=0)
+
+
+def test_any_length_tells_what_only_one_length_assumes_or_misses(file_of):
+    file = file_of("""param N = 1; const ONE = N == 1; fabric { } host a { mem lit: bool; } stream s: N;
+        process sender on a { if (ONE) { assume(lit);
+          cover("lit"); }
+          for (n in 1..N) { deliver(s, n); } }""")
+    coverage = check(file, "-DN=any", "--require-covers", status=3)["coverage"]
+    assert [(item["line"], item["held"], item["cut"]) for item in coverage["assumed"]] == [(2, False, True)]
+    assert [item["line"] for item in coverage["unreached_statements"]] == [3]
+    assert coverage["covers"] == [{"name": "lit", "reached": False}]

@@ -130,6 +130,7 @@ class LengthRound final : public Round {
       if (is_doubtful(program_->points.goals[goal])) length.possible_covers.push_back(goal);
     }
     length.assumptions = progress.assumed;
+    length.short_points = progress.short_points;
     return verdict;
   }
 

@@ -77,6 +77,7 @@ void LengthPlan::take_safe_length(const Program& fixed, const SearchOutcome& out
     for (const std::string& phrase : model_limits(fixed)) {
       if (std::ranges::count(progress_.assumed, phrase) == 0) progress_.assumed.push_back(phrase);
     }
+    add_short_points(fixed, outcome.coverage, program_, progress_.short_points);
     std::vector<uint8_t> unknown(fixed.points.count);
     for (const uint32_t point : outcome.unknown_points) unknown[point] = 1;
     add_points(fixed, unknown, program_, progress_.unknown);

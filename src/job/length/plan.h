@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "merge/parts.h"
-#include "search/outcome.h"
+#include "report/verdict.h"
 
 namespace ringcheck {
 
@@ -28,7 +28,8 @@ struct LengthProgress {
   std::vector<uint8_t> witnessed;    // The coverage points that they reached,
   std::vector<uint8_t> unknown;      // or may have left out.
   std::vector<std::string> assumed;  // What the model assumes of the short ones, whose code the forms lack.
-  std::string held;                  // Why one of them is undecided, if runs were left out there.
+  std::vector<ShortPoint> short_points;
+  std::string held;  // Why one of them is undecided, if runs were left out there.
 
   std::optional<SearchOutcome> proof;  // Of the parts before `part`.
   std::optional<SearchOutcome> alarm;  // The latest, unless that part has been proved since.

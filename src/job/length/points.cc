@@ -51,6 +51,33 @@ void add_points(const Program& fixed, std::span<const uint8_t> reached, const Pr
   for (size_t point = 0; point < names.size(); ++point) flags[point] |= found.contains(names[point]) ? 1 : 0;
 }
 
+void add_short_points(const Program& fixed, std::span<const uint8_t> reached, const Program& program,
+                      std::vector<ShortPoint>& known) {
+  const std::vector<std::string> fixed_names = point_names(fixed);
+  const std::vector<std::string> names = point_names(program);
+  const std::set<std::string> in_forms(names.begin(), names.end());
+  const auto key = [](const ShortPoint& it) {
+    return std::tie(it.kind, it.where.file, it.where.line, it.where.column, it.name);
+  };
+  const auto note = [&](const ShortPoint& point, uint32_t flag) -> ShortPoint& {
+    const auto old = std::ranges::find(known, key(point), key);
+    ShortPoint& noted = old == known.end() ? known.emplace_back(point) : *old;
+    noted.reached |= reached[flag] != 0;
+    return noted;
+  };
+  const Points& points = fixed.points;
+  for (const auto& [point, where] : points.statements) {
+    if (!in_forms.contains(fixed_names[point])) note({ShortPoint::kStatement, where}, point);
+  }
+  for (const auto& [point, name] : points.goals) {
+    if (!in_forms.contains(fixed_names[point])) note({.kind = ShortPoint::kCover, .name = name}, point);
+  }
+  for (uint32_t each = 0; each < points.assumptions.size(); ++each) {
+    note({ShortPoint::kAssume, points.assumptions[each].where}, points.assumed(each, true)).cut |=
+        reached[points.assumed(each, false)] != 0;
+  }
+}
+
 std::vector<uint8_t> sample_points(const Program& program, uint32_t depth) {
   std::vector<uint8_t> flags(program.points.count);
   const auto is_reached = [&](const Points::Goal& goal) { return flags[goal.point] != 0; };

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "language/program.h"
+#include "report/verdict.h"
 
 namespace ringcheck {
 
@@ -12,6 +12,10 @@ namespace ringcheck {
 // `flags` that stand for the same things in `program`.
 void add_points(const Program& fixed, std::span<const uint8_t> reached, const Program& program,
                 std::vector<uint8_t>& flags);
+
+// Likewise for the statements, covers and assumptions that `program` lacks.
+void add_short_points(const Program& fixed, std::span<const uint8_t> reached, const Program& program,
+                      std::vector<ShortPoint>& known);
 
 // The points that a fixed number of random runs reach, at a few lengths that suit a proof of that depth. It
 // generates code, so it belongs in a child process.
