@@ -274,9 +274,13 @@ void fire_vanish(Move& move, Step step) {
 }
 
 uint32_t first_to_vanish(const Attempt& at, const Tracked& tracked) {
-  return at.end().in_flight.empty() && at.end().pieces.empty()
-             ? tracked.ends[at.step.actor].requests[next_to_transmit(at.end())]
-             : usual_request(at, tracked);
+  if (!at.end().in_flight.empty() || !at.end().pieces.empty()) return usual_request(at, tracked);
+  const std::vector<Request>& requests = at.end().requests;
+  const auto has_packet_left = [](const Request& request) {
+    return request.transmitted < packets_of(request);
+  };
+  return tracked.ends[at.step.actor]
+      .requests[std::ranges::find_if(requests, has_packet_left) - requests.begin()];
 }
 
 Subject way_of_death(const Attempt& at) {
