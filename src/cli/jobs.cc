@@ -101,18 +101,25 @@ void see_each_finish(Client& client, Jobs jobs) {
   }
 }
 
-// The ladder stands for the rungs that it did not reach.
-std::string table_with_ladders(const Jobs& jobs) {
-  Jobs reached;
+std::vector<NightRow> ladders_among(const Jobs& jobs) {
   std::vector<NightRow> rungs;
   for (const json& job : jobs) {
-    const StoredResult result(job);
-    if (result.rung) rungs.push_back(judge_job(job, false));
-    if (result.cause != Cause::kNotReached) reached.push_back(job);
+    if (job.contains("rung")) rungs.push_back(judge_job(job, false));
   }
   fold_ladders(rungs);
+  return rungs;
+}
+
+bool ends_too_low(const NightRow& ladder) {
+  return ladder.finished && ladder.sizes.back().size < ladder.rung.asked;
+}
+
+// The ladder stands for the rungs that it did not reach.
+std::string table_with_ladders(const Jobs& jobs) {
+  Jobs reached = jobs;
+  std::erase_if(reached, [](const json& job) { return StoredResult(job).cause == Cause::kNotReached; });
   return job_table(reached.empty() ? jobs : reached, output_style(), true) +
-         ladders_text(rungs, output_style());
+         ladders_text(ladders_among(jobs), output_style());
 }
 
 }  // namespace
@@ -222,7 +229,8 @@ ExitStatus show_jobs(Client& client, Jobs jobs, const ShowOptions& options) {
         options);
   }
   if (!options.json && !jobs.empty()) print_output(table_with_ladders(jobs));
-  ExitStatus status = ExitStatus::kOk;
+  const bool is_short = jobs.size() > 1 && std::ranges::any_of(ladders_among(jobs), ends_too_low);
+  ExitStatus status = is_short ? ExitStatus::kIncomplete : ExitStatus::kOk;
   for (const json& job : jobs)
     status = worse(status, options.json ? show_result(job, "", options) : status_of(job, options));
   return status;

@@ -27,6 +27,19 @@ std::string own_origin(const Manifest& manifest) {
   return can_be_saved ? origin : origin_of(machine, content_hash(manifest.path));
 }
 
+std::string stated_origin(const std::string& text, const std::filesystem::path& manifest) {
+  namespace fs = std::filesystem;
+  const bool was_printed =
+      text.find('#') != text.npos ||
+      text.starts_with(origin_of(text.substr(0, text.find_first_not_of("0123456789abcdef")), "/"));
+  if (was_printed) return text;
+  const fs::path folder = fs::absolute(manifest).lexically_normal().parent_path();
+  fs::path top = folder;
+  while (top.has_relative_path() && !fs::exists(top / ".git")) top = top.parent_path();
+  const fs::path within = folder.lexically_relative(top.has_relative_path() ? top : fs::current_path());
+  return within == "." || *within.begin() == ".." ? text : fmt::format("{}#{}", text, within.string());
+}
+
 void note_namesakes(const std::vector<RunState>& runs) {
   for (const RunState& run : runs) {
     if (run.origins.size() < 2) continue;
@@ -49,7 +62,11 @@ void add_variants_that_never_ran(Night& night, const Manifest& manifest, const s
     const auto stands_for_it = [&](const auto& found) {
       const nlohmann::json& job = *found.second;
       const auto is_same = [&](bool reuse) {
-        return is_job_of(nightly_entry(manifest, entry, run_of(job), reuse), job);
+        ManifestEntry listed = *entry.listed;
+        listed.require_covers |= job.at("tags").contains(kCoversTag);
+        LoadedEntry as_run = entry;
+        as_run.listed = &listed;
+        return is_job_of(nightly_entry(manifest, as_run, run_of(job), reuse), job);
       };
       return entry.error.empty() && (is_same(true) || is_same(false));
     };

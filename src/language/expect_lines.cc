@@ -29,24 +29,34 @@ std::vector<std::string> words_of_line(const std::string& line) {
 
 bool is_verdict(const std::string& word) { return word == "safe" || word == "violation"; }
 
+bool is_like_verdict(const std::string& word) {
+  return is_verdict(word) || std::ranges::count(kViolationNames, word) > 0 ||
+         !language::suggestion(word, {"violation"}).empty();
+}
+
+bool is_define(const std::string& word) { return word.find('=') != std::string::npos && word.size() > 2; }
+
 // Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
 // expectation would pass a test that never ran.
 bool resembles_expectation(std::string comment) {
   // Text that was pasted from a page can have spaces that are not ASCII.
   std::ranges::transform(comment, comment.begin(),
                          [](unsigned char letter) { return letter < 0x80 ? std::tolower(letter) : ' '; });
-  std::vector<std::string> words = words_of_line(comment.erase(0, comment.find_first_not_of("/*! \t")));
+  comment.erase(0, comment.find_first_not_of("/*! \t"));
+  if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos)
+    comment.erase(gap, comment.find_first_not_of(" =-", gap) - gap).insert(gap, 1, ' ');
+  std::vector<std::string> words = words_of_line(comment);
   for (std::string& word : words) word.erase(word.find_last_not_of(".,;*/") + 1);
+  std::erase(words, "");
   if (words.size() < 2 ||
       (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
     return false;
-  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_verdict);
+  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_like_verdict);
   if (verdict == words.end()) return false;
-  const auto is_kind = [](const std::string& word) {
-    return word.empty() || std::ranges::count(kViolationNames, word) > 0;
-  };
-  return verdict == words.begin() + 1 ? std::all_of(verdict + 1, words.end(), is_kind)
-                                      : verdict[-1] == ":" || verdict[-1].find('=') != std::string::npos;
+  if (std::any_of(verdict, words.end(), is_define) && std::find(verdict, words.end(), ":") == words.end())
+    return true;
+  return verdict == words.begin() + 1 ? std::all_of(verdict + 1, words.end(), is_like_verdict)
+                                      : verdict[-1] == ":" || is_define(verdict[-1]);
 }
 
 // Nothing if the comment is prose that happens to start with "expect".

@@ -97,7 +97,8 @@ def test_a_manifest_is_held_to_its_expectations(counter, tmp_path):
         "const K = 1; // expect", "/* expect", "//\xa0expect\xa0with\xa0N=2")),
     *((f"// expect: safe\n{line}", 2, "error: write `// expect: safe`") for line in (
         "// Expect with N=3: safe.", "// Expect with N=3 safe", "// expected with N=3; safe",
-        "/*\n * expect with N=3: safe\n */")),
+        "// expect range", "// expect vilation", "// Expect: stuck", "// Expects safe with N=3",
+        "// expect=safe", "// expect - violation", "/*\n * expect with N=3: safe\n */")),
     ("// expect: safe\n// A note.\r// expect with N=3: safe", 1, "expected safe, but it is violation"),
     ("\ufeff// expect: safe\r\n// Without the fence: violation\r\n// Expect this: it is slow", 0,
      "1 as expected"),

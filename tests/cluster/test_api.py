@@ -244,6 +244,6 @@ def test_pages_and_metrics(cluster):
     assert response.headers["Content-Security-Policy"].startswith("default-src 'none'; script-src 'self';")
     text = cluster.exchange(1, "/metrics")[1].decode()
     samples = dict(line.rsplit(" ", 1) for line in text.splitlines() if not line.startswith("#"))
-    assert all(re.fullmatch(r'ringcheck_\w+(\{\w+="[a-z ]+"\})?', name) for name in samples)
+    assert all(re.fullmatch(r'ringcheck_\w+(\{\w+="[a-z_ ]+"\})?', name) for name in samples)
     assert int(samples["ringcheck_jobs_submitted_total"]) == total(cluster)
     assert samples['ringcheck_coordinators{state="ready"}'] == "3"

@@ -82,3 +82,12 @@ def test_its_rungs_share_its_time(cluster, tmp_path):
     jobs = cluster.jobs("submit", tmp_path / "steep.ring", "--grow", "N=1..2", "--max-time", "4s", "--wait",
                         "--no-reuse")
     assert jobs[1]["reason"].startswith("its ladder" if jobs[0]["verdict"] == "safe" else "it was not")
+
+
+def test_rungs_that_fall_short_of_the_size_that_was_asked_for_do_not_pass(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text(
+        'param N = 1; require N < 3, "small"; fabric { } host h { } process p on h { }')
+    for top, status in (2, 0), (4, 3):
+        jobs = cluster.run("submit", tmp_path / "a.ring", f"--grow=N=1..{top}").stdout.split()
+        for command in ["wait"], ["wait", "--json"], ["status"]:
+            assert cluster.run(*command, *jobs).returncode == status

@@ -161,6 +161,27 @@ def test_another_checkout_mends_a_night_under_its_origin(cluster, tmp_path):
     assert standings(cluster, "mend") == ["as_expected"]
 
 
+def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_path):
+    def run(checkout, folder, text):
+        (tmp_path / checkout / ".git").mkdir(parents=True, exist_ok=True)
+        manifest = manifest_of(tmp_path / checkout / folder, "apart", "a.ring")
+        (manifest.parent / "a.ring").write_text(text)
+        cluster.run(*nightly_of("apart"), manifest, "--origin", "git.example/rings")
+        return standings(cluster, "apart")
+
+    run("first", "one", BROKEN)
+    assert run("first", "two", VARIANT) == ["as_expected", "unexpected"]
+    assert run("second", "one", VARIANT) == ["as_expected"]
+
+
+def test_covers_that_nightly_requires_are_required_by_the_report(cluster, tmp_path):
+    manifest = manifest_of(tmp_path, "covered", "a.ring")
+    (tmp_path / "a.ring").write_text(VARIANT + 'cover "never": false;')
+    [job] = cluster.jobs("nightly", manifest, "--require-covers", "--origin", "elsewhere")
+    cluster.jobs("wait", job["job"])
+    assert cluster.run("report", manifest).returncode == 3
+
+
 def test_a_job_that_two_origins_share_counts_until_both_replace_it(cluster, tmp_path):
     both = [manifest_of(tmp_path / folder, "share", "a.ring") for folder in ("one", "two")]
     for manifest in both:

@@ -53,7 +53,8 @@ void check_as_cluster(json& entry, const std::string& user) {
 ExitStatus run_nightly(const NightlyOptions& options) {
   if (!options.dry_run) void_old_reports(options.report);
   check_report_outputs(options.report);
-  const Manifest manifest = read_manifest(options.manifest);
+  Manifest manifest = read_manifest(options.manifest);
+  for (ManifestEntry& entry : manifest.entries) entry.require_covers |= options.report.require_covers;
   const std::string date =
       options.night.empty() ? coordinator::night_of(coordinator::unix_time_ms()) : options.night;
   if (!is_plain_name(date))
@@ -74,10 +75,12 @@ ExitStatus run_nightly(const NightlyOptions& options) {
                            std::ranges::count_if(entries, compiles), counted(entries.size(), "variant")));
     return status(entries);
   }
+  const std::string origin =
+      options.origin.empty() ? own_origin(manifest) : stated_origin(options.origin, options.manifest);
   Client client(options.client);
   Jobs jobs = submit_night(client, {.manifest = manifest.name,
                                     .night = date,
-                                    .origin = options.origin.empty() ? own_origin(manifest) : options.origin,
+                                    .origin = origin,
                                     .user = options.user,
                                     .entries = std::move(entries)});
   print_note(fmt::format("{}, night of {}: the cluster has its {}.", manifest.name, date,

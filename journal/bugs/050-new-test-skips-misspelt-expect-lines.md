@@ -1,0 +1,11 @@
+# `test` skipped several misspelt `// expect` lines
+
+State: fixed
+
+Found by a tester of the commands and the operator's tools (a model). `// expect violaton`, `// Expect: assertion` and `// expect=violation` were among them.
+
+**Cause.** A near miss was noticed only beside an exact verdict.
+
+**Fix.** A kind or a misspelt `violation` counts as one too, as does a verdict before `NAME=VALUE`, and `=` or `-` may follow the first word. It remains a guess at what was meant.
+
+**Test.** `test_expect_lines`.
