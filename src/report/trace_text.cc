@@ -41,7 +41,7 @@ std::vector<bool> events_to_keep(const Narration& narration) {
     if (is_trouble(event)) keep_range(i, kKeptAroundFault, kKeptAroundFault + 1);
     if (event.request == kNone) continue;
     const RequestStory& request = narration.requests[event.request - 1];
-    if (request.failed != kNone || request.repeats != kNone || request.lost_with_adapter) keep[i] = true;
+    if (request.failed != kNone || request.repeats != kNone || request.was_lost()) keep[i] = true;
   }
   return keep;
 }
@@ -137,10 +137,11 @@ std::string fates_text(const Narration& narration, const TextStyle& style, size_
   size_t count = 0;
   for (size_t i = 0; i < narration.requests.size(); ++i) {
     const RequestStory& request = narration.requests[i];
-    if ((request.failed == kNone && !request.lost_with_adapter) || ++count > most) continue;
+    if ((request.failed == kNone && !request.was_lost()) || ++count > most) continue;
     std::string text = request.text + ": ";
     text += request.failed == kNone ? "it did not fail" : describe(request.fate);
     if (request.lost_with_adapter) text += ", but what it wrote was lost with the adapter";
+    if (request.discarded) text += ", but a packet of it was taken for a duplicate";
     const auto again = std::ranges::find(narration.requests, i + 1, &RequestStory::repeats);
     if (again != narration.requests.end())
       text += fmt::format("; posted again as #{}", again - narration.requests.begin() + 1);

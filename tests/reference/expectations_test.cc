@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "reference/sentences.h"
 #include "reference/trace/narration.h"
 #include "reference/trace/transplant.h"
 #include "reference/variants.h"
@@ -31,6 +32,7 @@ TEST_P(Expected, GivesItsResultWithTracesThatReplay) {
     const Narration narration = narrate(build_program(trace.variant), trace);
     EXPECT_EQ(narration.violation.message, found.violation.message);
     EXPECT_FALSE(narration.summary.empty());
+    expect_true_sentences(narration);
     EXPECT_EQ(transplant(program_, trace, program_).result, Transplant::kViolates);
   }
   if (!GetParam().kinds.empty()) {

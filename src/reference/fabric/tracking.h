@@ -34,6 +34,9 @@ struct RequestStory {
   uint32_t repeats = kNone;        // The number of the failed request that this one posts again.
   bool lost_with_adapter = false;  // Accepted, but not all visible when the responder's adapter died.
   uint32_t notation = kNone;       // Of its notice, as in Type.
+  bool discarded = false;          // The responder took a packet of it for a duplicate.
+
+  bool was_lost() const { return lost_with_adapter || discarded; }
 };
 
 // A queue of request numbers beside each queue of an EndState.

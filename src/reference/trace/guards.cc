@@ -183,9 +183,10 @@ class GuardProbe final : public Environment {
 
   void test(const Instruction& at) {
     value(at.pick.index);
-    const std::string call = fmt::format("{}({})", kInstructions[at.code].name,
+    const std::string call = fmt::format("{}({}{})", kInstructions[at.code].name,
                                          is_on_timer(at.code) ? fabric_.program().timers[at.number].name
-                                                              : operand_name(fabric_, state_, index_));
+                                                              : operand_name(fabric_, state_, index_),
+                                         at.code == Code::kHasEvent && at.number != 0 ? ", notices" : "");
     Effects effects;
     State after = state_;
     fabric_.apply(after, {StepKind::kThread, index_}, &effects);

@@ -29,6 +29,7 @@ void History::follow(const State& before, const State& after, bool ok, uint32_t 
     taken.late = taken.request != kNone && taken.story().failed != kNone &&
                  as_named_in_rows(step.kind) != StepKind::kVanish && step.kind != StepKind::kCompleteInError;
     follow_device_queues(taken);
+    if (step.kind == StepKind::kDiscard) taken.story().discarded = true;
     (ok ? rule.track : rule.track_violation)(taken);
     taken.end().copies.resize(after.ends[step.actor].copies.size(), taken.request);
   } else {
@@ -147,8 +148,9 @@ Fate History::fate_of(uint32_t number, const State& last) const {
   if (story(number).lost_with_adapter) {
     return progress.placed > 0 ? Fate::kRanInPart : Fate::kNeverRan;
   }
-  if (is_atomic(story(number).verb) ? progress.ran_late || progress.accepted_late > progress.to_sample
-                                    : progress.accepted_late > 0) {
+  if (is_atomic(story(number).verb)
+          ? progress.ran_late || progress.accepted_late + progress.sampled > progress.to_sample
+          : progress.accepted_late > 0) {
     return Fate::kArrivedLate;
   }
   if (progress.accepted == progress.packets && progress.sampled == progress.to_sample) {

@@ -68,7 +68,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
         index, fmt::format("{} timed out without any fault, because {} of {} had been reset{}.",
                            named(event.request), both ? "the ends" : "only one end",
                            fabric_.program().queue_pair_of(step.actor).name,
-                           both ? " for different connections" : "")};
+                           both ? " for different connections" : " since they were last connected")};
   } else if (step.kind == StepKind::kDeny) {
     watch_denial(before, event, index);
   } else if (step.kind == StepKind::kAcceptStale) {
@@ -529,6 +529,10 @@ void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t a
     }
     if (has_result(story.verb) && program.host_of(story.end) == program.threads[reading].host) {
       text = fmt::format("{} {} before the result of {} had come back.", thread, read, named(number));
+    } else if (story.discarded) {
+      text = fmt::format(
+          "{} {} after a packet of {} was discarded: with reuse = same, it passed for a duplicate.", thread,
+          read, named(number));
     } else if (reader.newest_seen >= number && history_.story(reader.newest_seen).thread == story.thread) {
       text = fmt::format("{} {} from #{}, then {} while {} was not yet visible: {}.", thread, reader.how,
                          reader.newest_seen, read, named(number), why_overtaken(number, reader.newest_seen));
