@@ -62,11 +62,11 @@ json settings_json(const auto& rows, const auto& owner) {
   return settings;
 }
 
-// For each array that some verb writes remotely: whether one of its words got a second message. An array that
-// nothing reads holds no slot, and the fast engine does not keep its values.
+// For each array that some verb writes remotely, or takes messages from: whether one of its words got a
+// second message. An array that nothing reads holds no slot, and the fast engine does not keep its values.
 json remote_targets(const Program& program, bool complete) {
   const Usage usage = find_usage(program);
-  std::set<uint32_t> targets;
+  std::set<uint32_t> targets = source_arrays(program);
   for (const Thread& thread : program.threads) {
     for (const Instruction& step : thread.code) {
       const bool writes = step.code == Code::kPost && has_target(step.post.verb);
@@ -208,6 +208,8 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
       coverage["held_loads"].push_back(
           {{"file", program.variant.files[where.file].name}, {"line", where.line}});
   }
+  if (program.crashes == 0 && std::ranges::any_of(program.arrays, &Array::is_crash_mark))
+    coverage["lacks_crashes"] = true;
   add_mods(program, reached, coverage);
   return coverage;
 }

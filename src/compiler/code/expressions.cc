@@ -26,7 +26,8 @@ bool is_harmless(const Program& program, ExprId id) {
     return true;
   }
   const Expr& expr = program.exprs[id];
-  const bool indexes = (expr.op == Op::kVar || expr.op == Op::kWord) && expr.a != kNone;
+  const bool indexes = (expr.op == Op::kVar || expr.op == Op::kWord) && expr.a != kNone &&
+                       program.exprs[expr.a].op != Op::kConst;
   const bool divides = (expr.op == Op::kDiv || expr.op == Op::kMod) && program.exprs[expr.b].op != Op::kConst;
   return !expr.may_fail && sequence_of_operands(program, expr) == kNone && !indexes && !divides &&
          expr.op != Op::kWrap && is_harmless(program, expr.a) && is_harmless(program, expr.b) &&

@@ -7,6 +7,7 @@
 #include "compiler/code/native_rule.h"
 #include "compiler/code/open_arms.h"
 #include "compiler/code/wide_code.h"
+#include "language/crashes.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -37,6 +38,18 @@ Value is_done(const Codegen& codegen) {
     done = done && (is_delivered(codegen, stream) || is_excused(codegen, program.streams[stream]));
   }
   return done;
+}
+
+// Whether a crash has let a state that is done off some of its work, or may have.
+Value was_cut_short(const Codegen& codegen) {
+  Value cut = 0;
+  for (uint32_t stream = 0; stream < codegen.program.streams.size(); ++stream) {
+    if (!codegen.program.streams[stream].excused_by.empty()) cut = cut || !is_delivered(codegen, stream);
+  }
+  for (const uint32_t mark : marks_of_mortal_processes(codegen.program)) {
+    cut = cut || codegen.layout.memory[mark].get(codegen.code);
+  }
+  return cut;
 }
 
 void check_properties(const Codegen& codegen, const std::vector<Property>& properties, ViolationKind kind) {
@@ -71,7 +84,7 @@ class ScanWriter {
     }
     // Under `progress` too, so that a form in which this is in doubt is split before it is judged.
     const Value done = is_done(codegen_) && !program_.has_progress;
-    code_.reach_if(done, Points::kDone);
+    code_.reach_if(done && !was_cut_short(codegen_), Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
 

@@ -201,6 +201,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
     refuse(call.where, "'{}' gives no value", name);
   }
   expect_arguments(call, routine.parameters.size(), routine.parameters.size());
+  builder_.inlined.insert(&routine);
   const Scope signature(symbol.home, symbol.home->words(), symbol.order);
   Scope body(symbol.home, scope_->words(), symbol.order + 1);
   for (size_t i = 0; i < call.children.size(); ++i) {
@@ -352,6 +353,9 @@ ExprId Lowering::cpu_atomic(const Node& call) {
       .code = code, .where = call.where, .word = span(call.children[0], thread_.host, 1, may_change)};
   atomic.last = arguments == 3 ? out_.keep(value(call.children[1]), may_change) : kNone;
   atomic.value = out_.keep(value(call.children.back()), may_change);
+  for (size_t given = 1; given < arguments; ++given) {
+    check_record(builder_.program.arrays[atomic.word.array].type, call.children[given]);
+  }
   const uint32_t old = atomic.variable = out_.temporary();
   out_.emit(std::move(atomic));
   return out_.read(old, call.where);

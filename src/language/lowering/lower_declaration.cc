@@ -7,6 +7,7 @@
 #include "language/lowering/parameters.h"
 #include "language/lowering/settings.h"
 #include "language/lowering/transport.h"
+#include "language/lowering/uncalled.h"
 
 #include "language/lowering/lower_crashes.h"
 #include "language/lowering/lower_signals.h"
@@ -213,11 +214,13 @@ class Declarations {
 
   Array memory(const Binding& binding, uint32_t host, const Scope& scope) {
     Array array{.name = binding.name.text, .host = host, .first = program_.words};
-    int64_t total = program_.words;
-    array.shape = builder_.shape(binding, scope, total);
+    array.shape = builder_.shape(binding, scope, builder_.declared_words);
     array.size = elements_of(array.shape);
     array.type = builder_.stored_type(*binding.type, scope, program_.hosts[host] + "." + array.name);
     const int64_t given = binding.value ? builder_.constant(*binding.value, scope) : array.type.low;
+    if (binding.value) {
+      builder_.check_constant_record(array.type.notation, *binding.value, scope);
+    }
     const std::optional<int64_t> initial = fit(array.type, given);
     if (!initial) {
       refuse(binding.value->where, "{} does not fit '{}', which holds {}", given, array.name,
@@ -305,6 +308,7 @@ void lower_declarations(ProgramBuilder& builder, const std::vector<Declaration>&
     lowered.add(declaration);
   }
   lowered.finish();
+  mark_uncalled_routines(builder, declarations);
 }
 
 }  // namespace ringcheck::language

@@ -12,7 +12,6 @@ ExprId Lowering::lower_property(ProgramBuilder& builder, const Node& node) {
 }
 
 bool Lowering::is_constant(const Node& node) {
-  builder_.spend_term(node.where);
   if (node.kind == Node::kReference) {
     return node.owner.empty() && resolve(node).kind == Symbol::kConstant;
   }
@@ -21,21 +20,23 @@ bool Lowering::is_constant(const Node& node) {
           std::ranges::all_of(node.children, [&](const Node& child) { return is_constant(child); }));
 }
 
-bool Lowering::takes_step(const Node& node) {
+bool Lowering::takes_step(const Node& node, bool is_repeated) {
   if (is_property()) {
     return false;
   }
-  builder_.spend_term(node.where);
+  if (is_repeated) {
+    builder_.spend_look(node.where);
+  }
   if (node.kind == Node::kQuantifier) {
     const Unrolled values = unrolled(node);
     bool found = false;
     for (int64_t i = 0; i < values.count && !found; ++i) {
-      found = with_constant(node.name, values.first + i, [&] { return takes_step(node.children[0]); });
+      found = with_constant(node.name, values.first + i, [&] { return takes_step(node.children[0], true); });
     }
     return found;
   }
   if (field_of(node) != nullptr) {
-    return takes_step(node.owner[0]);
+    return takes_step(node.owner[0], is_repeated);
   }
   // A `mod` field takes an instruction of its own, which a short circuit must skip as it would a step.
   const Record* made = record_made_by(node, *scope_);
@@ -44,11 +45,11 @@ bool Lowering::takes_step(const Node& node) {
       (node.kind == Node::kReference && resolve(node).kind == Symbol::kWord)) {
     return true;
   }
-  return std::ranges::any_of(node.children, [&](const Node& child) { return takes_step(child); });
+  return std::ranges::any_of(node.children,
+                             [&](const Node& child) { return takes_step(child, is_repeated); });
 }
 
 bool Lowering::sets_variable(const Node& node) {
-  builder_.spend_term(node.where);
   if (out_.in_guard) {
     return false;
   }

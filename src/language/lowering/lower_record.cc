@@ -235,17 +235,8 @@ uint32_t Lowering::notation_of(const Node& node) {
 }
 
 void Lowering::check_record(const Type& target, const Node& source) {
-  const std::vector<Notation>& notations = builder_.program.notations;
-  const auto is_record = [&](uint32_t notation) {
-    return notation != kNone && !notations[notation].fields.empty();
-  };
-  if (!is_record(target.notation)) {
-    return;
-  }
-  if (const uint32_t given = notation_of(source); is_record(given) && given != target.notation) {
-    refuse(source.where, "this is the record '{}', but '{}' is needed here", notations[given].name,
-           notations[target.notation].name);
-  }
+  refuse_other_record(builder_.program, target.notation, source,
+                      [this](const Node& node) { return notation_of(node); });
 }
 
 }  // namespace ringcheck::language

@@ -107,6 +107,7 @@ bool Lowering::post(const Node& call) {
       post.values = inline_values(argument, builder_.program.arrays[post.remote.array].type, may_change);
     } else if (is_atomic(*verb)) {
       post.values.push_back(out_.keep(value(argument), may_change));
+      check_record(builder_.program.arrays[post.remote.array].type, argument);
     } else {
       post.notice = out_.keep(value(argument), may_change);
       post.notation = notation_of(argument);

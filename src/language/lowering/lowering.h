@@ -159,7 +159,7 @@ class Lowering {
   ExprId index_into(const Symbol& symbol, const Node& node);
   Place own_place(const Node& node);
   bool is_constant(const Node& node);
-  bool takes_step(const Node& node);
+  bool takes_step(const Node& node, bool is_repeated = false);
   bool sets_variable(const Node& node);
   bool arguments_set_variable(const Node& call);
   bool is_property() const { return thread_.host == kNone; }

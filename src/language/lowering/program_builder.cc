@@ -53,6 +53,14 @@ void ProgramBuilder::spend_term(Location where, int64_t count) {
   }
 }
 
+// Each quantifier and operator around a term looks at it once, so only far more looks show too many terms.
+void ProgramBuilder::spend_look(Location where) {
+  constexpr int64_t kLooksForEachTerm = 8;
+  if (++looks_ > kLooksForEachTerm * limits::kTerms) {
+    spend_term(where);
+  }
+}
+
 void ProgramBuilder::spend_instruction(Location where) {
   if (++instructions_ > limits::kInstructions) {
     refuse(
@@ -71,7 +79,15 @@ int64_t ProgramBuilder::fixed(Linear value, Location where) const {
 
 void ProgramBuilder::declare_constant(const Binding& binding, Scope& scope) {
   const Linear value = linear(*binding.value, scope);
-  scope.declare(binding.name, {.value = value.offset, .lengths = value.lengths});
+  Symbol constant{.value = value.offset, .lengths = value.lengths};
+  constant.type.notation = notation_of_constant(*binding.value, scope);
+  check_constant_record(constant.type.notation, *binding.value, scope);
+  scope.declare(binding.name, std::move(constant));
+}
+
+void ProgramBuilder::check_constant_record(uint32_t wanted, const Node& source, const Scope& scope) const {
+  refuse_other_record(program, wanted, source,
+                      [&](const Node& node) { return notation_of_constant(node, scope); });
 }
 
 Linear ProgramBuilder::fold(const Node& node, const Scope& scope, bool live) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -37,6 +38,7 @@ class ProgramBuilder {
 
   // Counts one node of the syntax tree, or one instruction, against its limit.
   void spend_term(Location where, int64_t count = 1);
+  void spend_look(Location where);  // At a term of a quantifier, before it is emitted.
   void spend_instruction(Location where);
 
   // The value of a K.
@@ -64,6 +66,8 @@ class ProgramBuilder {
   // Checks the signature; the body is checked at each call.
   void declare_routine(const Routine& routine, Scope& scope);
 
+  void check_constant_record(uint32_t wanted, const Node& source, const Scope& scope) const;
+
   uint32_t statement_mark(Location where);
   uint32_t goal_mark(const Name& name);
   uint32_t assumption_mark(uint32_t assumption, bool holds);
@@ -75,6 +79,8 @@ class ProgramBuilder {
   std::deque<Record> records;
   std::vector<Mark> marks;
   std::vector<uint32_t> locks;  // The array of each that is declared.
+  std::set<const Routine*> inlined;
+  int64_t declared_words = 0;
   int64_t variable_elements = 0;
   LengthFolds length;
   bool keeps_values_apart = false;  // See apart.h.
@@ -86,6 +92,7 @@ class ProgramBuilder {
   int64_t fixed(Linear value, Location where) const;
 
   int64_t terms_ = 0;
+  int64_t looks_ = 0;
   int64_t instructions_ = 0;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> statement_marks_;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> mods_;

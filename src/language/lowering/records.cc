@@ -87,4 +87,32 @@ std::vector<std::pair<const Field*, const Node*>> given_fields(const Record& rec
   return given;
 }
 
+uint32_t notation_of_constant(const Node& node, const Scope& scope) {
+  if (node.kind == Node::kOperator && node.op == Op::kCond) {
+    const uint32_t first = notation_of_constant(node.children[1], scope);
+    return first != kNone ? first : notation_of_constant(node.children[2], scope);
+  }
+  if (const Record* record = record_made_by(node, scope)) {
+    return record->notation;
+  }
+  return node.is_bare_name() ? scope.get(node.name).type.notation : kNone;
+}
+
+void refuse_other_record(const Program& program, uint32_t wanted, const Node& source,
+                         const std::function<uint32_t(const Node&)>& notation_of) {
+  const std::vector<Notation>& notations = program.notations;
+  const auto is_record = [&](uint32_t notation) {
+    return notation != kNone && !notations[notation].fields.empty();
+  };
+  if (!is_record(wanted)) {
+    return;
+  }
+  if (source.kind == Node::kOperator && source.op == Op::kCond) {
+    for (const size_t arm : {1, 2}) refuse_other_record(program, wanted, source.children[arm], notation_of);
+  } else if (const uint32_t given = notation_of(source); is_record(given) && given != wanted) {
+    refuse(source.where, "this is the record '{}', but '{}' is needed here", notations[given].name,
+           notations[wanted].name);
+  }
+}
+
 }  // namespace ringcheck::language

@@ -2,6 +2,7 @@
 // and no engine knows of it. Each function may throw SourceError.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -34,6 +35,13 @@ void declare_record(ProgramBuilder& builder, const Declaration& declaration);
 // The record that a type names, or that a call makes. Null if there is none.
 const Record* record_of(const TypeSyntax& syntax, const Scope& scope);
 const Record* record_made_by(const Node& node, const Scope& scope);
+
+// That of the record which a constant expression gives, or kNone.
+uint32_t notation_of_constant(const Node& node, const Scope& scope);
+
+// If `wanted` is the notation of a record, `source` may give no other record.
+void refuse_other_record(const Program& program, uint32_t wanted, const Node& source,
+                         const std::function<uint32_t(const Node&)>& notation_of);
 
 // The fields that such a call sets, each with its value, in the order written.
 std::vector<std::pair<const Field*, const Node*>> given_fields(const Record& record, const Node& call);

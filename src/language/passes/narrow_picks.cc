@@ -29,8 +29,10 @@ class Strides {
 
   Stride of(ExprId id) {
     constexpr Type kNeverOverflows{-(1 << 24), 1 << 24};
-    const Stride stride =
-        contains(kNeverOverflows, program_.exprs[id].range) ? of(program_.exprs[id]) : Stride{};
+    constexpr int kMostDepth = 1000;  // A chain of variables can be far deeper than the stack.
+    const bool can_tell = ++depth_ <= kMostDepth && contains(kNeverOverflows, program_.exprs[id].range);
+    const Stride stride = can_tell ? of(program_.exprs[id]) : Stride{};
+    --depth_;
     return contains(kNeverOverflows, {stride.offset, stride.offset}) && stride.step <= kNeverOverflows.high
                ? stride
                : Stride{};
@@ -85,6 +87,7 @@ class Strides {
   const Program& program_;
   const Thread& thread_;
   std::vector<std::optional<Stride>> variables_;
+  int depth_ = 0;
 };
 
 // `operand op constant`, which cannot fail by itself.

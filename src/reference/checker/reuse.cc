@@ -1,7 +1,8 @@
 // A word's message is used once a thread has loaded it and has then delivered, or made progress. A word is
 // reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
 // is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
-// packets speak only of the arrays that nothing writes without them.
+// packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
+// two stores change it to values other than its first.
 #include "reference/checker/reuse.h"
 
 #include <map>
@@ -96,8 +97,11 @@ class ReuseWitness {
     charge(effects.statements);
     for (const auto& write : effects.writes) {
       const bool changes = std::exchange(memory_[write.address], write.value) != write.value;
-      if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore)
+      if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore) {
         note_write(write.address, changes);
+      } else if (changes) {
+        note_store(write.address, write.value);
+      }
     }
     if (step.kind == StepKind::kThread && outcome.progress) note_progress(step.actor);
     return outcome.ok();
@@ -129,6 +133,14 @@ class ReuseWitness {
     }
   }
 
+  void note_store(uint32_t address, int64_t value) {
+    const uint32_t array = fabric_.array_of(address);
+    if (!sources_.contains(array) || value == program_.arrays[array].initial) return;
+    written_arrays_.insert(array);
+    if (std::exchange(words_[address], Word::kWritten) != Word::kUnwritten) return note_reuse(address);
+    idle_ = 0;
+  }
+
   void note_reuse(uint32_t address) {
     if (open_.erase(fabric_.array_of(address)) > 0) reused_.insert(fabric_.array_of(address));
   }
@@ -136,6 +148,7 @@ class ReuseWitness {
   const Program& program_;
   const Fabric fabric_;
   std::mt19937_64 random_;
+  const std::set<uint32_t> sources_ = source_arrays(program_);
   std::set<uint32_t> consumed_arrays_;
   std::set<uint32_t> written_arrays_;
   std::set<uint32_t> open_;
@@ -151,11 +164,32 @@ class ReuseWitness {
 
 }  // namespace
 
+std::set<uint32_t> source_arrays(const Program& program) {
+  std::set<uint32_t> sources;
+  std::set<uint32_t> stored;
+  std::set<uint32_t> targets;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      if (writes_word(at.code)) stored.insert(at.word.array);
+      if (at.code != Code::kPost) continue;
+      if (is_read(at.post.verb)) sources.insert(at.post.remote.array);
+      if (has_source(at.post.verb)) sources.insert(at.post.local.array);
+      if (has_target(at.post.verb)) targets.insert(at.post.remote.array);
+    }
+  }
+  std::erase_if(sources, [&](uint32_t array) {
+    return !stored.contains(array) || targets.contains(array) || program.arrays[array].shape.empty();
+  });
+  return sources;
+}
+
 std::set<uint32_t> reused_arrays(const Program& program, const std::set<uint32_t>& arrays) {
   if (arrays.empty()) return {};
-  if (has_any_length(program))
-    return reused_arrays(build_program(at_length(program, telling_length(program))), arrays);
-  return ReuseWitness(program).find(arrays);
+  if (!has_any_length(program)) return ReuseWitness(program).find(arrays);
+  int64_t slots = 0;
+  for (const uint32_t array : arrays) slots = std::max<int64_t>(slots, program.arrays[array].size);
+  const std::optional<Program> lapping = program_at_length(program, telling_length(program) + 2 * slots);
+  return lapping ? reused_arrays(*lapping, arrays) : std::set<uint32_t>();
 }
 
 }  // namespace ringcheck

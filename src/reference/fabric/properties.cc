@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "language/crashes.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -71,6 +72,14 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
   return std::nullopt;
 }
 
+// Whether a crash has let a state that is done off some of its work, or may have.
+bool was_cut_short(const Program& program, const State& state) {
+  const auto is_set = [&](uint32_t mark) { return state.memory[program.arrays[mark].first] != 0; };
+  return !std::ranges::equal(state.streams, program.streams, {}, &StreamState::delivered,
+                             &Stream::messages) ||
+         std::ranges::any_of(marks_of_mortal_processes(program), is_set);
+}
+
 void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
   if (wait == Wait::kForStaleRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
     observer.reached(program.points.full(end / 2, wait == Wait::kForStaleRoom ? Points::kStaleRequests
@@ -129,7 +138,7 @@ void Fabric::observe_accept(const State& state, EndId requester, Observer& obser
 }
 
 void Fabric::observe(const State& state, Observer& observer) const {
-  if (done(state)) {
+  if (done(state) && !was_cut_short(program_, state)) {
     observer.reached(Points::kDone);
   }
   for (const Property& cover : program_.covers) {

@@ -1,0 +1,11 @@
+# A proof for every length said that no slot was reused
+
+State: fixed
+
+Found by a tester who modelled protocols from the field (a model). It showed for a ring that is indexed by a `mod` position.
+
+**Cause.** The runs that look for reuse had fewer messages than slots.
+
+**Fix.** They have twice the largest array more.
+
+**Test.** `tests/cli/test_empty_passes.py`.

@@ -1,0 +1,11 @@
+# A chain of 20,000 variables overflowed the stack
+
+State: fixed
+
+Found by a tester of large and odd inputs (a model). `check` died with no message.
+
+**Cause.** The stride of an index was worked out by recursion through every assignment.
+
+**Fix.** Past a depth of 1,000 the index may have any value, which only keeps more queue pairs in its pick.
+
+**Test.** `FrontEndEdges.ALongChainOfVariablesFitsTheStack`.

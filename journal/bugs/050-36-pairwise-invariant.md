@@ -1,0 +1,11 @@
+# A one-line invariant compiled for minutes
+
+State: fixed
+
+Found by a tester of large and odd inputs (a model). It said that no two of 64 slots are equal.
+
+**Cause.** Every read of an array was taken to be unsafe before its guard, so each `&&` got a cell and blocks of its own.
+
+**Fix.** A constant index, which lowering has checked, is safe. Very long expressions with computed indexes are still slow, which is [an older entry](core-15-compiling-has-no-limit.md).
+
+**Test.** `tests/cli/test_large_variants.py`.

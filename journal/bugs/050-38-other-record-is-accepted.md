@@ -1,0 +1,11 @@
+# A record of the wrong type was accepted in five places
+
+State: fixed
+
+Found by a tester of large and odd inputs (a model). They were a word's initial value, an arm of `?:`, a constant, and the values of both kinds of compare-and-swap.
+
+**Cause.** Those places made no check, and a constant forgot its record.
+
+**Fix.** They all make the one check, which looks into both arms.
+
+**Test.** `FrontEndEdges.AnotherRecordIsRefusedWhereverOneBelongs`.

@@ -1,0 +1,12 @@
+// Calls are inlined, so a routine that nothing calls has no code. Its statements and covers must still count
+// as not reached, or a lost call would take the variant's checks with it. An import may hold routines for
+// other variants, so this looks only at the main file.
+#pragma once
+
+#include "language/lowering/program_builder.h"
+
+namespace ringcheck::language {
+
+void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations);
+
+}  // namespace ringcheck::language

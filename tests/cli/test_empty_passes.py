@@ -1,0 +1,57 @@
+"""A `safe` that has checked less than it seems to says so, or does not pass."""
+import pytest
+from cli_support import run_json
+
+
+@pytest.fixture
+def check(tmp_path):
+    def caveats(text, *options, status=0):
+        (tmp_path / "a.ring").write_text(text)
+        [result] = run_json("check", tmp_path / "a.ring", "--workers=2", *options, status=status)
+        assert result["verdict"] == "safe"
+        return " ".join(result["caveats"])
+
+    return caveats
+
+
+@pytest.mark.parametrize("engine", [[], ["--reference"]])
+@pytest.mark.parametrize("work", ["process p on h { assume(x); }",
+                                  "stream s: 1; service p on h { assume(x); deliver(s, 1); }"])
+def test_a_run_that_a_crash_cut_short_has_not_finished(check, work, engine):
+    text = "fabric { crashes = 1; } host h crashes { mem x: bool = %s; }" + work
+    assert "No run finished" not in check(text % "true", *engine)
+    assert "No run finished" in check(text % "false", *engine, status=3)
+
+
+@pytest.mark.parametrize("shape", ["%s process p on h { %s }", "process p on h { %s %s }"])
+def test_a_routine_that_nothing_calls_is_not_covered(check, shape):
+    routines = 'fn audit() { cover("audited"); } fn ready() -> bool { return true; }'
+    text = "fabric { } host h { }" + shape
+    assert check(text % (routines, "await (ready()); audit();"), "--require-covers") == ""
+    said = check(text % (routines, "await (ready());"), "--require-covers", status=3)
+    assert '"audited" was never reached' in said and "1 of 2 statements" in said
+
+
+@pytest.mark.parametrize("offer, take", [
+    ("send(q, 0);", "read(q, tx.slot[n % 2], copy); poll(q);"),
+    ("write_from(q, rx.copy, slot[n % 2], signaled = false); send(q, 0);", "")])
+def test_slots_that_a_verb_reads_must_be_reused_too(check, offer, take):
+    text = """param N = 2; fabric { } host tx { mem slot[2]: 0..N; } host rx { mem copy: 0..N; }
+        qp q: tx <-> rx; stream messages: N;
+        process p on tx { for (n in 1..N) { slot[n %% 2] = n; %s poll(q); recv(q); slot[n %% 2] = 0; } }
+        process c on rx { for (n in 1..N) { recv(q); %s deliver(messages, copy); send(q, 0); poll(q); } }"""
+    assert "was reused" in check(text % (offer, take))
+    assert "was reused" not in check(text % (offer, take), "-DN=3")
+
+
+def test_a_proof_for_every_length_has_reused_its_slots(check):
+    assert "was reused" not in check("""param N = 1; fabric { } host tx { } host rx { mem slot[4]: 0..N; }
+        qp q: tx <-> rx; stream messages: N;
+        process p on tx {
+          var at: mod 4;
+          for (n in 1..N) { write(q, rx.slot[at], n); send(q, 0); poll(q); poll(q); recv(q); at += 1; }
+        }
+        service c on rx {
+          var at: mod 4;
+          loop { recv(q); deliver(messages, slot[at]); at += 1; send(q, 0); poll(q); }
+        }""", "-DN=any")

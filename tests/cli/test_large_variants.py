@@ -1,0 +1,39 @@
+"""Variants near the limits of the language are taken, and at a fitting cost."""
+import os
+
+import pytest
+from cli_support import run
+
+
+@pytest.fixture
+def check(tmp_path):
+    def processor_s(text):
+        """Other programs do not use that up."""
+        (tmp_path / "a.ring").write_text(text)
+        before = os.times().children_user
+        run("check", tmp_path / "a.ring", "--workers=1", status=0)
+        return os.times().children_user - before
+
+    return processor_s
+
+
+def test_an_invariant_on_an_array_compiles_about_as_fast_as_one_on_single_words(check):
+    def cost(words, declarations):
+        rows = [" && ".join(f"(h.{a} == 0 || h.{a} != h.{b})" for b in words if b != a) for a in words]
+        return check(f"""fabric {{ }} host h {{ {declarations} }}
+            process p on h {{ {words[0]} = 1; }} invariant ({") && (".join(rows)});""")
+
+    single = cost([f"w{i}" for i in range(48)], "".join(f"mem w{i}: 0..3;" for i in range(48)))
+    assert cost([f"w[{i}]" for i in range(48)], "mem w[48]: 0..3;") < 4 * single
+
+
+@pytest.mark.parametrize("last", ["0", "x"])
+def test_a_chain_of_conditions_counts_each_term_once(check, last):
+    table = "".join(f"n == {n} ? {n + 1} : " for n in range(127))
+    check("""fabric { } host h { mem x: 0..127; } fn next(n: 0..127) -> 0..127 { return %s %s; }
+        process p on h { var n: 0..127; %s x = n; }""" % (table, last, "n = next(n);" * 36))
+
+
+def test_only_declared_words_count_against_their_limit(check):
+    check("""fabric { } host a crashes { mem x[8192]: bool; } lock mutex on a; host b { mem x[8192]: bool; }
+        process p on a { x[0] = true; }""")

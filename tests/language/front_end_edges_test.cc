@@ -1,0 +1,41 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "language/frontend.h"
+
+namespace ringcheck {
+namespace {
+
+Program built_from(const std::string& text) { return build_program({{{"t.ring", text}}}); }
+
+TEST(FrontEndEdges, ALongChainOfVariablesFitsTheStack) {
+  constexpr int kLinks = 20'000;
+  std::string text =
+      "fabric { } host a { } host b { } qp q[2]: a <-> b; process p on a { var v0: 0..1 = any(0, 1);";
+  for (int link = 0; link < kLinks; ++link)
+    text += fmt::format("var v{}: 0..1 = 1-(1-(1-(1-(1-v{}))));", link + 1, link);
+  EXPECT_EQ(built_from(text + fmt::format("flush(q[v{}]); }}", kLinks)).threads.size(), 1);
+}
+
+TEST(FrontEndEdges, AnotherRecordIsRefusedWhereverOneBelongs) {
+  for (const std::string_view use :
+       {"host c {{ mem w: Mine = {}; }} process p on a {{ }}", "const K = {}; process p on a {{ w = K; }}",
+        "const K = true ? Mine() : {}; process p on a {{ }}", "process p on a {{ w = flag ? Mine() : {}; }}",
+        "process p on a {{ compare_swap(q, b.w, {}, Mine(), w); }}",
+        "process p on a {{ cpu_compare_swap(w, Mine(), {}); }}"}) {
+    const auto with = [&](const char* value) {
+      return built_from(
+          "struct Mine { x: bool; y: bool; } struct Other { n: 0..2; } fabric { } host b { mem w: Mine; }"
+          "host a { mem w: Mine; mem flag: bool; } qp q: a <-> b;" +
+          fmt::format(fmt::runtime(use), value));
+    };
+    EXPECT_NO_THROW(with("Mine(y = true)")) << use;
+    EXPECT_THAT([&] { with("Other(n = 2)"); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("'Other'")))
+        << use;
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck
