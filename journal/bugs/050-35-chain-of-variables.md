@@ -6,6 +6,6 @@ Found by a tester of large and odd inputs (a model). `check` died with no messag
 
 **Cause.** The stride of an index was worked out by recursion through every assignment.
 
-**Fix.** Past a depth of 1,000 the index may have any value, which only keeps more queue pairs in its pick.
+**Fix.** Past a depth of 1,000 the index may have any value, which only keeps more queue pairs in its pick. That alone still crashed: the analysis of dead values recursed through the same chain, and now keeps a list.
 
-**Test.** `FrontEndEdges.ALongChainOfVariablesFitsTheStack`.
+**Test.** `tests/cli/test_large_variants.py`.

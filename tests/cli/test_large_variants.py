@@ -17,6 +17,12 @@ def check(tmp_path):
     return processor_s
 
 
+def test_a_long_chain_of_variables_fits_the_stack(check):
+    chain = "".join(f"var v{n + 1}: 0..1 = 1-(1-(1-(1-(1-v{n}))));" for n in range(20_000))
+    check("""fabric { } host a { } host b { mem x: bool; } qp q[2]: a <-> b;
+        process p on a { var v0: 0..1 = any(0, 1); %s write(q[v20000], b.x, true); }""" % chain)
+
+
 def test_an_invariant_on_an_array_compiles_about_as_fast_as_one_on_single_words(check):
     def cost(words, declarations):
         rows = [" && ".join(f"(h.{a} == 0 || h.{a} != h.{b})" for b in words if b != a) for a in words]

@@ -9,15 +9,6 @@ namespace {
 
 Program built_from(const std::string& text) { return build_program({{{"t.ring", text}}}); }
 
-TEST(FrontEndEdges, ALongChainOfVariablesFitsTheStack) {
-  constexpr int kLinks = 20'000;
-  std::string text =
-      "fabric { } host a { } host b { } qp q[2]: a <-> b; process p on a { var v0: 0..1 = any(0, 1);";
-  for (int link = 0; link < kLinks; ++link)
-    text += fmt::format("var v{}: 0..1 = 1-(1-(1-(1-(1-v{}))));", link + 1, link);
-  EXPECT_EQ(built_from(text + fmt::format("flush(q[v{}]); }}", kLinks)).threads.size(), 1);
-}
-
 TEST(FrontEndEdges, AnotherRecordIsRefusedWhereverOneBelongs) {
   for (const std::string_view use :
        {"host c {{ mem w: Mine = {}; }} process p on a {{ }}", "const K = {}; process p on a {{ w = K; }}",

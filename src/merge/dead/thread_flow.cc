@@ -117,15 +117,21 @@ void ThreadFlow::reverse_edges() {
 }
 
 void ThreadFlow::add_inputs(ExprId expr, Variables& variables) const {
-  for_each_part(program_, expr, [&](const Expr& part) {
+  std::vector<ExprId> open = {expr};
+  const auto add = [&](const Expr& part) {
     if (part.op == Op::kVar && !variables[part.value] &&
         span_of(thread_.variables[part.value]) <= kMostSpan) {
       variables[part.value] = true;
       for (const Instruction& at : thread_.code) {
-        add_inputs(at.code == Code::kAssign && at.variable == part.value ? at.value : kNone, variables);
+        if (at.code == Code::kAssign && at.variable == part.value) open.push_back(at.value);
       }
     }
-  });
+  };
+  while (!open.empty()) {
+    const ExprId next = open.back();
+    open.pop_back();
+    for_each_part(program_, next, add);
+  }
 }
 
 // Gives false if that takes more than the budget.
