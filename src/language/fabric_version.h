@@ -37,13 +37,12 @@ struct OldRules {
   bool receives_pass_stores = false;     // A `post_recv` takes effect at once, even ahead of buffered stores.
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
   // On in versions 1 to 4.
-  bool any_error_excuses = false;      // After a fault, it does not matter what error an `abort` follows.
-  bool clearing_up_is_idling = false;  // A service that closes or drains before its `abort` gives up no work.
-  bool verbs_pass_stores = false;      // A `close` waits only behind a late receive, and no call is buffered.
-  bool doorbells_are_prompt = false;   // No news outruns a receive on `srd` or `ud`.
-  bool receives_are_depth = false;     // `notices` counts only at an end with a pool.
-  bool lock_is_fence = false;          // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
-  bool loads_have_no_dates = false;    // Only fences order loads, and a comparison is a dependency.
+  bool any_error_excuses = false;     // After a fault, it does not matter what error an `abort` follows.
+  bool verbs_pass_stores = false;     // A `close` waits only behind a late receive, and no call is buffered.
+  bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
+  bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
+  bool lock_is_fence = false;         // Under `cpu = arm` too, entering an `atomic` block is an `mfence`.
+  bool loads_have_no_dates = false;   // Only fences order loads, and a comparison is a dependency.
   bool errors_complete_at_once = false;  // An error completion comes with its error, or with its post.
   bool refusals_are_final = false;       // Nothing arrives after a refusal, even on a failed path.
   bool stale_packets_mix = false;        // Under `reuse = same`, they arrive in any order.
@@ -57,6 +56,8 @@ struct OldRules {
   bool connections_keep_order = false;    // A fresh connection stays behind what the old one has accepted.
   bool timers_hold_for_ever = false;      // One that nobody stops still holds back those that outlast it.
   bool ends_have_one_duty = false;        // In a fair run, newer requests can go on in place of late work.
+  bool code_counts_as_written = false;    // No constant is followed through a variable.
+  bool one_fault_excuses = false;         // Of an `abort`, however many queue pairs it gives up for.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -68,7 +69,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.atomics_are_strict = old.stores_follow_loads = old.unlock_is_fence = version <= 3;
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
-  old.any_error_excuses = old.clearing_up_is_idling = version <= 4;
+  old.any_error_excuses = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = old.stale_packets_mix = version <= 4;
   old.lock_is_fence = old.loads_have_no_dates = version <= 4;
@@ -76,6 +77,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.signals_fence_as_written = old.receives_pass_calls = old.depth_states_receives = version <= 5;
   old.gaps_end_discards = old.stale_packets_help = old.errors_keep_fences = version <= 5;
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
+  old.code_counts_as_written = old.one_fault_excuses = version <= 5;
   return old;
 }
 

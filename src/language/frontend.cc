@@ -23,13 +23,14 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
+    number_points(program, builder.marks);
+    if (!program.old.code_counts_as_written) settle_constants(program);
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
     buffer_receives(program);
     if (program.old.verbs_pass_stores) {
       keep_closes_behind_receives(program);
     }
-    number_points(program, builder.marks);
     find_progress_goals(program);
     find_fair_goals(program, builder.length.name);
     if (!builder.length.name.empty()) {
@@ -40,6 +41,8 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
   } catch (const SourceError& error) {
     throw InputError(render(program.variant, error));
   }
+  exempt_endless_processes(program);
+  find_excused_streams(program);
   for (Thread& thread : program.threads) simplify_flow(program, thread);
   if (!program.old.signals_fence_as_written) drop_needless_waits(program);
   for (Thread& thread : program.threads) keep_receives_behind_stores(program, thread);
@@ -66,11 +69,9 @@ Program analysed(const Variant& variant) {
     program = lowered(variant, true);
     program.points.mods = std::move(mods);
   }
-  exempt_endless_processes(program);
   find_avoidable_ends(program);
   find_excuses(program);
   find_strays(program);
-  find_excused_streams(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);
     let_tests_pass_loads(program);
@@ -88,6 +89,7 @@ Program analysed(const Variant& variant) {
 
 Program build_loose_program(const Variant& variant) {
   Program program = analysed(variant);
+  count_faults(program);
   add_ends_for_crashes(program);
   find_left_timers(program);
   return program;
@@ -106,6 +108,7 @@ Program build_program(const Variant& variant) {
     language::drop_needless_counters(thread);
     language::simplify_flow(program, thread);
   }
+  language::count_faults(program);
   language::find_private_stores(program);
   language::add_ends_for_crashes(program);
   language::find_left_timers(program);

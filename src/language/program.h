@@ -325,13 +325,10 @@ struct Instruction {
   // A kCut or kAbort that a run may put off for ever, so that it is no way out of a hang by itself. See
   // merge/hang_graph.h.
   bool is_avoidable = false;
-  // While one of these lacks a message, such a kAbort gives up its thread's own work, and is a way out.
-  std::vector<uint32_t> own_streams;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
-  // Set, and unique in its thread but for copies, if this post, poll or `failed` is bound for a `progress`.
-  uint32_t attempt = kNone;
-  bool is_fair = false;      // A kProgress whose goal must recur in every fair run.
+  std::vector<ExprId> judged_by;    // The parts of its thread's ErrorLog, which a plain one keeps live.
+  bool is_fair = false;             // A kProgress whose goal must recur, or a kAbort that no fair run shuns.
   bool reuses = false;       // A post on an end that its thread may have closed. See passes/excuses.cc.
   bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;      // A later store of its thread has passed it. See passes/late_loads.cc.
@@ -362,6 +359,18 @@ struct BufferedCall {
   bool is_shared = false;  // That goes for other threads, and not just for the adapter.
 };
 
+// What a thread has made of the errors that it has seen. A plain `abort` is judged by this. Each variable
+// holds or is indexed by an *entry*: 0 for none, or one more than an index in `ends`.
+struct ErrorLog {
+  std::vector<EndId> ends;    // Empty if the thread keeps no log.
+  uint32_t seen = kNone;      // By entry: it has seen an error there since its own last `reset`.
+  uint32_t alarm = kNone;     // The first new error that it has seen since it last posted or stored.
+  uint32_t outlived = kNone;  // By entry: it was the alarm at a post or a store. Entry 0 says that some was.
+  uint32_t hope = kNone;      // Where it has since posted instead, unless it has then seen a new error.
+  std::vector<uint32_t> witnesses;  // The other threads whose `outlived` counts for its aborts.
+  bool is_shared = false;           // It is such a thread.
+};
+
 struct Thread {
   std::string name;  // With its index: "producer[1]".
   uint32_t host = 0;
@@ -375,6 +384,7 @@ struct Thread {
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool buffers_arms = false;      // It arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
+  ErrorLog errors;
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -394,18 +404,6 @@ struct ProgressGoal {
   uint32_t point = 0;    // Reached by each of the statements, and by the end of each of the threads.
   bool is_fair = false;  // It must also recur in every fair run.
   Location where;        // Of its first statement, if it is fair.
-};
-
-// A run that puts off an `abort` with goals must do each chore of that thread again and again, for as long as
-// it is within reach. A chore is one attempt on one end, or to poll an end. A completion that only a new post
-// would bring is not due.
-struct Chore {
-  uint32_t thread = 0;
-  EndId end = 0;
-  uint32_t attempt = kNone;          // As in Instruction; kNone for the polls.
-  uint32_t done = 0;                 // The point that doing it reaches,
-  uint32_t posted = 0;               // and for the polls, the point of a post.
-  std::vector<uint32_t> no_help_to;  // A run in which one of these goals is the dead one may shun it.
 };
 
 // An `invariant`, a `final`, or a `cover "name": E;`.
@@ -525,7 +523,8 @@ struct Program {
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
-  std::vector<Chore> chores;
+  // The most faults that an `abort` can need, crashes aside. It is 0 if any one fault will do.
+  uint32_t counted_faults = 0;
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -669,29 +668,6 @@ inline bool stands_for(uint32_t goal, const std::vector<uint32_t>& goals) {
   return is_among(goal, goals) && (goal == kAnyGoal || goals.size() == 1);
 }
 
-// A step has done one of Program::chores, or has posted on the end of one.
-struct ChoreMark {
-  uint32_t chore = 0;
-  bool is_done = false;
-  bool operator==(const ChoreMark&) const = default;
-};
-
-// Those of the thread's step on that end.
-inline std::vector<ChoreMark> chore_marks(const Program& program, uint32_t thread, const Instruction& at,
-                                          EndId end) {
-  std::vector<ChoreMark> marks;
-  for (uint32_t id = 0; id < program.chores.size(); ++id) {
-    const Chore& chore = program.chores[id];
-    if (chore.end != end) continue;
-    if (chore.attempt != kNone) {
-      if (chore.thread == thread && chore.attempt == at.attempt) marks.push_back({id, true});
-    } else if (at.code == Code::kPost || at.code == Code::kPoll) {
-      marks.push_back({id, at.code == Code::kPoll});
-    }
-  }
-  return marks;
-}
-
 // The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone
 // goal is within reach whenever any progress is.
 inline uint32_t separate_goals(const Program& program) {
@@ -704,6 +680,11 @@ inline bool can_excuse_aborts(const Program& program) {
   return program.loss + program.link_failures + program.nic_failures + program.crashes > 0 &&
          (has_step(program, Code::kAbort) ||
           std::ranges::any_of(program.queue_pairs, &QueuePair::notes_mistakes));
+}
+
+// Whether that fault is one of Program::counted_faults. To fall silent is only the rest of a death.
+constexpr bool is_counted(StepKind fault) {
+  return fault != StepKind::kCrash && fault != StepKind::kFallSilent;
 }
 
 inline bool has_avoidable(const Program& program, Code end) {

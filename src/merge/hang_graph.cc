@@ -42,12 +42,9 @@ std::vector<bool> reached_from(std::vector<uint32_t> work, const Links& links, u
 }  // namespace
 
 // The millions of values of an `any` often all lead to one state.
-void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served,
-                         std::span<const ChoreMark> marks) {
-  const auto known =
-      std::ranges::find_if(mark_lists_, [&](const auto& list) { return std::ranges::equal(list, marks); });
-  const Arc step{from, to, deed, static_cast<uint32_t>(known - mark_lists_.begin())};
-  if (known == mark_lists_.end()) mark_lists_.emplace_back(marks.begin(), marks.end());
+void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed,
+                         std::span<const uint32_t> goals_served) {
+  const Arc step{from, to, deed};
   if (steps_.empty() || steps_.back() != step) {
     steps_.push_back(step);
   }
@@ -57,9 +54,20 @@ void HangGraph::add_step(uint32_t from, uint32_t to, const Deed& deed, std::span
   }
 }
 
-void HangGraph::add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals) {
+void HangGraph::add_cut(uint32_t from, uint32_t thread, const Instruction& at) {
+  const std::vector<uint32_t>& own_goals = at.own_goals;
+  if (at.code == Code::kAbort) aborts_.emplace_back(from, &at);
   cuts_.emplace_back(from, thread);
   if (!own_goals.empty()) states_giving_up_[{thread, own_goals}].push_back(from);
+}
+
+Location HangGraph::abort_ahead_of(const std::vector<bool>& hang) const {
+  Links links;
+  for (const Arc& step : steps_) links.emplace_back(step.from, step.to);
+  const uint32_t member = std::ranges::find(hang, true) - hang.begin();
+  const std::vector<bool> reached = reached_from({member}, links, hang.size());
+  const auto found = std::ranges::find_if(aborts_, [&](const auto& abort) { return reached[abort.first]; });
+  return found == aborts_.end() ? Location{} : found->second->where;
 }
 
 // By state: the thread can move there, if need be after steps of its own that only try guards.
@@ -115,37 +123,7 @@ void HangGraph::drop_starving(uint32_t thread, const std::vector<uint32_t>& set_
   }
 }
 
-void HangGraph::drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_of,
-                              std::vector<bool>& sets) const {
-  std::vector<bool> shuns = sets;
-  for (const Arc& step : steps_) {
-    if (set_of[step.from] == set_of[step.to] &&
-        std::ranges::count(mark_lists_[step.marks], ChoreMark{chore, true}) != 0)
-      shuns[set_of[step.from]] = false;
-  }
-  if (std::ranges::count(shuns, true) == 0) return;
-  std::vector<uint32_t> work;
-  Links back;
-  for (const Arc& step : steps_) {
-    if (step.deed.lingers || step.deed.loads_old) continue;
-    const std::vector<ChoreMark>& marks = mark_lists_[step.marks];
-    if (const auto first = std::ranges::find(marks, chore, &ChoreMark::chore); first == marks.end()) {
-      back.emplace_back(step.to, step.from);
-    } else if (first->is_done) {
-      work.push_back(step.from);
-    }
-  }
-  const std::vector<bool> is_due = reached_from(std::move(work), back, set_of.size());
-  for (uint32_t state = 0; state < set_of.size(); ++state) {
-    if (!is_due[state]) shuns[set_of[state]] = false;
-  }
-  for (uint32_t set = 0; set < sets.size(); ++set) {
-    sets[set] = sets[set] && !shuns[set];
-  }
-}
-
-void HangGraph::drop_giving_up(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
-                               std::vector<bool>& sets) const {
+void HangGraph::drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const {
   if (states_giving_up_.empty()) return;
   Links back;
   for (const Arc& step : steps_) {
@@ -158,11 +136,6 @@ void HangGraph::drop_giving_up(const Program& program, uint32_t goal, const std:
       const uint32_t set = set_of[step.from];
       if (sets[set] && set == set_of[step.to] && is_among(served, goals)) puts_off[set] = true;
     }
-    for (uint32_t chore = 0; chore < program.chores.size(); ++chore) {
-      if (program.chores[chore].thread == thread &&
-          std::ranges::count(program.chores[chore].no_help_to, goal) == 0)
-        drop_shunning(chore, set_of, puts_off);
-    }
     const std::vector<bool> can_give_up = reached_from(states, back, set_of.size());
     for (uint32_t state = 0; state < set_of.size(); ++state) {
       if (!can_give_up[state]) puts_off[set_of[state]] = true;
@@ -173,8 +146,7 @@ void HangGraph::drop_giving_up(const Program& program, uint32_t goal, const std:
   }
 }
 
-std::vector<bool> HangGraph::fair_sets(const Program& program, uint32_t goal,
-                                       const std::vector<uint32_t>& set_of, uint32_t sets) const {
+std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const {
   std::vector<bool> is_quiet(set_of.size(), true);
   std::set<uint32_t> threads;
   for (const Arc& step : steps_) {
@@ -194,7 +166,7 @@ std::vector<bool> HangGraph::fair_sets(const Program& program, uint32_t goal,
   for (const uint32_t thread : threads) {
     drop_starving(thread, set_of, is_quiet, fair);
   }
-  drop_giving_up(program, goal, set_of, fair);
+  drop_giving_up(set_of, fair);
   return fair;
 }
 
@@ -208,7 +180,7 @@ std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
   return set_of;
 }
 
-bool HangGraph::may_hide_fair_run(const Program& program, uint32_t goal, uint32_t states) const {
+bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const {
   const std::vector<uint32_t> set_of = find_sets(states);
   std::vector<bool> is_endless(std::ranges::max(set_of) + 1);
   for (const Arc& step : steps_) {
@@ -221,11 +193,11 @@ bool HangGraph::may_hide_fair_run(const Program& program, uint32_t goal, uint32_
       drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
     }
   }
-  drop_giving_up(program, goal, set_of, is_endless);
+  drop_giving_up(set_of, is_endless);
   return std::ranges::count(is_endless, true) != 0;
 }
 
-std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t goal, uint32_t states) const {
+std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) const {
   const bool has_cut_assumptions = has_cuts() && has_avoidable(program, Code::kCut);
   const auto is_unfair = [&](const Arc& step) {
     return step.deed.lingers || (step.deed.loads_old && !has_cut_assumptions);
@@ -234,11 +206,11 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t goal, ui
     HangGraph settled = *this;
     std::erase_if(settled.steps_, is_unfair);
     std::erase_if(settled.servings_, [&](const Serving& serving) { return is_unfair(serving.step); });
-    return settled.find_hang(program, goal, states);
+    return settled.find_hang(program, states);
   }
   const std::vector<uint32_t> set_of = find_sets(states);
   const uint32_t sets = std::ranges::max(set_of) + 1;
-  const std::vector<bool> is_hang = fair_sets(program, goal, set_of, sets);
+  const std::vector<bool> is_hang = fair_sets(set_of, sets);
 
   Links links;
   for (const Arc& step : steps_) {

@@ -9,8 +9,7 @@
 // such ends, any set that no step leaves is a hang.
 //
 // An `abort` that has goals of its own is put off only while they are served. So if a hang can reach one, it
-// also has a step that serves one of those goals. And for each Chore of that thread that counts for the
-// dead goal, it has a step that does it, or a state where it is not due. That too stays true as a set grows.
+// also has a step that serves one of those goals. That too stays true as a set grows.
 //
 // A fair run also keeps late loads waiting only finitely often. Where all such ends are aborts, the same goes
 // for loading old values.
@@ -53,20 +52,21 @@ class HangGraph {
     bool operator==(const Deed&) const = default;
   };
 
-  void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served,
-                std::span<const ChoreMark> marks);
-  // The thread's step ends the run. An `abort` has its Instruction::own_goals.
-  void add_cut(uint32_t from, uint32_t thread, const std::vector<uint32_t>& own_goals);
+  void add_step(uint32_t from, uint32_t to, const Deed& deed, std::span<const uint32_t> goals_served);
+  // The thread's step, which begins at that instruction, ends the run.
+  void add_cut(uint32_t from, uint32_t thread, const Instruction& at);
   bool has_cuts() const { return !cuts_.empty(); }
   size_t bytes() const {
     return (steps_.size() + cuts_.size()) * kBytesPerStep + servings_.size() * sizeof(Serving);
   }
 
   // Says of each state whether it is in one hang: of those that lead to no other, the one whose last state
-  // comes first. Empty if there is none. `goal` is the one that no step serves, or kAnyGoal.
-  std::vector<bool> find_hang(const Program& program, uint32_t goal, uint32_t states) const;
+  // comes first. Empty if there is none.
+  std::vector<bool> find_hang(const Program& program, uint32_t states) const;
+  // The place of an `abort` that such a hang can reach. Its line is 0 if there is none.
+  Location abort_ahead_of(const std::vector<bool>& hang) const;
   // Whether some thread can move for ever in a run that eager steps may have made look unfair.
-  bool may_hide_fair_run(const Program& program, uint32_t goal, uint32_t states) const;
+  bool may_hide_fair_run(const Program& program, uint32_t states) const;
   // By state, a bit for each of the first threads that can move there in a fair run.
   static constexpr uint32_t kMostMovers = 16;
   std::vector<uint16_t> movers(uint32_t states) const;
@@ -78,7 +78,6 @@ class HangGraph {
     uint32_t from = 0;
     uint32_t to = 0;
     Deed deed;
-    uint32_t marks = 0;  // One of `mark_lists_`.
     bool operator==(const Arc&) const = default;
   };
 
@@ -94,18 +93,14 @@ class HangGraph {
   // Takes out of `sets` those in which the thread never moves, though it can in each state that `counts`.
   void drop_starving(uint32_t thread, const std::vector<uint32_t>& set_of, const std::vector<bool>& counts,
                      std::vector<bool>& sets) const;
-  // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them or shun a chore.
-  void drop_giving_up(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
-                      std::vector<bool>& sets) const;
-  // Takes out of `sets` those that never do the chore, though it is due in each state.
-  void drop_shunning(uint32_t chore, const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
-  std::vector<bool> fair_sets(const Program& program, uint32_t goal, const std::vector<uint32_t>& set_of,
-                              uint32_t sets) const;
+  // Takes out of `sets` those that can reach an `abort` with goals, and serve none of them.
+  void drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<bool>& sets) const;
+  std::vector<bool> fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const;
 
   std::vector<Arc> steps_;
   std::vector<std::pair<uint32_t, uint32_t>> cuts_;
+  std::vector<std::pair<uint32_t, const Instruction*>> aborts_;  // Each with its state.
   std::vector<Serving> servings_;
-  std::vector<std::vector<ChoreMark>> mark_lists_{1};  // Each once. The code allows only a few.
   // By the thread and the goals of the `abort`.
   std::map<std::pair<uint32_t, std::vector<uint32_t>>, std::vector<uint32_t>> states_giving_up_;
 };

@@ -191,7 +191,7 @@ std::vector<std::string> caveats(const json& result) {
     out.emplace_back("No run finished: no state has every process ended and every message delivered.");
   if (result.at("aborts_reached"))
     out.emplace_back(
-        "Some runs end in `abort`, after a queue pair went into error. A failover that never works can end "
+        "Some runs end in `abort`, after a queue pair went into error. A failover that fails unseen can end "
         "so too, unless its `abort` names the standby.");
   note_assumptions(result, out);
   note_covers(coverage, out);

@@ -13,8 +13,8 @@ process sender on a {
 }
 service watchdog on a { var tries: 0..MESSAGES; await (failed(data)); %s abort; }"""
 IDLES = "loop { choose { when (true) { } when (true) { break; } } }"
-SWITCHES_OFF = """loop { choose { when (true) { } when (true) { break; }
-                                  when (never) { %s { progress(work); } } } }"""
+HAS_WORK = """loop { choose { when (true) { } when (true) { break; }
+                              when (never) { progress(work); } } }"""
 COUNTS = "loop { choose { when (true) { } when (tries < MESSAGES) { tries += 1; break; } } }"
 
 
@@ -35,17 +35,17 @@ def test_a_proof_for_any_length_stands_though_a_thread_spins_until_the_abort(tmp
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=0)
 
 
-@pytest.mark.parametrize("test", ["if (MESSAGES != 5)", "if (MESSAGES - 5)", "for (i in 1..(MESSAGES != 5))",
-                                  "if (tries == 0 && !(MESSAGES == 5))"])
-def test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off(tmp_path, test):
+def test_a_proof_for_any_length_counts_no_work_that_a_service_could_have(tmp_path):
     endless = ANY_LENGTH.replace("sent += 1; }", "sent += 1; } loop { progress(work); mfence; }")
-    (tmp_path / "a.ring").write_text(endless.replace("process", "service") % (SWITCHES_OFF % test))
-    assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=5"
+    (tmp_path / "a.ring").write_text(endless.replace("process", "service") % HAS_WORK)
+    assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=1"
 
 
 @pytest.mark.parametrize("body, hangs_at", [
     # It need not end only while it has a loop.
     ("if (N != 30) { for (i in 0..1) { mfence; } } await (failed(q)); abort;", "N=30"),
+    ("var loops: bool = N != 30; if (loops) { for (i in 0..1) { mfence; } } await (failed(q)); abort;",
+     "N=30"),
     ("for (i in 1..N) { mfence; } loop { mfence; }", None),
     ("if (N != 7) { loop { mfence; } } else { loop { load_fence; mfence; } }", None)])
 def test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end(tmp_path, body, hangs_at):
@@ -156,7 +156,7 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
     ("abort-on-what-another-thread-saw", ["BROKEN=true", "NAMES=true"], ["neighbour aborts", "on standby"]),
     ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
     ("progress-of-a-lane-that-another-thread-drops", ["ARM=RETRIES"],
-     ["While both has", "`abort for NAME;`"]),
+     ["put off the `abort` at", "drops.ring:40", "`fair abort`"]),
     ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
     ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
 def test_a_message_names_who_is_to_blame(file, defines, words):

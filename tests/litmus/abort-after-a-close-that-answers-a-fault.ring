@@ -1,14 +1,18 @@
-// One thread sees `data` fail and tears `control` down, and another gives up when that fails. That counts as whatever
-// made `data` fail.
-// expect: safe
-// expect with BY=RESETS: safe
-// expect with BY=TELLS_THE_PEER: safe
-// expect with REFUSED=true: violation abort
+// One thread sees `data` fail and tears `control` down, and another gives up when that fails. That reads as a broken
+// failover, so its `abort` names `data`, and then counts as whatever made that fail.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with BY=RESETS: violation abort
+// expect with BY=RESETS NAMES=true: safe
+// expect with BY=TELLS_THE_PEER: violation abort
+// expect with BY=TELLS_THE_PEER NAMES=true: safe
+// expect with REFUSED=true NAMES=false,true: violation abort
 // expect with REFUSED=true BY=RESETS: violation abort
 // expect with REFUSED=true BY=TELLS_THE_PEER: violation abort
 enum By { CLOSES, RESETS, TELLS_THE_PEER }
 param BY: By = CLOSES;
 param REFUSED = false;  // The fault hits `probe`, and `data` lacks a receive.
+param NAMES = false;
 
 fabric { loss = 1; }
 host tx { }
@@ -18,6 +22,8 @@ qp probe: tx <-> rx;
 qp data: tx <-> rx { receives = pool; rnr = fail; }
 qp control: tx <-> rx { reliable = true; reuse = fresh; }
 qp alarm: tx <-> rx { reliable = true; }
+
+fn give_up() { if (NAMES) { abort(data); } abort; }
 
 process sender on tx {
   if (REFUSED) {
@@ -35,5 +41,5 @@ service closer on rx { recv(alarm); close(control); }
 
 process pinger on rx {
   send(control, 0);
-  if (poll(control) != OK) { abort; }
+  if (poll(control) != OK) { give_up(); }
 }

@@ -1,9 +1,11 @@
-// After a fault the sender closes its control channel, and drains it behind a marker. It then gives up. If it ends,
-// and has another thread do so, the marker could be work, so that `abort` needs names.
-// expect: safe
-// expect with DRAIN=COUNTS_ERRORS: safe
-// expect with DRAIN=FREES_BUFFERS: safe
-// expect with DRAIN=HAS_A_TIMER: safe
+// After a fault the sender closes its control channel, and drains it behind a marker. It then gives up, or has another
+// thread do so. The marker could be work, so that `abort` needs names.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with DRAIN=COUNTS_ERRORS: violation abort
+// expect with DRAIN=COUNTS_ERRORS NAMES=true: safe
+// expect with DRAIN=FREES_BUFFERS NAMES=true: safe
+// expect with DRAIN=HAS_A_TIMER NAMES=true: safe
 // expect with DRAIN=TESTS_FIRST TELLS=true: violation abort
 // expect with DRAIN=TESTS_FIRST TELLS=true NAMES=true: safe
 // expect with DRAIN=POSTS_UNDER_A_LOCK TELLS=true NAMES=true: safe

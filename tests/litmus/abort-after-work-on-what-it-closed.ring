@@ -8,7 +8,8 @@
 // expect with THEN=TIMES_OUT: violation abort
 // expect with CLOSES=false: safe
 // expect with CLOSES=false THEN=LEAVES_IT_TO_A_POLLER: safe
-// expect with CLOSES=false THEN=TIMES_OUT: safe
+// expect with CLOSES=false THEN=TIMES_OUT: violation abort
+// expect with CLOSES=false THEN=TIMES_OUT NAMES=true: safe
 // expect with THEN=DRAINS: violation abort
 // expect with THEN=DRAINS NAMES=true: safe
 // expect with THEN=DRAINS_BLINDLY NAMES=true: safe

@@ -1,8 +1,10 @@
-// Three broken failovers that read as teardowns. Only names say that one fault is no reason to give up.
+// Three broken failovers that read as teardowns. They pass only if the `abort` names the primary alone.
 // expect: safe
 // expect with BUG=NOBODY_LISTENS: violation abort
 // expect with BUG=CLOSES_EARLY: violation abort
 // expect with BUG=REAPED: violation abort
+// expect with PLAIN=true: safe
+// expect with BUG=NOBODY_LISTENS,CLOSES_EARLY,REAPED PLAIN=true: violation abort
 // expect with BUG=NOBODY_LISTENS NAMED=0: safe
 // expect with BUG=CLOSES_EARLY NAMED=0: safe
 // expect with BUG=REAPED NAMED=0: safe
@@ -13,6 +15,7 @@
 enum Bug { NONE, NOBODY_LISTENS, CLOSES_EARLY, REAPED }
 param BUG: Bug = NONE;
 param NAMED = 1;
+param PLAIN = false;
 
 fabric { link_failures = 2; }
 host tx { mem answer: bool; mem named: 0..2; }
@@ -28,7 +31,9 @@ process sender on tx {
   if (BUG == CLOSES_EARLY) { close(link[1]); }
   await (quiet());
   load_fence;
-  if (!answer) { abort(link[0], link[named]); }
+  if (answer) { return; }
+  if (PLAIN) { abort; }
+  abort(link[0], link[named]);
 }
 
 service reaper on tx { if (BUG == REAPED) { await (failed(link[0])); close(link[1]); } }

@@ -1,5 +1,4 @@
-// A fault leaves one ring dead. The thread of another gives up only its own goal, so its `abort` rescues the
-// dead ring only if every fair run comes to it.
+// A fault leaves one ring dead. An `abort` rescues it only if every fair run comes to that, or if it is fair.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with LIVE=MUST_ABORT: safe
@@ -23,7 +22,7 @@ service dead on tx {
     if (poll(link) != OK) {
       while (!never) {
         if (LIVE == MAY_MISS_THE_NEWS) { news = true; mfence; news = false; mfence; }
-        choose { when (true) { } when (DEAD == MAY_GIVE_UP) { abort; } }
+        choose { when (true) { } when (DEAD == MAY_GIVE_UP) { fair abort; } }
       }
     }
     if (DEAD == SHARES_THE_GOAL) { progress(rings); } else { progress; }

@@ -1,6 +1,7 @@
-// After a fault the producer can only idle or abort. Idling puts nothing off, so its consumer is not stuck.
-// But if another thread serves the producer's goal, the producer need never give up.
+// After a fault the producer can only idle or abort. Idling puts off no `abort` that names a goal, so its consumer is
+// not stuck. But if another thread serves that goal, the producer need never give up.
 // expect: safe
+// expect with SAYS=false: violation stuck
 // expect with fabric.cpu=arm: safe
 // expect with LEARNS=BY_ASKING: safe
 // expect with LEARNS=BY_ASKING fabric.cpu=arm: safe
@@ -13,6 +14,7 @@ param LEARNS: Learns = BY_POLLING;
 param MESSAGES = 0;
 param RELIEVED = false;
 param DRAINS = false;
+param SAYS = true;
 
 fabric { link_failures = 1; }
 host tx { mem head: mod 2; }
@@ -21,6 +23,8 @@ qp data: tx <-> rx;
 qp credit: rx <-> tx { reliable = true; }
 stream out: MESSAGES;
 
+fn give_up() { if (SAYS) { abort for sending; } abort; }
+
 service producer on tx {
   var n: mod 2;
   var busy: bool;
@@ -28,11 +32,11 @@ service producer on tx {
     choose {
       when (head == n && !busy) { busy = true; n += 1; write(data, rx.tail, n); }
       when (has_completion(data)) {
-        if (poll(data) == OK) { busy = false; progress(sending); } else if (LEARNS == BY_POLLING) { abort; }
+        if (poll(data) == OK) { busy = false; progress(sending); } else if (LEARNS == BY_POLLING) { give_up(); }
       }
       when (LEARNS == BY_ASKING && failed(data)) {
         if (DRAINS) { close(data); await (drained(data)); }
-        abort;
+        give_up();
       }
       when (true) { }
     }

@@ -1,12 +1,14 @@
-// An attempt aborts on any error. That is no way out for a dead lane if only an optional `close` brings the error,
-// or if a `reset` can always clear it before the thread looks.
+// A request aborts on any error. That is no way out for a dead lane if only an optional `close` brings the error,
+// if a `reset` can always clear it before the thread looks, or if the thread need never find the lane dead.
 // expect: violation stuck
 // expect with WAY=PEER_CLOSES: violation stuck
 // expect with WAY=IS_REFUSED: violation stuck
 // expect with WAY=RESETS: violation stuck
-// expect with WAY=MUST_CLOSE: safe
+// expect with WAY=MUST_CLOSE: violation stuck
+// expect with WAY=MUST_CLOSE FAIR=true: safe
 enum Way { CLOSES, PEER_CLOSES, IS_REFUSED, RESETS, MUST_CLOSE }
 param WAY: Way = CLOSES;
+param FAIR = false;
 
 fabric { link_failures = 1; }
 host tx { }
@@ -16,17 +18,19 @@ qp good: tx <-> rx { reliable = true; }
 qp control: tx <-> rx { reliable = true; }
 qp weak: tx <-> rx { path = 1; depth = 1; unplaced = 1; }
 
+fn give_up() { if (FAIR) { fair abort(weak); } abort(weak); }
+
 service both on tx {
   var busy: bool;
   var dead: bool;
   var n: bool;
   loop {
     choose {
-      when (true) { flush(good); if (poll(good) != OK) { abort(weak); } progress; }
+      when (true) { flush(good); if (poll(good) != OK) { give_up(); } progress; }
       when (!busy && !dead) { write(weak, rx.tail, n); busy = true; progress; }
       when (has_completion(weak)) {
         if (poll(weak) != OK) {
-          if (WAY == RESETS) { abort(weak); }
+          if (WAY == RESETS) { give_up(); }
           if (WAY == MUST_CLOSE) { close(good); }
           if (WAY == PEER_CLOSES) { send(control, 0); }
           dead = true;

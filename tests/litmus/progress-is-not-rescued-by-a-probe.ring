@@ -1,6 +1,6 @@
 // A thread has two lanes, and drops one for good once it fails. An arm that it need never take probes a queue pair
-// and aborts. That is no way out, even if the lane or the live arm names the same queue pair. A retry that says
-// that it gives up the lane is one, and so is a look at `failed` on the lane's own way to its `progress`.
+// and aborts. That is no way out, even if the lane or the live arm names the same queue pair. A retry or a look at
+// `failed` is one if it says that it gives up the lane.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with ARM=PROBES_ANOTHER: violation stuck
@@ -24,13 +24,13 @@ service both on tx {
     choose {
       when (!has_notice(control)) { flush(good); poll(good); progress(first); }
       when (!dead || ARM == LOOKS_FIRST) {
-        if (ARM == LOOKS_FIRST && failed(weak)) { abort; }
+        if (ARM == LOOKS_FIRST && failed(weak)) { abort for second; }
         flush(weak);
         dead = poll(weak) != OK;
         if (!dead) { progress(second); }
       }
       when (ARM == PROBES) { flush(weak); if (poll(weak) != OK) { abort; } }
-      when (ARM == PROBES_ANOTHER) { flush(control); if (poll(control) != OK) { abort; } }
+      when (ARM == PROBES_ANOTHER) { flush(control); if (poll(control) != OK) { abort(control); } }
       when (ARM == WATCHES) { if (failed(weak)) { abort; } }
       when (ARM == RETRIES && dead) { flush(weak); if (poll(weak) != OK) { abort for second; } dead = false; }
     }

@@ -1,5 +1,5 @@
 // Two lanes share a completion queue. The live lane's poll would take the error of an optional probe, but that
-// makes no attempt of the probe. A lane that keeps trying still comes to its abort.
+// makes no way out of the probe. The `abort` of a lane that keeps trying is one, since it names the lane.
 // expect: violation stuck
 // expect with ARM=PROBES_IN_THE_LIVE_LANE: violation stuck
 // expect with ARM=KEEPS_TRYING: safe
@@ -29,7 +29,7 @@ service both on tx {
       }
       when (!dead || ARM == KEEPS_TRYING) {
         flush(weak);
-        if (poll(done) == OK) { progress(second); } else if (ARM == KEEPS_TRYING && dead) { abort; } else { dead = true; }
+        if (poll(done) == OK) { progress(second); } else if (ARM == KEEPS_TRYING && dead) { abort for second; } else { dead = true; }
       }
       when (ARM == PROBES && dead && !probed) { flush(weak); probed = true; }
     }

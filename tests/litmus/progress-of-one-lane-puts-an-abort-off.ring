@@ -33,7 +33,8 @@ process both on tx {
         if (LOST == END && !dead) { return; }
       }
       when (true) { }
-      when (dead) { abort; }
+      when (dead && LOST == END) { abort; }  // Only then can it end, and so is a process.
+      when (dead && LOST != END) { abort for first; }
     }
   }
 }

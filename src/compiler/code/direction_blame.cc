@@ -18,7 +18,12 @@ void DirectionCode::note_mistake_if(Value is_mistake) const { erred().set(code_,
 
 void DirectionCode::note_time_out(ActionKind kind) const {
   if (fails_by_fault(kind)) return note_strike();
-  note_mistake_if(state_.rejoining.get(code_) || (state_.severed.get(code_) && !peer_is_rejoining()));
+  const Value is_unjoined =
+      state_.rejoining.get(code_) || (state_.severed.get(code_) && !peer_is_rejoining());
+  note_mistake_if(is_unjoined);
+  const Value peer_stays_dead = codegen_.layout.directions[peer_of(end_)].silent.get(code_);
+  code_.when(queue_pair_.notes_strikes ? !is_unjoined && !is_struck() && peer_stays_dead : 0,
+             [&] { note_strike(); });
 }
 
 void DirectionCode::note_mistaken_close_if(Value is_mistake) const {
@@ -33,7 +38,7 @@ void DirectionCode::note_close() const {
 
 void DirectionCode::note_reset() const {
   note_mistake_if(!codegen_.layout.fault_fired.get(code_));
-  state_.struck.set(code_, 0);
+  state_.struck.set(code_, is_struck() && state_.silent.get(code_));
   state_.retired.set(code_, 0);
 }
 

@@ -8,6 +8,7 @@
 #include "compiler/code/thread_code.h"
 #include "compiler/code/thread_writer.h"
 #include "compiler/code/wide_code.h"
+#include "language/crashes.h"
 #include "language/limits.h"
 #include "language/locks.h"
 #include "language/traverse.h"
@@ -250,8 +251,51 @@ void ThreadWriter::write_any(const Instruction& at) const {
   set(at.variable, value(at.value) + choice_);
 }
 
+Value ThreadWriter::answers_error(int64_t entry) const {
+  const ErrorLog& log = thread_.errors;
+  return scalars_[log.alarm].get() == entry || state_.arrays.at(log.outlived).get(code_, entry);
+}
+
+Value ThreadWriter::has_enough_faults(const Instruction& abort) const {
+  const Program& program = codegen_.program;
+  if (program.counted_faults == 0) return 1;
+  std::vector<Value> given_up(program.queue_pairs.size(), 0);
+  const auto add_if = [&](Value holds, EndId end) { given_up[end / 2] = given_up[end / 2] || holds; };
+  const auto faults_needed = [&] {
+    Value sum = 0;
+    for (size_t pair = 0; pair < given_up.size(); ++pair) {
+      Value counts = given_up[pair];
+      for (const uint32_t host : program.queue_pairs[pair].hosts) {
+        if (can_crash(program, host))
+          counts = counts && !codegen_.layout.memory[crash_mark_of(program, host)].get(code_, 0);
+      }
+      sum = sum + counts;
+    }
+    return sum;
+  };
+  for (const Pick& name : abort.named) {
+    const Value index = value(name.index);
+    for (size_t i = 0; i < name.ids.size(); ++i) add_if(index == i, name.ids[i]);
+  }
+  const Value faults = codegen_.layout.fault_count.get(code_);
+  if (!abort.named.empty()) return faults >= faults_needed();
+  const ErrorLog& log = thread_.errors;
+  for (int64_t entry = 1; entry <= std::ssize(log.ends); ++entry) {
+    add_if(answers_error(entry) || scalars_[log.hope].get() == entry, log.ends[entry - 1]);
+  }
+  const Value covers_own = faults >= faults_needed();
+  for (const uint32_t witness : log.witnesses) {
+    const ErrorLog& other = program.threads[witness].errors;
+    for (int64_t entry = 1; entry <= std::ssize(other.ends); ++entry) {
+      add_if(codegen_.layout.threads[witness].arrays.at(other.outlived).get(code_, entry),
+             other.ends[entry - 1]);
+    }
+  }
+  return covers_own && (faults >= 2 || faults >= faults_needed());
+}
+
 Value ThreadWriter::is_excused(const Instruction& abort) const {
-  Value excused = codegen_.layout.fault_fired.get(code_);
+  Value excused = codegen_.layout.fault_fired.get(code_) && has_enough_faults(abort);
   for (const Pick& name : abort.named) {
     const Value index = value(name.index);
     for (size_t i = 0; i < name.ids.size(); ++i) {
@@ -260,6 +304,13 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
     }
   }
   if (!abort.named.empty()) return excused;
+  for (int64_t entry = 1; const EndId end : thread_.errors.ends) {
+    if (codegen_.program.queue_pair_of(end).notes_strikes) {
+      const Value is_seen = state_.arrays.at(thread_.errors.seen).get(code_, entry);
+      excused = excused && (!is_seen || !answers_error(entry) || directions_[end].is_struck());
+    }
+    ++entry;
+  }
   Value in_error = 0;
   for (const DirectionCode& direction : directions_) {
     in_error = in_error || direction.has_failed();
@@ -271,11 +322,8 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
 void ThreadWriter::write_abort(const Instruction& at) const {
   const Value excused = is_excused(at);
   code_.reach_if(excused, Points::kAborted);
-  Value is_cut = at.is_avoidable && codegen_.plan.cuts != Cuts::kWaysOut ? 1 : 0;
-  for (const uint32_t stream : at.own_streams) {
-    is_cut = is_cut && is_delivered(codegen_, stream);
-  }
-  code_.leave(select(excused, select(is_cut, kCutShort, kAborted), status_of(ViolationKind::kAbort)));
+  const bool is_cut = at.is_avoidable && codegen_.plan.cuts != Cuts::kWaysOut;
+  code_.leave(select(excused, is_cut ? kCutShort : kAborted, status_of(ViolationKind::kAbort)));
 }
 
 void ThreadWriter::write_choose(const Instruction& at) const {
@@ -297,11 +345,6 @@ void ThreadWriter::for_picked(Pc pc, const std::function<void(uint32_t)>& write_
   for (size_t i = 0; i < at.pick.ids.size(); ++i) {
     code_.when(i + 1 == at.pick.ids.size() ? 1 : index == i, [&] {
       write_one(at.pick.ids[i]);
-      for (const ChoreMark mark : chore_marks(codegen_.program, id_, at, at.pick.ids[i])) {
-        // Points have no order, so a post is noted only ahead of the action's polls.
-        const Chore& chore = codegen_.program.chores[mark.chore];
-        mark.is_done ? code_.reach(chore.done) : code_.reach_before(chore.posted, chore.done);
-      }
       if (enables(at.code, of(Condition::kCompletion))) {
         check_for_overrun(codegen_);
       }

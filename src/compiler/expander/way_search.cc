@@ -18,6 +18,7 @@ constexpr uint64_t kLookUpWork = 50;
 constexpr size_t kMostStatesPastRaises = 10'000;
 constexpr size_t kAllCutBytes = 16 << 20;
 constexpr size_t kMostRememberedBytes = WaySearch::kMostBytes / 4 * 3;
+const Instruction kNoStep;
 
 }  // namespace
 
@@ -115,7 +116,7 @@ void WaySearch::start(std::span<const uint64_t> root) {
   end_ = begin_way(stepper_, program_, team_->goal, next_.data());
   if (has_cuts_) {
     std::ranges::fill(stepper_.coverage(), 0);
-    graph_.add_step(0, 0, {}, {}, {});  // So that it is not quiet.
+    graph_.add_step(0, 0, {}, {});  // So that it is not quiet.
   }
   way_ = enter(StateHash(next_), {});
 }
@@ -189,7 +190,7 @@ Way WaySearch::take_next_step() {
     return Way::kUndecided;
   }
   if (status == kCutShort && end_.before == Kernel::kNothingOwed &&
-      stands_for(team_->goal, goals_given_up(actions_[action]))) {
+      stands_for(team_->goal, first_step_of(actions_[action]).own_goals)) {
     way = Way::kProgress;
   } else if (way == Way::kCut && status == kTaken) {
     raises_ = std::max(raises_, Raises::kCut);
@@ -202,28 +203,25 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   if (way == Way::kCut) {
-    graph_.add_cut(frame.state + 1, deed.thread, goals_given_up(actions_[action]));
+    graph_.add_cut(frame.state + 1, deed.thread, first_step_of(actions_[action]));
     return Way::kUnfinished;
   }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
 }
 
 // The action has come to an avoidable end. An `abort` is never eager, so it begins an action.
-const std::vector<uint32_t>& WaySearch::goals_given_up(const Action& action) const {
-  static const std::vector<uint32_t> kNoGoals;
-  return action.kind == ActionKind::kThread ? program_.threads[action.actor].code[action.pc].own_goals
-                                            : kNoGoals;
+const Instruction& WaySearch::first_step_of(const Action& action) const {
+  return action.kind == ActionKind::kThread ? program_.threads[action.actor].code[action.pc] : kNoStep;
 }
 
 // Once all states have been seen. Where steps were left out, only runs that all end are sure to be cut.
 Way WaySearch::way_by_cuts() const {
-  const uint32_t goal = end_.before == Kernel::kNothingOwed ? team_->goal : kAnyGoal;
-  if (!graph_.find_hang(program_, goal, states_ + 1).empty()) {
+  if (!graph_.find_hang(program_, states_ + 1).empty()) {
     return Way::kNone;
   }
   const auto doubts = stepper_.coverage().subspan(first_doubt(program_));
   const bool is_sure = std::ranges::count(doubts, 0) == std::ssize(doubts) &&
-                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, goal, states_ + 1));
+                       (!is_hasty_ || !graph_.may_hide_fair_run(program_, states_ + 1));
   return is_sure ? Way::kProgress : Way::kUndecided;
 }
 
@@ -244,12 +242,6 @@ HangGraph::Deed WaySearch::take_deed(const Action& action, uint32_t choice) {
   for (uint32_t goal = 0; goal < program_.goals.size(); ++goal) {
     if (std::exchange(stepper_.coverage()[program_.goals[goal].point], 0) != 0) served_.push_back(goal);
   }
-  chores_.clear();
-  for (uint32_t id = 0; id < program_.chores.size(); ++id) {
-    const Chore& chore = program_.chores[id];
-    if (std::exchange(stepper_.coverage()[chore.posted], 0) != 0) chores_.push_back({id, false});
-    if (std::exchange(stepper_.coverage()[chore.done], 0) != 0) chores_.push_back({id, true});
-  }
   return deed;
 }
 
@@ -260,8 +252,8 @@ bool WaySearch::ends_at_remembered(const StateHash& hash, HangGraph::Deed deed) 
   if (!movers) return false;
   shortcuts_ = Shortcuts::kTaken;
   deed.moves = deed.moves || (deed.thread < HangGraph::kMostMovers && (*movers >> deed.thread & 1) != 0);
-  graph_.add_step(path_.back().state + 1, 0, deed, served_, chores_);
-  if (!graph_.has_cuts()) graph_.add_cut(0, 0, {});
+  graph_.add_step(path_.back().state + 1, 0, deed, served_);
+  if (!graph_.has_cuts()) graph_.add_cut(0, 0, kNoStep);
   return true;
 }
 
@@ -276,7 +268,7 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
     const bool is_remembered =
         slot == 0 && shortcuts_ != Shortcuts::kBarred && ends_at_remembered(hash, deed);
     if (!is_remembered) {
-      graph_.add_step(path_.back().state + 1, slot != 0 ? slot : states_ + 1, deed, served_, chores_);
+      graph_.add_step(path_.back().state + 1, slot != 0 ? slot : states_ + 1, deed, served_);
     }
     if ((shortcuts_ == Shortcuts::kTaken ? remembered_bytes_ + bytes() : graph_.bytes()) > kMostBytes) {
       return Way::kTooLarge;

@@ -5,8 +5,8 @@
 // begin() alone. For one thread at a time.
 //
 // Beside an avoidable end it remembers the states whose fair runs are all cut, and a first try stops at them.
-// All that follows such a state is another, so no hang and no way is left out. The try knows of fewer aborts
-// and chores, so it can only find more hangs. And it has only the room that those states would leave. So
+// All that follows such a state is another, so no hang and no way is left out. The try knows of fewer aborts,
+// so it can only find more hangs. And it has only the room that those states would leave. So
 // where it finds no hang, nor would the whole search, and otherwise that search follows.
 #pragma once
 
@@ -113,7 +113,7 @@ class WaySearch {
   size_t bytes_per_state() const;
   size_t bytes() const;
   Way take_next_step();
-  const std::vector<uint32_t>& goals_given_up(const Action& action) const;
+  const Instruction& first_step_of(const Action& action) const;
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
@@ -155,8 +155,7 @@ class WaySearch {
   std::deque<Frame> path_;
   std::vector<uint32_t> order_;  // The actions of the path's last state.
   std::vector<uint64_t> next_;
-  std::vector<uint32_t> served_;   // The goals that the step to it has served.
-  std::vector<ChoreMark> chores_;  // Likewise.
+  std::vector<uint32_t> served_;  // The goals that the step to it has served.
 };
 
 }  // namespace ringcheck::compiler

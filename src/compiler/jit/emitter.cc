@@ -162,13 +162,6 @@ void Emitter::reach_if(Value condition, uint32_t point) {
   LLVMBuildStore(builder_, LLVMBuildOr(builder_, LLVMBuildLoad2(builder_, byte_, flag, ""), now, ""), flag);
 }
 
-void Emitter::reach_before(uint32_t point, uint32_t other) {
-  LLVMValueRef flag = element(kCoverageParameter, byte_, point);
-  LLVMValueRef is_late = LLVMBuildLoad2(builder_, byte_, element(kCoverageParameter, byte_, other), "");
-  LLVMValueRef now = LLVMBuildXor(builder_, is_late, LLVMConstInt(byte_, 1, 0), "");
-  LLVMBuildStore(builder_, LLVMBuildOr(builder_, LLVMBuildLoad2(builder_, byte_, flag, ""), now, ""), flag);
-}
-
 Value Emitter::table(const std::vector<uint64_t>& entries, Value index) {
   if (index.is_constant() ||
       (!entries.empty() && std::ranges::count(entries, entries[0]) == std::ssize(entries))) {

@@ -106,7 +106,6 @@ class Emitter {
   Value confined(Value value, uint64_t most);
   void reach(uint32_t point);
   void reach_if(Value condition, uint32_t point);
-  void reach_before(uint32_t point, uint32_t other);  // Unless `other` has been reached.
   Value table(const std::vector<uint64_t>& entries, Value index);
   Value trailing_zeros(Value bits);  // They must not all be 0.
 

@@ -675,6 +675,7 @@ Layout::Layout(const Plan& plan)
   place_counter(nic_failures, program.nic_failures, packer, faults);
   place_counter(crashes, program.crashes, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
+  place_counter(fault_count, program.counted_faults, packer, faults);
   const std::vector<SignalPlace> places = signals_of(program);
   signals.resize(places.size());
   for (size_t id = 0; id < places.size(); ++id) place_counter(signals[id], places[id].most, packer, faults);

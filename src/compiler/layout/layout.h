@@ -245,6 +245,7 @@ struct Layout {
   Column nic_failures;
   Column crashes;
   Column fault_fired;           // Only where that can excuse an `abort`.
+  Column fault_count;           // How many of them were no crashes, up to Program::counted_faults.
   std::vector<Column> erred;    // By queue pair.
   std::vector<Column> signals;  // See language/signals.h.
   Column failed_paths;

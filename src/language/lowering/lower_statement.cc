@@ -88,7 +88,7 @@ void Lowering::statement(const Statement& statement) {
 void Lowering::give_up(const Statement& statement) {
   const bool may_change =
       std::ranges::any_of(statement.operands, [&](const Node& name) { return sets_variable(name); });
-  Instruction at{.code = Code::kAbort, .where = statement.where};
+  Instruction at{.code = Code::kAbort, .where = statement.where, .is_fair = statement.is_fair};
   for (const Node& name : statement.operands) {
     at.named.push_back(end(name, may_change));
     builder_.spend_term(name.where, std::ssize(at.named.back().ids));
@@ -146,7 +146,10 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   if (binding.value) {
     check_record(symbol.type, *binding.value);
   }
+  const Pc first = thread_.code.size();
   store({&symbol}, initial, binding.name, where);
+  for (Pc pc = first; !binding.value && pc < thread_.code.size(); ++pc)
+    thread_.code[pc].number = kOnlyDeclares;
   scope_->declare(binding.name, std::move(symbol));
 }
 

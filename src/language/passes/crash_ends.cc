@@ -8,11 +8,15 @@
 namespace ringcheck::language {
 
 void find_excused_streams(Program& program) {
+  if (program.crashes == 0) return;
   std::vector<std::set<uint32_t>> hosts(program.streams.size());
-  for (const Thread& thread : program.threads) {
-    for (const Instruction& at : thread.code) {
-      if (!is_on_stream(at.code)) continue;
-      for (const uint32_t stream : at.pick.ids) hosts[stream].insert(thread.host);
+  const Program narrowed = program.old.code_counts_as_written ? program : with_narrow_picks(program);
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const Thread& thread = narrowed.threads[id];
+    const std::vector<bool> is_on = switched_on(program, program.threads[id]);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      if (!is_on[pc] || !is_on_stream(thread.code[pc].code)) continue;
+      for (const uint32_t stream : thread.code[pc].pick.ids) hosts[stream].insert(thread.host);
     }
   }
   const auto can_stay_down = [&](uint32_t host) {

@@ -81,4 +81,21 @@ void find_excuses(Program& program) {
   for (Thread& thread : program.threads) mark_reuses(program, thread);
 }
 
+void count_faults(Program& program) {
+  if (!can_excuse_aborts(program) || program.old.one_fault_excuses) return;
+  keep_error_logs(program);
+  const std::vector<bool> breakable = find_breakable(program, true);
+  size_t most = 0;
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      most = std::max(most, at.named.size());
+      if (at.code != Code::kAbort || !at.named.empty()) continue;
+      most = std::max<size_t>({most, thread.errors.ends.size(), thread.errors.witnesses.empty() ? 0U : 2U});
+      for (const EndId end : thread.errors.ends)
+        program.queue_pairs[end / 2].notes_strikes |= breakable[end / 2];
+    }
+  }
+  program.counted_faults = most > 1 || program.crashes > 0 ? most : 0;
+}
+
 }  // namespace ringcheck::language

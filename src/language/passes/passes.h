@@ -12,14 +12,12 @@ namespace ringcheck::language {
 // parameters' values make unreachable.
 void number_points(Program& program, const std::vector<Mark>& marks);
 
+// Decides the branches, picks and indexes that constants decide, by whatever way they come there. The flow
+// must not be simplified yet.
+void settle_constants(Program& program);
+
 // By pc: constants do not switch it off. What follows an `await` that can never pass is on, and so is a hang.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
-
-// Whether it is an assertion that no run passes.
-bool always_fails(const Program& program, const Instruction& at);
-
-// Whether a thread may loop there, or wait for more than its own store buffer.
-bool may_be_kept(const Program& program, const Instruction& at);
 
 // Fills Program::goals, and gives each a point. The flow must not be simplified yet.
 void find_progress_goals(Program& program);
@@ -37,7 +35,7 @@ void find_computed_mods(Program& program);
 void find_hand_wraps(Program& program);
 
 // In a variant with `progress`, makes a service of each process that, at every length, loops and has no way
-// to end. The flow must be simplified.
+// to end. The flow must not be simplified yet.
 void exempt_endless_processes(Program& program);
 
 // Sets Instruction::is_avoidable. The flow must be simplified.
@@ -66,6 +64,15 @@ void tighten(Program& program);
 
 // Drops the ids that a pick's index cannot select, and renumbers the rest. It is part of tighten().
 void narrow_picks(Program& program, Thread& thread);
+
+// The same instructions at the same places, each with only the ids that its index can select.
+Program with_narrow_picks(Program program);
+
+// Gives an ErrorLog to each thread that a plain `abort` is judged by. No pass may renumber variables after
+// it.
+void keep_error_logs(Program& program);
+// Does that, and sets Program::counted_faults.
+void count_faults(Program& program);
 
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);
@@ -111,7 +118,7 @@ std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 
-// Sets Stream::excused_by. The flow must be simplified.
+// Sets Stream::excused_by. It goes by what is switched on, so it must come before the flow is simplified.
 void find_excused_streams(Program& program);
 
 // Gives a kEnd to each endless thread that a crash can end or start. No code leads there, so it comes last.

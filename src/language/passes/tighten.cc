@@ -20,6 +20,12 @@ class Folder {
     program.exprs.clear();
   }
 
+  void fold(Thread& thread) {
+    for (Instruction& instruction : thread.code) {
+      for_each_operand(instruction, [&](ExprId& id) { id = fold(id, thread.variables); });
+    }
+  }
+
   // `variables` are those of the thread that the expression belongs to.
   ExprId fold(ExprId id, const std::vector<Variable>& variables) {
     if (id == kNone) {
@@ -186,13 +192,21 @@ void drop_unused_variables(Program& program, Thread& thread, std::vector<bool>& 
 
 }  // namespace
 
+Program with_narrow_picks(Program program) {
+  infer_ranges(program);
+  Folder folder(program);
+  for (Thread& thread : program.threads) {
+    folder.fold(thread);
+    narrow_picks(program, thread);
+  }
+  return program;
+}
+
 void tighten(Program& program) {
   Folder folder(program);
   for (Thread& thread : program.threads) {
-    for (Instruction& instruction : thread.code) {
-      for_each_operand(instruction, [&](ExprId& id) { id = folder.fold(id, thread.variables); });
-      drop_needless_checks(program, instruction);
-    }
+    folder.fold(thread);
+    for (Instruction& instruction : thread.code) drop_needless_checks(program, instruction);
     narrow_picks(program, thread);
     simplify_flow(program, thread);
   }

@@ -8,7 +8,7 @@ constexpr std::string_view kGivesValue = "gives a value; to repeat statements, u
 constexpr std::pair<std::string_view, std::string_view> kUsages[] = {
     {"atomic", "takes a block, as in `atomic { x += 1; }` or `atomic (a_lock) { x += 1; }`"},
     {"assume", "takes its condition in parentheses, as in `assume(x < 3);`"},
-    {"fair", "goes before `progress`, as in `fair progress;` or `fair progress(turn[1]);`"},
+    {"fair", "goes before `progress` or `abort`, as in `fair progress;` or `fair progress(turn[1]);`"},
     {"forall", kGivesValue},
     {"exists", kGivesValue},
     {"struct", "belongs at top level"},
@@ -107,7 +107,7 @@ bool Parser::compound_statement(Statement& statement) {
 }
 
 void Parser::simple_statement(Statement& statement) {
-  statement.is_fair = at("progress", 1) && (at(";", 2) || at("(", 2)) && accept("fair");
+  statement.is_fair = (at("abort", 1) || (at("progress", 1) && (at(";", 2) || at("(", 2)))) && accept("fair");
   if (accept("var")) {
     statement.kind = Statement::kVar;
     statement.binding = std::make_unique<Binding>(storage());

@@ -1,15 +1,19 @@
 // Whether a fault or the protocol caused a queue pair's latest error, and so what excuses an `abort`.
 //
 // A fault *strikes* both ends of a queue pair when it times out a request there, or kills an adapter of it.
-// An end stays struck until its own `reset`. A queue pair has *erred* from a mistake of the protocol until
-// the next strike. What only follows from either changes nothing: a flush, a time-out because the peer has
-// failed, and a `close` or `reset` once a fault has fired. Nor does any look of a thread.
+// An end stays struck until a `reset` of its own mends it. A queue pair has *erred* from a mistake of the
+// protocol until the next strike. What only follows from either changes nothing: a flush, a time-out because
+// the peer has failed, and a `close` or `reset` once a fault has fired. Nor does any look of a thread.
 //
 // An end that is closed while it is not struck is *retired*, until a strike or its `reset`. A post there is a
 // mistake if its own thread may have closed it (Instruction::reuses). Any other may just have met a teardown.
 //
-// `abort(q, ...)` is excused if each named end is struck and has not erred. A plain one is excused if a fault
-// has fired, some end has failed, and no queue pair has erred.
+// An `abort` needs one fault for each queue pair that it *gives up for*, but none for those of a host that
+// has crashed. `abort(q, ...)` names them, and each named end must be struck and not have erred. A plain one
+// gives up for the alarm, the hope and all that is outlived in its thread's ErrorLog. Those that are seen
+// must be struck, some end must have failed, and no queue pair may have erred. What its witnesses have
+// outlived counts too, but only up to two faults, since the threads of one failover often watch different
+// queue pairs of each path.
 #pragma once
 
 #include <optional>

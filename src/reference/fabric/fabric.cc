@@ -160,6 +160,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement &&
       kind != StepKind::kWriteBack) {
     state.fault_fired = notes_faults_;
+    if (notes_faults_ && is_counted(kind) && state.faults < program_.counted_faults) ++state.faults;
   }
   if (needs_numbers(program_, kind, step.actor, step.which)) move.reach(Points::kNeededNumbers);
   rules::see_earlier_doorbells(move, step);

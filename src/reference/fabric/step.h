@@ -47,8 +47,7 @@ struct Outcome {
   bool loads_old = false;  // A thread loaded an old value.
   bool lingers = false;    // A thread kept a late load waiting.
   bool cut = false;        // It is kAborted, by an avoidable end.
-  std::vector<uint32_t> goals;    // Those of Program::goals that a thread has served, or if `cut`, given up.
-  std::vector<ChoreMark> chores;  // In order.
+  std::vector<uint32_t> goals;  // Those of Program::goals that a thread has served, or if `cut`, given up.
   Violation violation;
   bool ok() const { return kind == kOk; }
 };

@@ -127,8 +127,6 @@ class ThreadRun {
     const uint32_t id =
         at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, {StepKind::kThread, index_, which});
     if (is_on_end(at.code)) note_call(move_, at, id);
-    for (const ChoreMark mark : chore_marks(move_.program, index_, at, id))
-      move_.outcome.chores.push_back(mark);
     keep_events(move_.program, state_, at.code, id);
     // clang-format off
     switch (at.code) {
@@ -309,10 +307,7 @@ class ThreadRun {
       move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though),
                     at.where);
     } else {
-      const bool gives_up_work = std::ranges::any_of(at.own_streams, [&](uint32_t stream) {
-        return state_.streams[stream].delivered != move_.program.streams[stream].messages;
-      });
-      move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable && !gives_up_work};
+      move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable};
       if (move_.fabric.owes_nothing(state_)) move_.outcome.goals = at.own_goals;
       move_.reach(Points::kAborted);
     }

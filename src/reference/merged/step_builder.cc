@@ -46,9 +46,7 @@ bool StepBuilder::take(Step step) {
   const bool loads_old = outcome.loads_old;
   const bool lingers = outcome.lingers;
   const std::vector<uint32_t> goals = std::move(outcome.goals);
-  const std::vector<ChoreMark> chores = std::move(outcome.chores);
   outcome = fabric.apply(state, step, observer);
-  outcome.chores.insert(outcome.chores.begin(), chores.begin(), chores.end());
   outcome.goals.insert(outcome.goals.end(), goals.begin(), goals.end());
   outcome.progress = outcome.progress || progress;
   outcome.moved |= moved;

@@ -48,7 +48,7 @@ inline HangGraph::Deed deed_of(const Transition& transition) {
 }
 
 // Whether the state breaks an invariant or has a step that is progress. Until that shows, `visit` gets its
-// steps, and `cut` each thread that comes to an avoidable end instead, with the goals of that end.
+// steps, and `cut` each thread that comes to an avoidable end instead, with the step that it is at.
 template <typename Visit, typename Cut>
 bool any_progress(const Semantics& semantics, const State& state, uint32_t goal, const Visit& visit,
                   const Cut& cut, Observer* observer = nullptr) {
@@ -63,8 +63,7 @@ bool any_progress(const Semantics& semantics, const State& state, uint32_t goal,
     progress = progress || is_progress(transition.outcome, goal);
     if (progress) return;
     const uint32_t actor = transition.steps[0].actor;
-    transition.outcome.cut ? cut(actor, semantics.fabric().instruction(state, actor).own_goals)
-                           : visit(transition);
+    transition.outcome.cut ? cut(actor, semantics.fabric().instruction(state, actor)) : visit(transition);
   });
   return progress;
 }

@@ -46,7 +46,7 @@ struct LiteralClosure {
         if (is_new) {
           parents.emplace_back(node, transition.steps[0]);
         }
-        graph.add_step(node, index, deed_of(transition), transition.outcome.goals, transition.outcome.chores);
+        graph.add_step(node, index, deed_of(transition), transition.outcome.goals);
         bytes += 2 * sizeof(index) + (is_new ? next.size() + kBytesPerState : 0);
       };
       if (any_progress(literal, state, goal, add, std::bind_front(&HangGraph::add_cut, &graph, node))) {
@@ -58,11 +58,11 @@ struct LiteralClosure {
 };
 
 std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& closure, uint32_t goal) {
-  const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), goal, closure.states.size());
+  const std::vector<bool> hanging = closure.graph.find_hang(fabric.program(), closure.states.size());
   if (hanging.empty()) {
     return std::nullopt;
   }
-  HangMessage message(fabric, goal);
+  HangMessage message(fabric, goal, closure.graph.abort_ahead_of(hanging));
   uint32_t nearest_quiet = kNone;
   State member;
   for (uint32_t node = 0; node < closure.states.size(); ++node) {
@@ -83,8 +83,8 @@ std::optional<Hang> nearest_hang(const Fabric& fabric, const LiteralClosure& clo
 }
 
 // A random run would be cut, so the words for a large hang are those for its first state.
-Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal) {
-  HangMessage message(fabric, goal);
+Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal, Location shunned) {
+  HangMessage message(fabric, goal, shunned);
   message.add(start);
   return Hang{.violation = message.violation(start)};
 }
@@ -105,7 +105,7 @@ std::optional<Hang> hang_short_of(uint32_t goal, const Fabric& fabric, const Sta
   }
   const std::optional<Hopelessness> stuck = confirm_stuck(fabric.program(), start, goal);
   if (!stuck) return std::nullopt;
-  return stuck->can_be_cut ? hang_beside_cuts(fabric, start, goal)
+  return stuck->can_be_cut ? hang_beside_cuts(fabric, start, goal, stuck->shunned)
                            : run_into_hang(literal->fabric(), start, goal, stuck->distance);
 }
 

@@ -14,9 +14,10 @@ namespace ringcheck {
 
 using rules::Wait;
 
-HangMessage::HangMessage(const Fabric& fabric, uint32_t goal)
+HangMessage::HangMessage(const Fabric& fabric, uint32_t goal, Location shunned)
     : fabric_(fabric),
       goal_(goal),
+      shunned_(shunned),
       threads_(fabric.program().threads.size()),
       room_tested_(fabric.program().ends()),
       tries_cut_path_(fabric.program().queue_pairs.size()),
@@ -116,23 +117,12 @@ std::string HangMessage::how_to_share_goal() const {
       program.threads[program.goals[goal_].threads[0]].name);
 }
 
-// For a thread that goes on after a fault, and has an `abort` that its other work can put off.
-std::string HangMessage::how_to_give_up(const State& rest) const {
-  const Program& program = fabric_.program();
-  for (uint32_t thread = 0; rest.fault_fired && thread < threads_.size(); ++thread) {
-    if (!threads_[thread].moves || threads_[thread].only_polls) continue;
-    for (const Instruction& at : program.threads[thread].code) {
-      if (at.own_goals.empty() || !at.text.empty() ||
-          (fabric_.owes_nothing(rest) && stands_for(goal_, at.own_goals)))
-        continue;
-      return fmt::format(
-          ". While {} has other work, it can put off the `abort` at {}, and any request whose success does "
-          "not surely lead to the missing progress. If that `abort` gives up a dead lane, write "
-          "`abort for NAME;` there, and `progress(NAME);` for that lane alone",
-          program.threads[thread].name, file_and_line(program.variant, at.where));
-    }
-  }
-  return "";
+std::string HangMessage::how_to_give_up() const {
+  if (shunned_.line == 0 || fabric_.program().variant.fabric != kFabricVersion) return "";
+  return fmt::format(
+      ". A fair run can put off the `abort` at {} for ever. If the real program is sure to come to it, write "
+      "`fair abort` there",
+      file_and_line(fabric_.program().variant, shunned_));
 }
 
 Violation HangMessage::violation(const State& rest) const {
@@ -183,7 +173,7 @@ Violation HangMessage::violation(const State& rest) const {
     }
   }
   violation.message = fmt::format("{}: {}{}{}", lost_progress(rest), fmt::join(clauses, "; "),
-                                  how_to_share_goal(), how_to_give_up(rest));
+                                  how_to_share_goal(), how_to_give_up());
   return violation;
 }
 

@@ -11,7 +11,8 @@ namespace ringcheck {
 // Not thread-safe.
 class HangMessage {
  public:
-  HangMessage(const Fabric& fabric, uint32_t goal);
+  // `shunned` is the place of an `abort` that is within reach, if one is.
+  HangMessage(const Fabric& fabric, uint32_t goal, Location shunned = {});
 
   // To be called with every state of the hang.
   void add(const State& state);
@@ -31,10 +32,11 @@ class HangMessage {
   std::string about_thread(const State& rest, uint32_t thread) const;
   std::string lost_progress(const State& rest) const;
   std::string how_to_share_goal() const;
-  std::string how_to_give_up(const State& rest) const;
+  std::string how_to_give_up() const;
 
   const Fabric& fabric_;
   uint32_t goal_;
+  Location shunned_;
   std::vector<Activity> threads_;
   bool awaits_stores_ = false;
   std::vector<bool> room_tested_;     // For each end, whether a thread asks `has_room` in the hang.

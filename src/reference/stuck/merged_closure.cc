@@ -37,17 +37,19 @@ class MergedClosure {
       take(node, state);
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
-        if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals, step.outcome.chores);
+        if (has_cuts_) graph.add_step(node, next, deed_of(step), step.outcome.goals);
       };
       if (any_progress(*merged_, state, goal, follow, std::bind_front(&HangGraph::add_cut, &graph, node),
                        observer)) {
         return std::nullopt;
       }
     }
-    if (graph.has_cuts() && graph.find_hang(merged_->fabric().program(), goal, nodes_.size()).empty()) {
-      return std::nullopt;
-    }
-    return Hopelessness{steps_back_from(nodes_.size() - 1).size(), graph.has_cuts()};
+    Hopelessness found{steps_back_from(nodes_.size() - 1).size(), graph.has_cuts()};
+    if (!graph.has_cuts()) return found;
+    const std::vector<bool> hang = graph.find_hang(merged_->fabric().program(), nodes_.size());
+    if (hang.empty()) return std::nullopt;
+    found.shunned = graph.abort_ahead_of(hang);
+    return found;
   }
 
  private:
@@ -119,7 +121,8 @@ std::optional<Hopelessness> confirm_stuck(const Program& program, const State& s
     others.flip();
     const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search(goal, observer);
     if (!own) return std::nullopt;
-    all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut};
+    all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut,
+           all.shunned.line != 0 ? all.shunned : own->shunned};
   }
   return all;
 }

@@ -13,6 +13,7 @@ inline constexpr uint32_t kMaxHangStates = 5'000'000;
 struct Hopelessness {
   uint64_t distance = 0;    // The number of literal steps to the farthest state.
   bool can_be_cut = false;  // Some run comes to an avoidable end.
+  Location shunned = {};    // As HangGraph::abort_ahead_of() gives it.
 };
 
 // Nothing if the state is not cut off from the goal. `start` has no faults left. Throws InputError past

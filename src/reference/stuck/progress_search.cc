@@ -39,7 +39,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
       parents.push_back(node);
     }
     if (node != kNone && has_cuts_) {
-      graph.add_step(node, index, deed, outcome.goals, outcome.chores);
+      graph.add_step(node, index, deed, outcome.goals);
     }
   };
   State state = without_faults(semantics_.fabric().program(), start);
@@ -61,8 +61,7 @@ ProgressSearch::Answer ProgressSearch::towards(uint32_t goal, const State& start
   for (; possible && node != kNone; node = parents[node]) {
     hopeful.insert(seen[node]);
   }
-  return possible || (graph.has_cuts() &&
-                      graph.find_hang(semantics_.fabric().program(), goal, seen.size()).empty())
+  return possible || (graph.has_cuts() && graph.find_hang(semantics_.fabric().program(), seen.size()).empty())
              ? kPossible
              : kImpossible;
 }

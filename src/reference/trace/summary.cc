@@ -354,7 +354,17 @@ std::string Summary::two_sends() const {
 void Summary::explain_abort(const State& last, std::vector<std::string>& texts) const {
   const Program& program = fabric_.program();
   const EndId end = rules::end_to_blame(fabric_, last, last_step_.actor);
-  if (end == kNone || !last.fault_fired) return;
+  if (!last.fault_fired) return;
+  if (end == kNone) {
+    if (program.old.one_fault_excuses) return;
+    texts.push_back(
+        fmt::format("Each queue pair that an `abort` gives up for needs a fault of its own, so a standby "
+                    "must work, and have "
+                    "its own `path`. If this is no failover, name only the queue pair whose loss is reason "
+                    "enough: `abort(q);` at {}.",
+                    file_and_line(program.variant, fabric_.instruction(last, last_step_.actor).where)));
+    return;
+  }
   const auto& [step, code, where] = mistakes_.at(end / 2);
   std::string deed = "a notice found no receive";
   if (step.kind == StepKind::kThread) {

@@ -1,10 +1,12 @@
-// After a link failure the sender hangs, and a service that may idle for ever can give up. That is a way out
-// only while the service still owes a message.
+// After a link failure the sender hangs, and a service that may idle for ever can give up. That is no way out, even
+// while the service owes a message, unless the `abort` is fair.
 // expect: violation stuck
-// expect with OWED=2: safe
+// expect with OWED=2: violation stuck
+// expect with OWED=2 FAIR=true: safe
 // expect with OWED=2 LINGERS=true: violation stuck
 param OWED: 1..2 = 1;
 param LINGERS = false;   // It leaves its work first, and may then idle.
+param FAIR = false;
 
 fabric { link_failures = 1; }
 
@@ -14,6 +16,8 @@ host b { mem x: bool; }
 qp data: a <-> b;
 
 stream log: OWED;
+
+fn give_up() { if (FAIR) { fair abort; } abort; }
 
 process sender on a {
   write(data, b.x, true);
@@ -32,5 +36,5 @@ service logger on a {
     }
   }
   while (LINGERS) { choose { when (true) { } when (true) { break; } } }
-  abort;
+  give_up();
 }

@@ -1,5 +1,5 @@
-// Beside a live lane, a fair run goes on with the other lane's attempts, so a count of errors comes to its limit.
-// It need never probe, even if that would bring the lane back. So a probe's abort must say what it gives up.
+// Beside a live lane, a fair run need never probe or retry the other one, even if that would bring it back. So the
+// `abort` behind a probe or a count of errors must say what it gives up.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with LIMIT=2: violation stuck
@@ -10,8 +10,9 @@
 // expect with ARM=POLLS_LATER SHARES=true: violation stuck
 // expect with ARM=STORES: violation stuck
 // expect with ARM=COUNTS_ERRORS: violation stuck
-// expect with ARM=COUNTS_ERRORS LIMIT=2: safe
-// expect with ARM=COUNTS_ERRORS LIMIT=2 fabric.cpu=arm: safe
+// expect with ARM=COUNTS_ERRORS LIMIT=2: violation stuck
+// expect with ARM=COUNTS_ERRORS LIMIT=2 SAYS=true: safe
+// expect with ARM=COUNTS_ERRORS LIMIT=2 fabric.cpu=arm SAYS=true: safe
 // expect with ARM=COUNTS_ERRORS LIMIT=2 FORGETS=true: violation stuck
 enum Arm { PROBES, POLLS_LATER, STORES, COUNTS_ERRORS }
 param ARM: Arm = PROBES;
@@ -25,6 +26,8 @@ host tx { mem seen: bool; }
 host rx { }
 qp good: tx <-> rx { reliable = true; }
 qp weak: tx <-> rx { path = 1; }
+
+fn give_up() { if (SAYS) { abort for second; } abort; }
 
 service both on tx {
   var dead[2]: bool;
@@ -40,7 +43,7 @@ service both on tx {
       }
       when (ARM == PROBES || probing) {
         if (ARM == PROBES) { flush(weak); }
-        if (poll(weak) != OK) { if (SAYS) { abort for second; } abort; }
+        if (poll(weak) != OK) { give_up(); }
         probing = false;
         n = (n + 1) % 3;
         if (n == LIMIT) { dead[1] = false; }
@@ -49,7 +52,7 @@ service both on tx {
       when (ARM == STORES) { flush(weak); if (poll(weak) != OK) { abort; } seen = true; }
       when (ARM == COUNTS_ERRORS) {
         flush(weak);
-        if (poll(weak) == OK) { n = 0; progress(second); } else if (n == LIMIT) { abort; } else { n = (n + 1) % 3; }
+        if (poll(weak) == OK) { n = 0; progress(second); } else if (n == LIMIT) { give_up(); } else { n = (n + 1) % 3; }
       }
       when (FORGETS) { n = 0; }
     }

@@ -1,5 +1,5 @@
 // A thread drops a lane for good once it fails. A request that aborts on an error rescues that lane only if its
-// success surely leads to the lane's own goal, or if its abort says that it gives that goal up.
+// `abort` says that it gives that goal up, whatever its success would lead to.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with SAYS=true: safe
@@ -13,11 +13,14 @@
 // expect with ARM=QUITS: violation stuck
 // expect with ARM=SERVES_THE_LIVE_LANE: violation stuck
 // expect with ARM=SERVES_ITSELF: violation stuck
-// expect with ARM=SERVES: safe
-// expect with ARM=SERVES_BOTH: safe
-// expect with ARM=COUNTS_FIRST: safe
-// expect with ARM=ASKS_AGAIN: safe
-// expect with ARM=PICKS_FOR_THE_DEAD_LANE: safe
+// expect with ARM=SERVES: violation stuck
+// expect with ARM=SERVES SAYS=true: safe
+// expect with ARM=SERVES_BOTH: violation stuck
+// expect with ARM=SERVES_BOTH SAYS=true: safe
+// expect with ARM=COUNTS_FIRST SAYS=true: safe
+// expect with ARM=ASKS_AGAIN SAYS=true: safe
+// expect with ARM=PICKS_FOR_THE_DEAD_LANE: violation stuck
+// expect with ARM=PICKS_FOR_THE_DEAD_LANE SAYS=true: safe
 enum Arm {
   PICKS_IN_THE_LIVE_LANE, AWAITS, SPINS, RECEIVES, POLLS_AGAIN, POLLS_ANOTHER, ASSUMES, QUITS, SERVES_THE_LIVE_LANE,
   SERVES_ITSELF, SERVES, SERVES_BOTH, COUNTS_FIRST, ASKS_AGAIN, PICKS_FOR_THE_DEAD_LANE
@@ -32,7 +35,7 @@ qp q[i in 3]: tx <-> rx { reliable = i == 0; path = min(i, 1); }
 
 service both on tx {
   var dead: bool;
-  fn probe(link: qp) { flush(link); if (poll(link) != OK) { if (SAYS) { abort for second; } abort; } }
+  fn probe(link: qp) { flush(link); if (poll(link) != OK) { if (SAYS) { abort(link) for second; } abort(link); } }
   loop {
     choose {
       when (true) {

@@ -1,6 +1,5 @@
-// One thread feeds two lanes, and has one goal for both. However busy the good lane keeps it, it takes the other
-// lane's completions and makes its attempts, so its bounded retries come to their abort. Endless ones do not,
-// and nor do those whose count the good lane clears.
+// One thread feeds two lanes, and has one goal for both. The good lane can keep it from the other's bounded retries for
+// ever, unless their `abort` is fair. Endless retries never come to it.
 // expect: safe
 // expect with TRIES=1: safe
 // expect with TRIES=1 SIBLING=true: safe
@@ -9,7 +8,7 @@
 // expect with WORK=IS_A_BATCH AT_ONCE=true: safe
 // expect with WORK=IS_A_BATCH TRIES=1: safe
 // expect with CLEARS=ITS_OWN: safe
-// expect with CLEARS=ANY: violation stuck
+// expect with FAIR=false CLEARS=NONE,ANY: violation stuck
 // expect with ASKS=true: safe
 // expect with ASKS=true WORK=IS_THE_POST: safe
 // expect with TRIES=0: violation stuck
@@ -22,12 +21,15 @@ param WORK: Work = IS_THE_ANSWER;
 param TRIES = 2;
 param AT_ONCE = false;
 param SIBLING = false;  // The path can fail while the lane has no request on it.
+param FAIR = true;
 
 fabric { link_failures = 1; }
 host tx { mem limit: 0..TRIES = TRIES; }
 host rx { mem tail[2]: bool; }
 qp q[i in 2]: tx <-> rx { depth = 1; unplaced = 1; path = i; reliable = i == 0; }
 qp other: tx <-> rx { path = 1; }
+
+fn give_up() { if (FAIR) { fair abort; } abort; }
 
 service sibling on tx { if (SIBLING) { flush(other); } }
 
@@ -48,10 +50,10 @@ service feeder on tx {
           if (CLEARS == ANY || CLEARS == ITS_OWN && i == 1) { errors[1] = 0; }
           if (WORK == IS_THE_ANSWER || WORK == IS_A_BATCH && !n[i]) { progress; }
         } else {
-          if (TRIES == 1) { abort; }
+          if (TRIES == 1) { give_up(); }
           if (TRIES > 1) {
             errors[i] += 1;
-            if (ASKS) { if (errors[i] == limit) { abort; } } else if (errors[i] == TRIES) { abort; }
+            if (ASKS) { if (errors[i] == limit) { give_up(); } } else if (errors[i] == TRIES) { give_up(); }
           }
           if (AT_ONCE) { write(q[i], rx.tail[i], n[i]); continue; }
         }

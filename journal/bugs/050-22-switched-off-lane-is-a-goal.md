@@ -1,0 +1,15 @@
+# A lane that a routine switched off was still a goal
+
+State: fixed
+
+Found by a reviewer of the code (a model). The same guard was `safe` in place, and `stuck` in a routine or a `?:`.
+
+**Cause.** Goals were numbered by the constants within each branch's own expression.
+
+**Fix.** `passes/constants.cc` follows constants through arguments, results, `?:` and variables that are set once. It runs straight after lowering, so every later pass sees the same branches and indexes.
+
+**Cost.** One pass over the code.
+
+**Test.** `tests/litmus/progress-is-switched-off-by-any-constant.ring`, which fails on 0.5.0.
+
+We did not move the whole analysis of ranges forward. It would switch off a lane whose credit a bug never grants, and so hide its hang. Under `arm` it would also drop branches that depend on a load.

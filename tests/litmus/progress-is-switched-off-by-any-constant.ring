@@ -1,0 +1,33 @@
+// A constant switches a goal off, by whatever way it comes to the test. A variable that the text moves elsewhere is
+// no constant, even if that statement is switched off, and what follows an `await` is always on.
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE: safe
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE ON=true: violation stuck
+// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT: violation stuck
+enum By { AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT }
+param BY: By = AN_ARGUMENT;
+param ON = false;
+
+fabric { }
+host a { mem work: bool; }
+
+fn serve(wanted: bool) { if (wanted && work) { progress(spare); } }
+fn has_work(wanted: bool) -> bool { if (!wanted) { return false; } return work; }
+
+service clock on a { loop { mfence; progress; } }
+
+service worker on a {
+  var wanted: bool = ON;
+  var credit: bool;
+  var flag: bool;
+  loop {
+    mfence;
+    if (BY == AN_ARGUMENT) { serve(ON); }
+    if (BY == A_RESULT) { var found: bool = has_work(ON); if (found) { progress(spare); } }
+    if (BY == A_SELECTION && (ON ? work : false)) { progress(spare); }
+    if (BY == A_VARIABLE && wanted && work) { progress(spare); }
+    if (ON) { credit = true; }
+    if (BY == A_CREDIT_THAT_NEVER_COMES && credit) { progress(spare); }
+    if (BY == A_FORGOTTEN_FLAG && flag) { progress(spare); }
+    if (BY == A_WAIT) { await (has_work(ON)); progress(spare); }
+  }
+}
