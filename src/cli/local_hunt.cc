@@ -25,13 +25,17 @@ void LocalHunt::work(uint64_t searched_states) {
   if (!hunt_) return;
   hunt_->work(searched_states);
   if (replayed_.valid()) {
-    if (replayed_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) show(replayed_.get());
+    try {
+      if (replayed_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) show(replayed_.get());
+    } catch (const ChildFailed&) {
+      hunt_->offer_again();
+    }
   } else if (std::optional<FoundViolation> found = hunt_->take_news()) {
     replayed_ = std::async(std::launch::async, [this, found] {
       try {
         return plan_.early(*found, Errands(ChildControl{stop_.get_token()}));
-      } catch (const std::exception&) {
-        return std::optional<JobVerdict>();  // The search will come to a violation by itself.
+      } catch (const std::exception& error) {
+        throw ChildFailed(error.what());
       }
     });
   }

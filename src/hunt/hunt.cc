@@ -45,7 +45,8 @@ Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits
       pack_(*model_),
       runs_(*model_, pack_, {}),
       ended_(model_->initial_violation().has_value()),
-      free_work_(kFindingWork) {}
+      free_work_(kFindingWork),
+      quiet_until_us_(started_us_ + kQuietUs) {}
 
 bool Hunt::may_work(uint64_t searched_states) const {
   const auto work_of = [&](uint64_t states) { return static_cast<double>(states) * cost_.mean(); };
@@ -90,9 +91,14 @@ bool Hunt::work(uint64_t searched_states) {
 std::optional<FoundViolation> Hunt::take_news() {
   if (!shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
   const bool ripe = ended_ || (pack_.work() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
-  if (!ripe || clock_.now_us() - started_us_ < kQuietUs) return std::nullopt;
+  if (!ripe || clock_.now_us() < quiet_until_us_) return std::nullopt;
   shown_depth_ = shrinker_->depth();
   return shrinker_->violation();
+}
+
+void Hunt::offer_again() {
+  shown_depth_ = SIZE_MAX;
+  quiet_until_us_ = clock_.now_us() + (kQuietUs << std::min(offers_++, 6U));
 }
 
 std::optional<SearchOutcome> Hunt::alarm() const {

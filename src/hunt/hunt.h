@@ -27,6 +27,8 @@ class Hunt {
 
   // A violation to show while the search goes on. Each is shorter than the last.
   std::optional<FoundViolation> take_news();
+  // The machine failed the replay of the last, which is news again after a while.
+  void offer_again();
 
   // Without traces in its limits it is beside a proof, and shows nothing. This is that proof's outcome, as
   // soon as a run has met anything.
@@ -55,6 +57,8 @@ class Hunt {
   bool has_alarm_ = false;
   bool ended_;
   uint64_t free_work_;  // It may do this much, however small the search.
+  uint64_t quiet_until_us_;
+  uint32_t offers_ = 0;
   size_t shown_depth_ = SIZE_MAX;
 };
 

@@ -138,8 +138,9 @@ void take_shortage(State& state, JobEntry& job) {
     job.retried_room_bytes = 0;
     return state.remove_members(job);
   }
-  const bool crowded = state.now_ms < job.crowded_until_ms;
+  const bool crowded = state.now_ms < job.crowded_until_ms || job.crowded_stretches;
   if (crowded && job.exclusive_ms && state.now_ms - job.assigned_ms < kCrowdedMs) return;
+  job.crowded_stretches = false;
   if (crowded && !job.exclusive_ms) job.exclusive_ms = state.now_ms;
   // A group that has grown since its last try is still laid out for fewer, and gets a try of its own.
   job.retries = shortage.room_bytes > job.retried_room_bytes ? 0 : job.retries + 1;
@@ -184,7 +185,10 @@ void check_fit(State& state, JobEntry& job) {
   const auto is_crowded = [](const MemberEntry& member) {
     return !member.leaving && member.worker->guests.size() + (member.worker->resident != nullptr ? 1 : 0) > 1;
   };
-  if (std::ranges::any_of(job.members, is_crowded)) job.crowded_until_ms = state.now_ms + kCrowdedMs;
+  if (std::ranges::any_of(job.members, is_crowded)) {
+    job.crowded_until_ms = state.now_ms + kCrowdedMs;
+    job.crowded_stretches |= job.progress.by_stretches;
+  }
   if (job.is_in(MemberPhase::kNeedsRoom) && job.phase != Phase::kSuspending && !job.found) {
     take_shortage(state, job);
     find_candidates(state, job);

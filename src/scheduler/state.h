@@ -216,6 +216,8 @@ struct SearchEntry {
   uint64_t retried_room_bytes = 0;
   uint32_t retries = 0;          // On that room.
   int64_t crowded_until_ms = 0;  // Other jobs have lately run beside a member.
+  // They have in this try, while it went by stretches. So they may be why it went on by levels.
+  bool crowded_stretches = false;
   // Since when its workers have taken no guests, as it ran out of room beside some.
   std::optional<int64_t> exclusive_ms;
   std::vector<Neighbour> in_the_way;  // It ran out of room beside these, and has no group until they leave.

@@ -10,14 +10,21 @@ namespace {
 // Guests that have outgrown their trials do not count up to the second limit, as they yield to newer ones.
 constexpr int kTrialsPerWorker = 2;
 constexpr size_t kGuestsPerWorker = 4;
+// A guest that takes longer over its result has a search of its own for that, and is counted apart.
+constexpr int64_t kLingeringMs = 5000;
+constexpr size_t kLingeringPerWorker = 16;
 constexpr size_t kMostLooksAtWorkers = 250'000;  // In one plan. Each trial takes one at each.
 constexpr int64_t kLongestBlockMs = 10'000;      // By then, the trials that were in the way have ended.
 
 bool is_trial(const JobEntry* job) { return !job->is_large(); }
 
-bool is_full(const WorkerEntry* worker) {
-  return std::ranges::count_if(worker->guests, is_trial) >= kTrialsPerWorker ||
-         worker->guests.size() >= kGuestsPerWorker;
+bool is_full(const State& state, const WorkerEntry& worker) {
+  std::vector<JobEntry*> guests = worker.guests;
+  const size_t lingering = std::erase_if(guests, [&](const JobEntry* job) {
+    return job->found && state.now_ms - job->entered_ms > kLingeringMs;
+  });
+  return std::ranges::count_if(guests, is_trial) >= kTrialsPerWorker || guests.size() >= kGuestsPerWorker ||
+         lingering >= kLingeringPerWorker;
 }
 
 // How many members wait while this worker serves a guest. In a proof, they wait only for the dealer.
@@ -57,7 +64,7 @@ bool add_guests(State& state, JobEntry& job, size_t wanted) {
   if (hosts.empty() && keeper != nullptr)
     job.waiting = fmt::format("job {}, which needs all the memory of its workers", keeper->id());
   wanted = std::min(wanted, hosts.size());
-  std::erase_if(hosts, is_full);
+  std::erase_if(hosts, [&](const WorkerEntry* worker) { return is_full(state, *worker); });
   if (hosts.size() < wanted) return false;
   std::ranges::partial_sort(hosts, hosts.begin() + static_cast<ptrdiff_t>(wanted), {},
                             [&](const WorkerEntry* worker) { return cost_of_hosting(state, job, *worker); });

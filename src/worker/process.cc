@@ -209,7 +209,7 @@ class Process final : public WorkerHost {
   Compiled compile(const JobSpec& job, std::stop_token stop) override {
     const auto plan = std::make_shared<const JobPlan>(plan_of(job));
     const Search& search = plan->due();
-    const std::shared_ptr<const Model> model = compile_search(search, patient(stop, false));
+    const std::shared_ptr<const Model> model = compile_search(search, patient(stop));
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },
@@ -226,11 +226,11 @@ class Process final : public WorkerHost {
 
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                    std::stop_token stop) override {
-    return sound_result(plan_of(job), found, seconds, patient(stop, true));
+    return sound_result(plan_of(job), found, seconds, patient(stop));
   }
 
-  ChildControl patient(const std::stop_token& stop, bool alone) {
-    return {stop, alone, [this] { return searching_.load(); }};
+  ChildControl patient(const std::stop_token& stop) {
+    return {stop, true, [this] { return searching_.load(); }};
   }
 
   std::string test_machine() override {

@@ -228,7 +228,8 @@ void Task::show(FoundViolation found) {
       },
       [this, result] {
         showing_ = false;
-        // The search will come to a violation by itself.
+        const bool has_failed = result->trace.empty() && !result->json.empty();
+        if (has_failed && hunt_) hunt_->offer_again();
         if (result->trace.empty())
           return host_.log(fmt::format("job {} has no early trace: {}", job_->id, result->json));
         sighted_ = {job_->id, identity_, std::move(*result)};

@@ -65,8 +65,8 @@ def test_a_job_whose_first_trace_fits_no_sequence_numbers_is_decided(cluster, tm
     check_expected_results(cluster, [tmp_path / "a.ring"])
 
 
-def test_the_file_that_is_costly_to_compile_gives_its_expected_result_on_a_larger_worker(start_cluster):
-    check_expected_results(start_cluster(1, "--worker-memory", "1G", port_offset=40), [COSTLY_TO_COMPILE])
+def test_the_file_that_is_costly_to_compile_gives_its_expected_result_on_a_lone_worker(start_cluster):
+    check_expected_results(start_cluster(1, "--worker-memory", "512M", port_offset=40), [COSTLY_TO_COMPILE])
 
 
 @pytest.mark.parametrize("name, status, kind", [

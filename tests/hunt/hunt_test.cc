@@ -35,6 +35,21 @@ SearchOutcome finished(Hunt& hunt, SearchOutcome outcome) {
   return outcome;
 }
 
+TEST(Hunt, AFindWhoseReplayFailedIsNewsAgain) {
+  TickingClock clock(1000);
+  Hunt hunt(compile(late_write()), {}, clock);
+  finished(hunt, {.cause = Cause::kStateLimit, .states = 1'000'000});
+  const auto news = [&] {
+    std::optional<FoundViolation> found;
+    for (int turns = 0; turns < 2000 && !found; ++turns) found = hunt.take_news();
+    return found.has_value();
+  };
+  ASSERT_TRUE(news());
+  ASSERT_FALSE(news());
+  hunt.offer_again();
+  EXPECT_TRUE(news());
+}
+
 class Litmus : public testing::TestWithParam<Expectation> {};
 
 TEST_P(Litmus, RandomRunsFindItsViolation) {

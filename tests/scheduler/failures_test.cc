@@ -224,6 +224,41 @@ TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
   EXPECT_THAT(worker(1).jobs, testing::ElementsAre(job));
 }
 
+TEST(Crowding, AProofThatHadNeighboursAmongItsStretchesIsNotFoundTooLarge) {
+  ModelFleet fleet(1);
+  const JobId job = fleet.submit({.states = 1e9, .messages = 1000});
+  ModelJob& proof = fleet.searches[job].job;
+  for (int tries = 0; tries < 2; ++tries) {
+    fleet.run_for(3);
+    fleet.submit({.user = "bob"});
+    fleet.run_for(20);
+    const MemberId member = fleet.nodes[0].tasks.at(job).member;
+    const bool was_crowded = fleet.searches.rbegin()->second.result.has_value();
+    if (!was_crowded) break;
+    proof.messages = 0;
+    proof.lopsided = true;
+    const auto& tasks = fleet.nodes[0].tasks;
+    ASSERT_TRUE(fleet.run_until([&] { return !tasks.contains(job) || tasks.at(job).member != member; }, 60));
+    proof.messages = 1000;
+  }
+  ASSERT_TRUE(fleet.finish(1000));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
+TEST_F(Blame, JobsThatTakeLongOverTheirResultsShutOutNoTrial) {
+  add_workers({4});
+  for (int jobs = 0; jobs < 5; ++jobs) {
+    const std::vector<TaskReport> earlier = reports[1].tasks;
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}});
+    scheduler->tick();
+    ASSERT_EQ(placed.back().start.job->id, job);
+    task().searched = true;
+    scheduler->receive(1, Searched{job, task().identity, {.verdict = Verdict::kSafe}});
+    reports[1].tasks.insert(reports[1].tasks.end(), earlier.begin(), earlier.end());
+    run_for(6000);
+  }
+}
+
 TEST_F(Blame, ALeaderThatReachesMostOfAFormingGroupIsNotTheOneToGo) {
   add_workers(std::vector<uint64_t>(8, 4));
   scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = 8});
