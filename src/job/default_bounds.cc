@@ -99,14 +99,12 @@ Bounds late_receives_where(const Program& searched, const std::vector<bool>& rea
   return needed;
 }
 
-// With no pool, `depth` is how many receives an end has, so stating that states these too.
 void add_notice_bounds(const QueuePair& stated, const Program& searched, const Usage& usage, uint32_t index,
                        std::vector<DefaultBound>& bounds) {
   for (const EndId sender : {2 * index, 2 * index + 1}) {
     const Points::Queue queue = searched.queue_of_notices_from(sender);
     const bool is_pooled = queue == Points::kPooledNotices;
-    if (stated.states_notices || (!is_pooled && stated.states_depth) || !usage.ends[sender].posts_notices())
-      continue;
+    if (stated.states_notices || !usage.ends[sender].posts_notices()) continue;
     const auto& row = searched.has_own_receives(peer_of(sender)) ? kReceivesOfPair : kNoticesOfPair;
     const bool refuses = !is_pooled && (stated.rnr_fails || stated.is_ud());
     bounds.push_back({bound_of(row, stated), searched.notice_places(peer_of(sender)), index, queue,

@@ -85,6 +85,11 @@ struct RefusalsRequest {
   uint64_t max_states = 0;
 };
 
+struct ConfirmRequest {
+  Variant variant;
+  std::vector<uint32_t> points;
+};
+
 struct ProfileRequest {
   Variant variant;
 };
@@ -96,9 +101,9 @@ struct PassRequest {
   Profile sample;
 };
 
-using ChildRequest =
-    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
-                 PassRequest, CycleRequest, PilotRequest, NumberedRequest, RefusalsRequest, WeighingRequest>;
+using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
+                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest,
+                                  RefusalsRequest, WeighingRequest, ConfirmRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -157,6 +162,10 @@ PastRefusals reply_to(const RefusalsRequest& request) {
 
 SearchOutcome reply_to(const NumberedRequest& request) {
   return search_numbered(request.program.build(), request.program.reductions, request.limits);
+}
+
+UnconfirmedPoints reply_to(const ConfirmRequest& request) {
+  return find_unconfirmed(build_program(request.variant), request.points);
 }
 
 ProfileReply reply_to(const ProfileRequest& request) {
@@ -260,6 +269,14 @@ SmallOutcome Errands::search(const Search& search) const {
   const SearchRequest request{search.written->variant, recipe_of(search), search.compile, search.limits};
   return unless_too_large(
       [&] { return wire::decode<SmallOutcome>(ask("trying larger bounds", bytes_of(request))).value(); });
+}
+
+std::optional<UnconfirmedPoints> Errands::find_unconfirmed(const Variant& variant,
+                                                           const std::vector<uint32_t>& points) const {
+  return unless_too_large([&] {
+    return wire::decode<UnconfirmedPoints>(
+        ask("confirming its coverage", bytes_of(ConfirmRequest{variant, points})));
+  });
 }
 
 Profile Errands::profile_or_fail(const Variant& variant) const {

@@ -10,6 +10,7 @@
 #include "job/child_process.h"
 #include "job/fair_cycles.h"
 #include "job/pilot.h"
+#include "job/real_coverage.h"
 #include "job/replay.h"
 #include "job/search.h"
 #include "report/profile.h"
@@ -36,9 +37,11 @@ class Errands {
   SearchOutcome search_numbered(const Search& search) const;
   PastRefusals search_past_refusals(const Search& search, uint64_t max_states) const;
 
-  // No verdict rests on these two, so they give nothing if the variant passes a limit of the language, or if
-  // the machine is too small for them even with no search beside them.
+  // No verdict rests on these three, so they give nothing if the variant passes a limit of the language, or
+  // if the machine is too small for them even with no search beside them.
   SmallOutcome search(const Search& search) const;
+  std::optional<UnconfirmedPoints> find_unconfirmed(const Variant& variant,
+                                                    const std::vector<uint32_t>& points) const;
   std::optional<Profile> profile(const Variant& variant) const;
 
   // The same, but it throws in those cases: InputError for a limit. Takes seconds.

@@ -86,8 +86,7 @@ bool LooseFabric::lacks_receives(EndId end) const {
   const QueuePair& pair = program_.queue_pair_of(end);
   const uint32_t pool = program_.pool_of(end);
   if (pool != kNone && !filled_pools_.contains(pool)) return true;
-  const bool is_stated = pair.states_notices || (pool == kNone && pair.states_depth);
-  return is_stated && start_.ends[end].notices.size() >= program_.notice_places(end) &&
+  return pair.states_notices && start_.ends[end].notices.size() >= program_.notice_places(end) &&
          !receiving_ends_.contains(end) && !failing_pairs_.contains(end / 2);
 }
 

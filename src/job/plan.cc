@@ -13,6 +13,7 @@
 #include "job/larger_bounds.h"
 #include "job/length/length_round.h"
 #include "job/numbered_search.h"
+#include "job/real_coverage.h"
 #include "job/second_search.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
@@ -218,7 +219,9 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
 }
 
 JobPlan::Step JobPlan::next(const ReferenceResult& found, const Errands& errands) const {
-  return concluded(after_search(found, errands), errands);
+  Step step = after_search(found, errands);
+  if (auto* verdict = std::get_if<JobVerdict>(&step)) confirm_coverage(*verdict, errands);
+  return concluded(std::move(step), errands);
 }
 
 // Once for each part or length, whatever its bounds become.
@@ -607,17 +610,24 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (next.phase == Phase::kLastResort || !next.room.raise_after_round(due_, is_safe, open, errands))
       return undecided(std::move(verdict), open.waiting);
     if (open.late_receives.empty()) next.waiting = open.waiting;
-    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes)
+    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes) {
+      confirm_coverage(verdict, errands);
+      for (const uint32_t point : verdict.unconfirmed) verdict.outcome.coverage[point] = 0;
       next.reached = reached_by_all_mixes(*due_.written, verdict, next.reached);
+    }
     return go_on(next);
   }
   if (!is_safe) return verdict;
   if (!next.room.skipped.empty()) return undecided(std::move(verdict), next.room.skipped);
   if (options_.second_search) verdict = after_second_search(std::move(verdict));
   if (!verdict.is(Verdict::kSafe)) return verdict;
-  if (chosen_) return *chosen_;
-  if (!next.reached.empty())
+  if (chosen_) verdict = *chosen_;
+  confirm_coverage(verdict, errands);
+  if (chosen_) return verdict;
+  if (!next.reached.empty()) {
     verdict.outcome.coverage = reached_by_all_mixes(*due_.written, verdict, next.reached);
+    std::erase_if(verdict.unconfirmed, [&](uint32_t point) { return next.reached.at(point) != 0; });
+  }
   if (ends.speaks_for_larger) verdict.larger = try_larger_bounds(*job_, verdict, errands);
   for (LargerSearch& larger : verdict.larger) larger.clears &= next.reached.empty();  // It had only one mix.
   return verdict;

@@ -157,7 +157,8 @@ class ModelLimits {
         !waiting.empty(),
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
-           "without a pool, an end starts with `depth` receives, and `recv` posts one again as soon as its "
+           "without a pool, an end starts with `notices` receives, or else any number from `depth` up, and "
+           "`recv` posts one again as soon as its "
            "thread's stores allow");
     add_if(!program_.doorbells.empty(),
            "on EFA, an adapter has seen a receive once it has sent a later post or read from memory");

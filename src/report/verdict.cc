@@ -25,9 +25,7 @@ std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>&
     const bool has_own = program.has_own_receives(2 * index) || program.has_own_receives(2 * index + 1);
     for (const Points::Queue queue : {Points::kNoticeQueue, Points::kPooledNotices}) {
       const uint32_t notices = queue == Points::kNoticeQueue && has_own ? pair.own_receives : pair.notices;
-      const bool is_depth =
-          notices == 0 || (queue == Points::kNoticeQueue && !pair.states_notices && pair.states_depth);
-      is_depth ? add(queue, "depth", pair.depth) : add(queue, "notices", notices);
+      notices == 0 ? add(queue, "depth", pair.depth) : add(queue, "notices", notices);
     }
     pair.stale_requests == 0 ? add(Points::kStaleRequests, "depth", pair.depth)
                              : add(Points::kStaleRequests, "stale", pair.stale_requests);

@@ -531,3 +531,14 @@ def test_a_late_receive_can_outlive_the_reset_of_another_thread(tmp_path):
         process resetter on rx { begun = true; reset(link); await (over); if (early) { post_recv(pool); } }"""
     assert check(variant(tmp_path, text % ""), status=1)["violation"]["kind"] == "overflow"
     check(variant(tmp_path, text % "mfence;"), status=0)
+
+
+def test_a_stated_send_queue_does_not_bound_the_receives(tmp_path):
+    (tmp_path / "a.ring").write_text("""
+        fabric { } host tx { mem acked: 0..3; } host rx { mem awake: bool; } qp q: tx <-> rx { depth = 2; }
+        process sender on tx { for (n in 1..3) { send(q, 0); poll(q); acked = n; } }
+        process receiver on rx { awake = true; mfence; for (n in 1..3) { recv(q); } }
+        invariant tx.acked < 3 || rx.awake;""")
+    result, = run_json("check", tmp_path / "a.ring", status=1)
+    assert result["raised"]["notices.q"] > 2
+    run("check", tmp_path / "a.ring", "-Dfabric.notices=2", status=0)

@@ -21,12 +21,12 @@ OVERRUN = """param SLOTS = 6; const MESSAGES = SLOTS + 1; fabric { %s }
 
 
 @pytest.mark.parametrize("option", ["--exhaustive", "--reference", "--small-steps"])
-@pytest.mark.parametrize("settings", ["", "unplaced = 5;", "stale = 3; stores = 2;"])
+@pytest.mark.parametrize("settings", ["", "depth = 4;", "unplaced = 5;", "stale = 3; stores = 2;"])
 def test_the_default_receives_hold_no_ring_back(tmp_path, settings, option):
     assert check(tmp_path, OVERRUN % settings, option, status=1)["raised"]["notices.link"] == 8
 
 
-@pytest.mark.parametrize("settings", ["depth = 4;", "notices = 4;", "depth = 9; notices = 4;"])
+@pytest.mark.parametrize("settings", ["notices = 4;", "depth = 9; notices = 4;"])
 def test_stated_receives_do(tmp_path, settings):
     result = check(tmp_path, OVERRUN % settings, status=0)
     assert result["caveats"][0].startswith("A bound hides a violation")
@@ -45,7 +45,7 @@ def test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothi
         "assert(ahead < at + 5); recv(link); deliver(messages, at + 1); at += 1;").replace(
         "mod SLOTS", "0..MESSAGES")
     assert check(tmp_path, retried, status=1)["raised"]["notices.link"] == 6
-    check(tmp_path, retried, "-Dfabric.depth=4", status=0)
+    check(tmp_path, retried, "-Dfabric.notices=4", status=0)
 
 
 @pytest.mark.parametrize("posts, kind", [("write(link, rx.x, 1);", "overflow"),

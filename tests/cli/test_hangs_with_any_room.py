@@ -11,7 +11,7 @@ def check(folder, text, *arguments, status):
 
 BESIDE_BEATS = """fabric { } host tx { mem got: 0..3; }
     host rx { mem beat: mod 2; mem word: 0..3; mem up: bool; }
-    receives pool on rx: 1 = 0; qp small: tx <-> rx { depth = 1; when_full = wait; }
+    receives pool on rx: 1 = 0; qp small: tx <-> rx { depth = 1; notices = 1; when_full = wait; }
     qp link: tx <-> rx { reliable = true; } qp side: tx <-> rx; qp pooled: tx <-> rx { receives = pool; }
     service heart on tx {
       var n: mod 2; loop { n += 1; write(link, rx.beat, n); if (poll(link) != OK) { abort; } }

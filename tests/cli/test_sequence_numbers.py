@@ -61,7 +61,8 @@ LEFT_OUT_IF_REAL = LEFT_OUT | {"a reset gives the number back"}
 def check(tmp_path, case, *options, status):
     (tmp_path / "a.ring").write_text(RING % CASES[case])
     order = "-DANY=true" if case.startswith("in any order") else "-DANY=false"
-    return run_json("check", tmp_path / "a.ring", order, "-Dfabric.depth=5", *options, status=status)[0]
+    return run_json("check", tmp_path / "a.ring", order, "-Dfabric.depth=5", "-Dfabric.notices=5", *options,
+                    status=status)[0]
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -79,6 +80,16 @@ def test_in_any_order_the_tail_of_a_stale_write_lands_behind_an_acknowledged_one
         "if (y == 1 && z == 1) { settle(q); if (x == 0) { assert(x == 0); } }"))
     run("check", tmp_path / "a.ring", status=0)
     run("check", tmp_path / "a.ring", "-DANY=true", status=1)
+
+
+@pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
+def test_only_a_run_that_numbers_allow_reaches_a_cover(tmp_path, engine):
+    (tmp_path / "a.ring").write_text(RING % (
+        CASES["a stale packet of a later connection has used it"][0],
+        'if (x == 2) { if (x != 2) { cover("undone"); } }'))
+    result, = run_json("check", tmp_path / "a.ring", "--require-covers", *engine, status=3)
+    assert result["coverage"]["covers"] == [{"name": "undone", "reached": False}]
+    run("check", tmp_path / "a.ring", "--require-covers", "-DREAL=true", *engine, status=0)
 
 
 def test_simulate_gives_a_real_trace_in_place_of_a_false_one(tmp_path):

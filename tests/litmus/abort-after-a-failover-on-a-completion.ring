@@ -19,7 +19,7 @@ host rx { mem yes: bool = true; }
 receives spare on rx: 1 = POSTED;
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; reliable = true; path = 1; }
-qp alarm: tx <-> rx { reliable = true; path = 1; depth = 1; }
+qp alarm: tx <-> rx { reliable = true; path = 1; depth = 1; notices = 1; }
 
 process sender on tx {
   send(primary, 0);

@@ -10,7 +10,7 @@ host tx { mem never: bool; }
 host rx { mem slot: bool; }
 
 qp data: tx <-> rx;
-qp alarm: tx <-> rx { reliable = true; depth = 2; unplaced = 2; }
+qp alarm: tx <-> rx { reliable = true; depth = 2; notices = 2; unplaced = 2; }
 
 stream reports: 1;
 

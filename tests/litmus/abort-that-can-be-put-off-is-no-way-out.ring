@@ -17,7 +17,7 @@ host tx { mem never: bool; mem told: bool; }
 host rx { }
 
 qp q: tx <-> rx;
-qp beats: tx <-> rx { reliable = true; depth = 1; }
+qp beats: tx <-> rx { reliable = true; depth = 1; notices = 1; }
 
 process sender on tx { send(q, 0); }
 process receiver on rx { recv(q); }

@@ -9,7 +9,7 @@ host a { mem never: bool; }
 host b { mem x: bool; }
 
 qp data: a <-> b;
-qp probe[2]: a <-> b { reliable = true; depth = 1; }
+qp probe[2]: a <-> b { reliable = true; depth = 1; notices = 1; }
 
 process sender on a {
   write(data, b.x, true);

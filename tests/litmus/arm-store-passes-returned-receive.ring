@@ -9,7 +9,7 @@ fabric { }
 host a { mem taken: bool; }
 host b { mem credit: bool; }
 
-qp q: a <-> b { depth = 1; rnr = fail; }
+qp q: a <-> b { depth = 1; notices = 1; rnr = fail; }
 
 process taker on a {
   recv(q);

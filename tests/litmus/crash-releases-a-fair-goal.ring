@@ -8,7 +8,7 @@ fabric { crashes = 1; }
 host tx crashes { mem beat: bool persistent; }
 host rx { }
 
-qp q: tx <-> rx { depth = 1; }
+qp q: tx <-> rx { depth = 1; notices = 1; }
 
 service sender on tx { loop { beat = !beat; mfence; send(q, 0); poll(q); fair progress; } }
 

@@ -8,7 +8,7 @@ fabric { loss = 1; }
 host tx { }
 host rx { }
 
-qp link: tx <-> rx { depth = 1; }
+qp link: tx <-> rx { depth = 1; notices = 1; }
 
 service sender on tx {
   loop {

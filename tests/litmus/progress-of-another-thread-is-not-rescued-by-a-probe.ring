@@ -9,7 +9,7 @@ param MONITOR = false;
 fabric { link_failures = 1; }
 host tx { }
 host rx { }
-qp q[i in 3]: tx <-> rx { depth = 1; reliable = i == 0; path = min(i, 1); }
+qp q[i in 3]: tx <-> rx { depth = 1; notices = 1; reliable = i == 0; path = min(i, 1); }
 
 service feeder on tx {
   var dead: bool;

@@ -13,7 +13,7 @@ fabric { loss = 1; link_failures = LINK; }
 host tx { }
 host rx { }
 
-qp q: tx <-> rx { transport = ud; depth = 2; unplaced = 1; }
+qp q: tx <-> rx { transport = ud; depth = 2; notices = 2; unplaced = 1; }
 
 stream messages: 1;
 

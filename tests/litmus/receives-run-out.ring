@@ -8,7 +8,7 @@ fabric { }
 host a { }
 host b { }
 
-qp q: a <-> b { depth = DEPTH; }
+qp q: a <-> b { depth = DEPTH; notices = DEPTH; }
 
 fn exchange() {
   for (n in 1..2) { send(q, n); poll(q); }

@@ -13,7 +13,7 @@ host rx { }
 receives pool on rx: 1 = 0;
 
 qp link: tx <-> rx { receives = pool; rnr = fail; }
-qp control: tx <-> rx { depth = 1; }
+qp control: tx <-> rx { depth = 1; notices = 1; }
 
 process receiver on rx {
   if (POSTS_FIRST) { post_recv(pool); }

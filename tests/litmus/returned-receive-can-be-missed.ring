@@ -11,7 +11,7 @@ fabric { }
 host a { mem data: bool; mem coming: bool; mem was_first: bool; }
 host b { mem missed: bool; mem copy: bool; }
 
-qp q: a <-> b { depth = 1; rnr = fail; transport = SRD ? srd : rc; }
+qp q: a <-> b { depth = 1; notices = 1; rnr = fail; transport = SRD ? srd : rc; }
 qp p: a <-> b;
 
 process taker on a {

@@ -9,7 +9,7 @@ fabric { }
 host a { mem data[2]: bool; mem stop: bool; }
 host b { mem copy[2]: bool; }
 
-qp q: a <-> b { depth = 1; }
+qp q: a <-> b { depth = 1; notices = 1; }
 qp p: a <-> b;
 
 process taker on a {

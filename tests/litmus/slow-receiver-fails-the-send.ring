@@ -8,7 +8,7 @@ fabric { }
 host tx { }
 host rx { }
 
-qp q: tx <-> rx { depth = DEPTH; rnr = fail; }
+qp q: tx <-> rx { depth = DEPTH; notices = DEPTH; rnr = fail; }
 
 process sender on tx {
   send(q, 1);

@@ -8,7 +8,7 @@ fabric { }
 host tx { }
 host rx { mem x: 0..2; mem y: 0..1; }
 
-qp q: tx <-> rx { transport = SRD ? srd : rc; depth = 1; rnr = fail; }
+qp q: tx <-> rx { transport = SRD ? srd : rc; depth = 1; notices = 1; rnr = fail; }
 
 process sender on tx {
   send(q, 1);

@@ -9,7 +9,7 @@ fabric { stores = 1; }
 host a { mem x: bool; mem y: bool; mem saw_x: bool; mem saw_y: bool; mem saw_room: bool; }
 host b { }
 
-qp q: a <-> b { depth = 1; rnr = fail; }
+qp q: a <-> b { depth = 1; notices = 1; rnr = fail; }
 
 process taker on a {
   flush(q);

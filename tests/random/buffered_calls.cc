@@ -57,7 +57,7 @@ std::string post_behind_unseen_store(Dice& dice) {
       "fabric { }\n"
       "host a { mem started: bool; mem y: bool; mem own: bool; mem first: bool; mem second: bool; }\n"
       "host b { mem flag: bool; mem missed: bool; }\n"
-      "qp q: a <-> b { depth = 1; rnr = fail; }\nqp p: a <-> b;\n"
+      "qp q: a <-> b { depth = 1; notices = 1; rnr = fail; }\nqp p: a <-> b;\n"
       "service taker on a { $1 $2 $3 write(p, b.flag, true); first = !y; }\n$4\n"
       "final !a.first || (!a.second && !b.missed);\n",
       {polls ? "flush(q); started = true; mfence;" : "", dice.maybe(50, "own = true;"),
@@ -97,7 +97,7 @@ Variant random_receive_posts(uint64_t seed) {
       {dice.one_of({"", "", "", "stores = 1;", "stores = 1;", "cpu = arm;", "loss = 1;"}),
        dice.one_of({"0", "0", "1"}),
        dice.one_of({"", "rnr = fail;", "rnr = fail;", "transport = srd;", "transport = ud;"}),
-       dice.one_of({"", "", "depth = 1; when_full = wait;", "rnr = fail;"}),
+       dice.one_of({"", "", "depth = 1; notices = 1; when_full = wait;", "rnr = fail;"}),
        steps_around_receive(dice, dice.chance(25)),
        dice.one_of({"", "", "", "post_recv(pool);", "y = 1; mfence; second = has_notice(q);",
                     "x = 3; recv(q); second = y;", "second = has_room(p);", "x = 3; close(q);"}),
@@ -128,7 +128,8 @@ Variant random_buffered_calls(uint64_t seed) {
       "service peer on b { var r: 0..4; $7 seen = r; }\n"
       "process idle on b { }\n$8\n",
       {dice.one_of({"", "", "", "stores = 1;", "stores = 3;", "cpu = arm;", "loss = 1;"}),
-       fill("$1 $2\nqp q: a <-> b { depth = $3; $4 $5 $6 $7 }\nqp p: a <-> b { reliable = true; $7 }",
+       fill("$1 $2\nqp q: a <-> b { depth = $3; notices = $3; $4 $5 $6 $7 }\nqp p: a <-> b { reliable = "
+            "true; $7 }",
             {scene.has_pool ? "receives pool on a: 3 = 2;" : "",
              scene.queue == "c" ? "completions c on a: 8;" : "", dice.one_of({"1", "1", "2"}), kind,
              dice.maybe(75, "when_full = wait;"), scene.has_pool ? "receives = pool;" : "",

@@ -111,7 +111,7 @@ Variant random_doorbells(uint64_t seed) {
       "process idle on a { }\n$5\n",
       {dice.one_of({"", "", "cpu = sc;", "cpu = arm;", "loss = 1;", "nic_failures = 1;"}),
        fill(has_pool ? "receives pool on b: 2 = 0;\nqp q: a <-> b { receives = pool; $1 }"
-                     : "qp q: a <-> b { depth = 1; $1 }",
+                     : "qp q: a <-> b { depth = 1; notices = 1; $1 }",
             {dice.one_of({"transport = srd;", "transport = srd;", "transport = ud;", "rnr = fail;"})}),
        fill("$1 $2 $3 $4 $5", {has_pool ? "" : "send(q, 0); poll(q);", frame.sender_first, news.heard,
                                frame.sender_last, send}),

@@ -72,7 +72,8 @@ bool shows_to_threads(const Program& program, const Thread& self, Code call, End
 // raised instead.
 bool shows_receives(const Program& program, EndId end) {
   const QueuePair& pair = program.queue_pair_of(end);
-  return program.pool_of(end) == kNone && (pair.rnr_fails || pair.states_notices || pair.states_depth);
+  return program.pool_of(end) == kNone &&
+         (pair.rnr_fails || pair.states_notices || (program.old.depth_states_receives && pair.states_depth));
 }
 
 // Whether another thread can act on finding no room on one of the ends.

@@ -177,7 +177,7 @@ constexpr StepRow aftermath_row(StepKind kind) {
     case kWriteBack: return {.name = "write_back", .actor = kHost, .has_choices = true, .is_fault = true, .words = kNoWords,
         .enables = of(), .disables = of(), .told_of_word = "happens to make {word}| = {value} durable"};
     case kCompleteInError: return {.name = "complete_in_error", .subject = kOldestRequest, .words = kNoWords,
-        .enables = of(Condition::kCompletion, Condition::kIsDrained), .disables = of(kFetch, kTransmit, kAcknowledge, kVanish),
+        .enables = of(Condition::kCompletion, Condition::kIsDrained), .disables = of(kFetch, kAnswer, kTransmit, kAcknowledge, kVanish),
         .told = "completes {request} on {qp}| with "};
     case kNoReceiveByFault: return {.name = "no_receive_by_fault", .subject = kOldestRequest, .has_choices = true, .is_fault = true, .words = kNoWords,
         .told = "gives up {request} on {qp}|, because it finds no receive, but has already sent it again"};
@@ -221,7 +221,7 @@ constexpr StepRow step_row(StepKind kind) {
         .told_of_word = "gets the result of {request} on {qp}: {word}| = {value}"};
     case kReturn: return {.name = "return", .grain = StepRow::kOnlyAction};
     case kVanish: return {.name = "vanish", .subject = kOldestPacket, .words = kNoWords,
-        .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake, kFetch, kTransmit), .told = "loses all that is still in flight on {qp}"};
+        .enables = kTimeOuts | of(kIsDrained), .disables = of(kAccept, kOvertake, kFetch, kAnswer, kTransmit), .told = "loses all that is still in flight on {qp}"};
     case kTimeOut: return time_out_row("time_out", false, of(), "times out on {qp}|, because the other end is in error");
     case kTimeOutByLoss: return time_out_row("time_out_by_loss", true, of(), "times out on {qp}|, because a loss outlasts its retries");
     case kTimeOutByLinkFailure: return time_out_row("time_out_by_link_failure", true, of(kTimeOutOnFailedPath),

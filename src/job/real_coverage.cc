@@ -1,0 +1,60 @@
+#include "job/real_coverage.h"
+
+#include "job/errands.h"
+#include "language/length/length.h"
+#include "reference/checker/checker.h"
+#include "reference/merged/merged.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kStatesToConfirm = 100'000;
+constexpr uint64_t kStatesToConfirmByBeam = 20'000;
+
+// Those by which a `safe` claims to have tested something.
+std::vector<uint32_t> claimed_points(const Points& points, const std::vector<bool>& reached) {
+  std::vector<uint32_t> claimed = {Points::kDone, Points::kProgress};
+  std::ranges::transform(points.goals, std::back_inserter(claimed), &Points::Goal::point);
+  std::ranges::transform(points.statements, std::back_inserter(claimed), &Points::Statement::point);
+  std::erase_if(claimed, [&](uint32_t point) { return !reached[point]; });
+  return claimed;
+}
+
+}  // namespace
+
+UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t> points) {
+  const auto semantics = merged_semantics(program, Reductions().without(Reduction::kPulledSteps));
+  const auto is_confirmed_by = [&](const ReferenceResult& found) {
+    std::erase_if(points, [&](uint32_t point) { return found.coverage[point]; });
+    return points.empty();
+  };
+  ReferenceOptions options;
+  options.numbered = options.exact_numbers = true;
+  options.why_stop = [&](const ReferenceResult& so_far) {
+    return is_confirmed_by(so_far) ? "confirmed" : "";
+  };
+  for (const uint32_t width : {4U, 32U, 256U, UINT32_MAX}) {
+    options.beam = width;
+    options.max_states = width == UINT32_MAX ? kStatesToConfirm : kStatesToConfirmByBeam;
+    const ReferenceResult found = check_reference(*semantics, options);
+    const bool has_seen_all =
+        found.verdict == ReferenceResult::kSafe && std::ranges::max(found.levels) <= width;
+    if (is_confirmed_by(found) || has_seen_all) return {std::move(points), true};
+  }
+  return {std::move(points), false};
+}
+
+void confirm_coverage(JobVerdict& verdict, const Errands& errands) {
+  const Program& program = *verdict.program;
+  const std::vector<bool> reached = verdict.reached();
+  if (!verdict.is(Verdict::kSafe) || !reached[Points::kNeededNumbers]) return;
+  UnconfirmedPoints left{claimed_points(program.points, reached)};
+  if (!has_any_length(program)) left = errands.find_unconfirmed(program.variant, left.points).value_or(left);
+  if (!left.are_unreachable) {
+    verdict.unconfirmed = std::move(left.points);
+    return;
+  }
+  for (const uint32_t point : left.points) verdict.outcome.coverage[point] = 0;
+}
+
+}  // namespace ringcheck
