@@ -6,6 +6,6 @@ Found by a tester of large and odd inputs (a model). They were a word's initial 
 
 **Cause.** Those places made no check, and a constant forgot its record.
 
-**Fix.** They all make the one check, which looks into both arms.
+**Fix.** They all make the one check, which looks into both arms. At first it also refused the variants of old traces, which a tester of the fix (a model) found. Those are now exempt.
 
 **Test.** `FrontEndEdges.AnotherRecordIsRefusedWhereverOneBelongs`.

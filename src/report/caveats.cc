@@ -31,6 +31,8 @@ void note_faults(const json& result, Sentences& out) {
   } else if (!some_fired && !result.at("bounds").at("queue_pairs").empty()) {
     out.emplace_back("No fault fired: `loss`, `link_failures` and `nic_failures` are all 0.");
   }
+  if (result.at("coverage").contains("lacks_crashes"))
+    out.emplace_back("No host crashed: one is declared with `crashes`, but the fabric has `crashes = 0`.");
 }
 
 void note_covers(const json& coverage, Sentences& out) {

@@ -55,3 +55,9 @@ def test_a_proof_for_every_length_has_reused_its_slots(check):
           var at: mod 4;
           loop { recv(q); deliver(messages, slot[at]); at += 1; send(q, 0); poll(q); }
         }""", "-DN=any")
+
+
+def test_a_host_that_crashes_needs_a_budget(check):
+    text = "fabric { } host h crashes { mem x: bool; } process p on h { x = true; }"
+    assert "No host crashed" in check(text)
+    assert "No host crashed" not in check(text, "-Dfabric.crashes=1")

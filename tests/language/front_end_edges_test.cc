@@ -28,5 +28,12 @@ TEST(FrontEndEdges, AnotherRecordIsRefusedWhereverOneBelongs) {
   }
 }
 
+TEST(FrontEndEdges, TheVariantOfAnOldTraceMayMixRecords) {
+  const std::string text =
+      "struct Mine { x: bool; } struct Other { y: bool; } fabric { } host h { mem w: Mine = Other(); } "
+      "process p on h { }";
+  EXPECT_NO_THROW(build_program({.files = {{"t.ring", text}}, .fabric = 5}));
+}
+
 }  // namespace
 }  // namespace ringcheck

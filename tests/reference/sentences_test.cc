@@ -39,6 +39,13 @@ std::string opening_of(const std::string& fabric, const std::string& queue_pair,
   return fmt::format("{}", fmt::join(narrate(program, shortest_trace(program)).summary, " "));
 }
 
+TEST(Sentences, CountTheReceivesThatAnEndHas) {
+  EXPECT_THAT(opening_of("", "depth = 8; notices = 2;", R"(
+    process p on tx { for (n in 1..3) { send(q, 0); poll(q); } write(q, rx.x, 1); }
+    service r on rx { await (x); loop { recv(q); } })"),
+              testing::HasSubstr("2 of them"));
+}
+
 TEST(Sentences, LetNoAtomicRunInPart) {
   EXPECT_THAT(opening_of("loss = 1;", "", R"(
     process p on tx { fetch_add(q, rx.x, 1, x); if (poll(q) != OK) { write(side, rx.x, 3); } })"),

@@ -104,7 +104,7 @@ void refuse_other_record(const Program& program, uint32_t wanted, const Node& so
   const auto is_record = [&](uint32_t notation) {
     return notation != kNone && !notations[notation].fields.empty();
   };
-  if (!is_record(wanted)) {
+  if (!is_record(wanted) || program.old.records_mix) {
     return;
   }
   if (source.kind == Node::kOperator && source.op == Op::kCond) {

@@ -116,8 +116,8 @@ void add_full_queues(const Fabric& fabric, const State& last, bool stuck, std::v
     } else if (wait == rules::Wait::kForNoticeRoom && program.pool_of(end) == kNone &&
                !program.old.receives_are_endless) {
       texts.push_back(
-          fmt::format("{} has no receive left: it has depth = {} of them, and only `recv` gives one back.",
-                      end_name(program, end), pair.depth));
+          fmt::format("{} has no receive left: it has {} of them, and only `recv` gives one back.",
+                      end_name(program, end), program.notice_places(end)));
     }
   }
 }
