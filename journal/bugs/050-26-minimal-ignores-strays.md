@@ -1,5 +1,7 @@
 # A trace was `minimal` though a stray gives a shorter one
 
+State: fixed
+
 **Found by** a tester of the lists of promises and bugs (a model).
 
 **How it showed.** An assertion at depth 30 was `minimal`, and a retransmitted add broke an invariant at depth 9.

@@ -1,5 +1,7 @@
 # `--all-kinds` left out the kinds that need a stray
 
+State: fixed
+
 **Found by** a tester of resets (a model).
 
 **How it showed.** It listed an assertion, and not the invariant that a copy of an add breaks.

@@ -1,6 +1,6 @@
 # A restore from a backup with a damaged key and no mark lost every job
 
-State: fixed
+State: partly fixed
 
 Found by a tester who listed the known bugs (a model). The cluster served nothing, and its refusal grew without end.
 

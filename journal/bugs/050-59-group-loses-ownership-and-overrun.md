@@ -1,5 +1,7 @@
 # A group could not report `ownership` or `overrun`
 
+State: fixed
+
 **Found by** the tester of the clients' record (a model).
 
 **How it showed.** On two or more threads or workers, the search failed its own checks four times and ended `incomplete`.

@@ -1,5 +1,7 @@
 # A cluster missed a violation that `check` finds in the same memory
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** After a proof and then a search with raised bounds were too large, the job ended without its last resort.

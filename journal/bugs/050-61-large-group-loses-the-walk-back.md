@@ -1,5 +1,7 @@
 # A group ran out of memory on a trace that one worker could make
 
+State: fixed
+
 **Found by** a tester of the fleet (a model).
 
 **How it showed.** Four workers of 400 MiB failed all 16 tries in the walk back.

@@ -1,5 +1,7 @@
 # A reboot in the walk back ended a job with no trace
 
+State: partly fixed
+
 **Found by** the reader of the lists of promises and known issues (a model).
 
 **How it showed.** A smaller worker took over, ran out of room, and the job ended within minutes.
@@ -12,4 +14,4 @@
 
 **Test.** `Room.AJobThatHasFoundItsViolationWaitsForItsWorkerThoughASmallerHasReplacedIt`.
 
-**Left.** Waypoints still go with their worker, so the search is repeated. If that worker never returns and no other has the room, there is no trace.
+**Left.** Waypoints still go with their worker, so the search is repeated. If that worker never returns and no other has the room, there is no trace. `Tracing.KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain` is expected to fail.

@@ -1,5 +1,7 @@
 # Random runs took 256 MiB that no limit covered
 
+State: fixed
+
 **Found by** the testers of stress and of the search (a model).
 
 **How it showed.** With wide states and many successors, `check --memory 256M` passed its limit, and lost a verdict or a trace.

@@ -1,5 +1,7 @@
 # A smaller worker beside a large one made a proof `incomplete`
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** One worker of 450 MiB proved what it and one of 256 MiB together did not.

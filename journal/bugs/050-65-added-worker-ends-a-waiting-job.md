@@ -1,5 +1,7 @@
 # A worker that was added while another rebooted ended a job
 
+State: partly fixed
+
 **Found by** the reader of the lists of promises and known issues (a model).
 
 **How it showed.** The job fitted on all three workers, and ended as too large seconds after the third came.
@@ -12,4 +14,4 @@
 
 **Test.** `Spot.AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne`.
 
-**Left.** A machine that is stopped in order, stays away for over 15 minutes, and seems replaced, is not awaited.
+**Left.** A machine that is stopped in order, stays away for over 15 minutes, and seems replaced, is not awaited. The `KnownIssue` test in `tests/scheduler` is expected to fail for that.

@@ -1,5 +1,7 @@
 # Two workers that were cut off got each healthy leader evicted
 
+State: fixed
+
 **Found by** a tester of the fleet (a model).
 
 **How it showed.** A job on 16 workers stood still for minutes.

@@ -1,5 +1,7 @@
 # A search with sequence numbers ignored `cancel` and `max_time`
 
+State: fixed
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** A safe variant ran on, and said that it waited for its trace.

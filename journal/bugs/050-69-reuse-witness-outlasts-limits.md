@@ -1,5 +1,7 @@
 # The look for a reused slot passed every limit
 
+State: partly fixed
+
 **Found by** a tester of stress (a model).
 
 **How it showed.** A safe variant of 6 states, with an `any` of 2^24 values, took minutes and 800 MiB for its caveat.

@@ -1,5 +1,7 @@
 # Explaining a result passed `--memory`
 
+State: fixed
+
 **Found by** a tester of stress (a model).
 
 **How it showed.** `check --memory 256M` took 1,178 MiB after its compile had been stopped at the limit.

@@ -1,5 +1,7 @@
 # One pause started a long proof again
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** After a pause of 16 s, a proof fell from 70 million states to none, and went on by levels.

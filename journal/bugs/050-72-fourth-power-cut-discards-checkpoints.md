@@ -1,5 +1,7 @@
 # The fourth power cut discarded sound checkpoints
 
+State: fixed
+
 **Found by** a tester of the fleet (a model).
 
 **How it showed.** The job began again at level 0, on one of six workers.

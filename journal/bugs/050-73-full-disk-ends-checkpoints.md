@@ -1,5 +1,7 @@
 # A disk that was full for seconds ended a proof's checkpoints
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** A kill 70 s later cost all 70 s.

@@ -1,5 +1,7 @@
 # A new scheduler forgot that a worker was stopping
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** The worker kept its job to the end of its notice, which counted as a crash.

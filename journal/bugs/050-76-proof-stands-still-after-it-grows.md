@@ -1,5 +1,7 @@
 # A proof stood still after it grew
 
+State: fixed
+
 **Found by** a tester of the search (a model).
 
 **How it showed.** When a second worker joined after a minute, the states rested for 15 s or more.

@@ -1,5 +1,7 @@
 # A stopped proof reported only its first search
 
+State: fixed
+
 **Found by** the reader of the lists of promises and known issues (a model).
 
 **How it showed.** The status showed millions of states, and the result 50,002.

@@ -1,5 +1,7 @@
 # A worker's own files were outside `--disk`
 
+State: fixed
+
 **Found by** the tester of the clients' record (a model).
 
 **How it showed.** With full overflow, its folder held 130 bytes too many.

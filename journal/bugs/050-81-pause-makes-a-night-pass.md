@@ -1,5 +1,7 @@
 # One pause made a night with a violation pass
 
+State: fixed
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** A worker was paused for 8 s under a job with a `max_time` of 4 s that was expected to be `incomplete`. It ended so, with no state searched.

@@ -1,5 +1,7 @@
 # A replay took a raised bound as stated
 
+State: fixed
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** A trace needed `unplaced` raised to 10. Replayed on an edit that only made the message longer, it gave status 0.

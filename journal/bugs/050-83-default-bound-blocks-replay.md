@@ -1,5 +1,7 @@
 # A default bound blocked the old run, and the replay passed
 
+State: fixed
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** An edit added two writes that order nothing. The last found the default `unplaced` full, so the old run was called impossible, with status 0.

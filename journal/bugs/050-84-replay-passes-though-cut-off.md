@@ -1,5 +1,7 @@
 # A replay passed though its matcher was cut off
 
+State: fixed
+
 **Found by** a tester of the clients (a model).
 
 **How it showed.** An edit mended one branch of two, and added busy threads. The matcher spent its states in the mended branch, and the status was 0.

@@ -1,5 +1,7 @@
 # A replay passed though a stray follows
 
+State: fixed
+
 **Found by** a tester of resets (a model).
 
 **How it showed.** An edit left a retransmitted copy that outlives a reset. The replay said that it had seen all 14 states that follow.

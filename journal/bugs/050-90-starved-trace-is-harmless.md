@@ -1,5 +1,7 @@
 # A `starved` trace was harmless on its own file
 
+State: fixed
+
 **Found by** a tester who modelled protocols from the field (a model).
 
 **How it showed.** `replay --on` said that its violation "cannot follow".

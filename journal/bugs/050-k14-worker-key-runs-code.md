@@ -1,5 +1,7 @@
 # Whoever had `worker.key` could run code on every worker, and feed any group
 
+State: partly fixed
+
 **Found by** the reader of the lists of promises and known issues (a model).
 
 **How it showed.** By reading. Members loaded the native code that a peer sent, and took a message from any link for that of the member which it named.

@@ -1,5 +1,7 @@
 # A proof for every length hid what a short one assumes or misses
 
+State: fixed
+
 **Found by** a tester who read the reductions and rules (a model).
 
 **How it showed.** An `assume` cut every run of `N=1` ahead of an `assert(false)`. `N=any` said that it had covered every statement, with no caveat.

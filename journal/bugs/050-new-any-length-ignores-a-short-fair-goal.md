@@ -1,5 +1,7 @@
 # A proof for every length ignored a fair goal of a short one
 
+State: fixed
+
 **Found by** a tester who read the reductions and rules (a model).
 
 **How it showed.** `N=1` was `starved`, and `N=any` was safe for every N.

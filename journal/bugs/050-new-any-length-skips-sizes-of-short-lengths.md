@@ -1,5 +1,7 @@
 # A proof for every length skipped sizes of a queue that only a short one can see
 
+State: fixed
+
 **Found by** a tester who read the reductions and rules (a model).
 
 **How it showed.** `N=1` failed with a send queue of just 6 places, and `N=any` was safe.

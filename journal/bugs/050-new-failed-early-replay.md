@@ -1,5 +1,7 @@
 # One failed replay dropped what random runs had found
 
+State: partly fixed
+
 **Found by** a tester of jobs (a model).
 
 **How it showed.** Three children of a worker were killed within a moment. The job then ran to its limit on time, and ended `incomplete`.

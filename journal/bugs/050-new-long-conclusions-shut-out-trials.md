@@ -1,5 +1,7 @@
 # Two searches for starvation on each worker shut out all new jobs
 
+State: partly fixed
+
 **Found by** a tester of jobs (a model).
 
 **How it showed.** Another user's small job stayed queued for as long as they lasted.

@@ -1,5 +1,7 @@
 # Another user's jobs made a proof too large
 
+State: partly fixed
+
 **Found by** a tester of jobs (a model).
 
 **How it showed.** Two visits of jobs with costly compiles turned a `safe` into "It does not fit".

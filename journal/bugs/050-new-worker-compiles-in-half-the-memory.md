@@ -1,5 +1,7 @@
 # A worker gave up on a variant that `check` compiles in the same memory
 
+State: fixed
+
 **Found by** a tester of jobs (a model).
 
 **How it showed.** A litmus file was `safe` with `--memory 450M`, and `incomplete` on an idle worker of that size.

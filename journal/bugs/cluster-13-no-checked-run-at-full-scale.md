@@ -4,7 +4,7 @@ State: open
 
 Found by a reading of the journal and the documents (a model).
 
-A whole night of 300 large variants has never run on 1,000 machines. The one run on 989 machines was a third of it, and its answers were not checked. No run with faults
+A night of 300 variants has since ended on 1,000 workers, but with no job over 2 billion states. At the time, the one run on 989 machines was a third of it, and its answers were not checked. No run with faults
 has had more than 32 machines since 0.1.0. This release was tested only with many processes on one machine.
 
 There, a tester of the cluster (a model) recorded 5,133 jobs under 1,513 faults on 2999b4d, and its own checker found no loss and no wrong answer. It also paused a member in the last levels of a large `safe` job 43 times,

@@ -11,7 +11,7 @@ from local_cluster import ROOT, eventually, lanes
 PORT = 25100
 LANES = ROOT / "examples" / "lanes.ring"
 RING = ROOT / "bench" / "failover-ring.ring"
-# Its loop has no fence, and compiling may take only half of a worker's memory. See docs/known-issues.md.
+# Its loop has no fence, and compiling may take only half of a worker's memory. See docs/modelling.md.
 COSTLY_TO_COMPILE = ROOT / "tests/litmus/arm-endless-ring-needs-only-a-dependency.ring"
 
 

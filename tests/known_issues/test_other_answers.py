@@ -66,3 +66,14 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
+
+
+@known_bug("verdicts-new-what-the-model-assumes")
+def test_a_result_can_land_between_a_time_out_and_its_completion(tmp_path):
+    text = """fabric { loss = 1; cpu = sc; } host a { mem copy: 0..2; } host b { mem x: 0..2 = 1; }
+        qp q: a <-> b;
+        process p on a {
+          read(q, b.x, copy);
+          if (failed(q)) { copy = 2; assert(copy == 2); }
+        }"""
+    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")

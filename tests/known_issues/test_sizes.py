@@ -3,6 +3,13 @@ import os
 from known_bugs import check, expect, known_bug, ringcheck
 
 
+def processor_s(folder, text, verdict):
+    """Other programs do not use that up."""
+    before = os.times().children_user
+    assert check(folder, text, "--exhaustive")["verdict"] == verdict
+    return os.times().children_user - before
+
+
 @known_bug("core-16-searches-that-do-not-end")
 def test_values_that_no_load_tells_apart_count_as_one_however_many_loads_there_are(tmp_path):
     text = """fabric { cpu = sc; } host h { mem level: 0..1000; }
@@ -23,17 +30,12 @@ def test_a_long_thread_within_the_limits_of_the_language_is_not_refused(tmp_path
 
 @known_bug("verdicts-new-late-loads-compile-slowly")
 def test_a_short_loop_that_loads_and_stores_needs_no_fence_to_compile_quickly_on_arm(tmp_path):
-    """It compares processor time, which other programs do not use up. The ratio is about 70."""
+    """The ratio is about 70."""
     text = """fabric { cpu = arm; } host h { mem slot[3]: bool; mem out[3]: bool; }
         process copier on h { for (n in 1..2) { out[n] = slot[n]; %s } }
         process other on h { slot[1] = true; await (out[1] || !out[2]); }"""
-
-    def processor_s(fence):
-        before = os.times().children_user
-        assert check(tmp_path, text % fence, "--exhaustive")["verdict"] == "safe"
-        return os.times().children_user - before
-
-    expect(processor_s("") > 5 * processor_s("load_fence;"), right=False, known=True)
+    plain, fenced = (processor_s(tmp_path, text % fence, "safe") for fence in ("", "load_fence;"))
+    expect(plain > 5 * fenced, right=False, known=True)
 
 
 @known_bug("verdicts-new-strays-multiply-the-states")
@@ -75,3 +77,14 @@ def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
     short, long = (check(tmp_path, text, f"-DN={length}") for length in (16, 32))
     assert short["verdict"] == long["verdict"] == "safe"
     expect(long["states"] > 3 * short["states"], right=False, known=True)
+
+
+@known_bug("050-37-prelude-beside-an-abort")
+def test_steps_beside_an_abort_cost_about_what_they_do_without_it(tmp_path):
+    text = """fabric { loss = 1; } host a { mem x: bool; } host b { mem x: bool; }
+        qp q: a <-> b { depth = 4; }
+        process p on a { for (i in 1..5000) { x = i %% 2; } write(q, b.x, true); poll(q); }
+        service watchdog on a { loop { choose { when (true) { } when (failed(q)) { %s } } } }
+        process r on b { await (x); }"""
+    calm, giving_up = (processor_s(tmp_path, text % last, "violation") for last in ("", "abort(q);"))
+    expect(giving_up > 3 * calm, right=False, known=True)

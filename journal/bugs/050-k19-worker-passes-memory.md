@@ -1,0 +1,11 @@
+# A worker passed `--memory` by 2%
+
+State: partly fixed
+
+Found by a reader of the lists of promises and known issues (a model). A campaign saw it once, as wide states began to overflow. `check` also passes a small limit at [millions of levels](verdicts-34-memory-grows-with-messages.md).
+
+**Cause.** Probably [random runs](050-63-random-runs-pass-memory.md), which no limit covered.
+
+**Fix.** Those are fixed. That this was the cause has not been shown, and the record of the levels still grows.
+
+**Test.** None for what is left.
