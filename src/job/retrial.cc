@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "job/fair_cycles.h"
+#include "job/own_room.h"
 #include "language/tables/settings.h"
 #include "reference/checker/refusals.h"
 #include "reference/checker/search_on.h"
@@ -44,14 +45,7 @@ Bounds take_raised_bounds(Variant& of_trace) {
 }
 
 Transplant retry_trace(const Program& program, const Trace& trace, const Program& changed, Bounds room) {
-  const std::vector<DefaultBound> defaults = default_bounds(changed, changed);
-  std::erase_if(room, [&](const auto& bound) {
-    const std::string_view kind = kind_of(bound.first);
-    if (kind == kLateReceivesOfPair.name || kind == kCopiesOfPair.name) return bound.second == 0;
-    return std::ranges::none_of(defaults, [&](const DefaultBound& own) {
-      return own.name == bound.first && own.value < bound.second;
-    });
-  });
+  room = own_room(changed, std::move(room));
   if (!can_be_searched(changed, room)) room.clear();
   const Program roomy = with_bounds(changed, room);
   Transplant tried = transplant(program, trace, roomy);

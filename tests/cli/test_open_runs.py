@@ -133,3 +133,21 @@ def test_any_length_tells_what_only_one_length_assumes_or_misses(file_of):
     assert [(item["line"], item["held"], item["cut"]) for item in coverage["assumed"]] == [(2, False, True)]
     assert [item["line"] for item in coverage["unreached_statements"]] == [3]
     assert coverage["covers"] == [{"name": "lit", "reached": False}]
+
+
+@pytest.mark.parametrize("waits", ["N == 0", "N != 1"])
+def test_a_raise_for_one_length_gives_no_room_to_another(file_of, waits):
+    file = file_of("""param N = 2; const WAITS = %s; fabric { } host a { } host b { mem x: bool; }
+        qp q: a <-> b { frees = WAITS ? ack : poll; } stream s: N;
+        process sender on a { for (n in 1..6) { write(q, b.x, true); } for (n in 1..N) { deliver(s, n); } }
+        """ % waits)
+    assert check(file, "-DN=any", status=1)["violation"]["kind"] == "overflow"
+
+
+def test_all_kinds_has_each_kind_though_all_need_more_room(file_of):
+    second = "process copier on b { await (rung); var one: 1..1 = first; } final b.rest == 0;"
+    assert all_kinds(file_of(NEEDS_ROOM.replace("final b.rest == 1;", second)))[0] == {"assertion", "range"}
+
+
+def test_all_kinds_says_that_it_sought_no_cycle(file_of):
+    assert "`starved` is sought only" in all_kinds(file_of(MOTH + "process bad on a { assert(lit); }"))[1]

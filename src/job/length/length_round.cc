@@ -9,6 +9,7 @@
 #include "job/default_bounds.h"
 #include "job/fair_cycles.h"
 #include "job/length/plan.h"
+#include "job/own_room.h"
 #include "job/parts/sum.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
@@ -21,17 +22,19 @@ class LengthRound final : public Round {
  public:
   LengthRound(Search whole, const std::string& note, bool has_parts)
       : written_(whole.written),
-        program_(whole.program),
+        program_(std::make_shared<const Program>(with_bounds(*written_, own_room(*written_, whole.raised)))),
         parts_(has_parts ? parts_to_prove(*program_) : Parts()),
         progress_(
             LengthPlan(*written_, *program_, part_count(), wire::decode<LengthProgress>(note)).progress()) {
     due_ = std::move(whole);
     if (progress_.length) {
       due_.written = std::make_shared<const Program>(build_program(at_length(*written_, *progress_.length)));
+      due_.raised = own_room(*due_.written, due_.raised);
       due_.program = std::make_shared<const Program>(with_bounds(*due_.written, due_.raised));
       due_.name = fmt::format("{}={}", length_name(*program_), *progress_.length);
       return;
     }
+    due_.program = program_;
     due_.compile.refinement = progress_.refinement;
     due_.aim = Search::Aim::kProve;
     due_.name = "every " + length_name(*program_);
