@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Strays were followed only in place of a `safe`. Default bounds had the same gap: none was raised once there was a trace.
 
-**Fix.** `JobPlan::after_all_kinds` follows strays and raises hidden bounds until nothing is open. Where a bound is endless or visible, or runs stay out, the result's `reason` says that other kinds may exist.
+**Fix.** The plan follows strays and raises hidden bounds until nothing is open. Where a bound is endless or visible, or runs stay out, the result's `reason` says that other kinds may exist.
+
+A tester of that fix (a model) found two gaps. A first round with no violation still went to the usual plan, which stops at one. And nothing said that `starved` is not sought beside other kinds.
 
 **Cost.** One more search for each raise, only with that option.
 

@@ -254,6 +254,9 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
     add_reach_of_whole(*next);
   }
   auto* verdict = std::get_if<JobVerdict>(&step);
+  if (verdict != nullptr && lists_kinds() && verdict->is(Verdict::kViolation) &&
+      verdict->outcome.cause == Cause::kNone)
+    doubt_other_kinds(*verdict);
   if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
     add_cycles(*verdict,
                errands.judge_cycles({job_->variant, progress_.room.raised, round_->due().compile.reductions,
@@ -293,6 +296,7 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
 
 JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands& errands) const {
   JobVerdict verdict = verdict_on_reference(due_, found);
+  if (!progress_.room.raised.empty()) verdict = for_job(std::move(verdict));
   const std::vector<bool> reached = verdict.reached();
   if (Progress next = progress_;
       verdict.outcome.cause == Cause::kLeftOutRuns && next.room.follow_strays(due_, *due_.program, reached))
@@ -307,10 +311,27 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
   if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
   if (has_left_out_runs(*due_.program, reached)) cast_doubt(verdict, Violated::kLeftOutRuns);
-  if (verdict.is(Verdict::kViolation) && !may_be_false && verdict.outcome.cause == Cause::kNone) {
-    if (options_.chosen.value().late_receives) return after_all_kinds(std::move(verdict), errands);
+  const bool stands = verdict.is(Verdict::kViolation) && !may_be_false;
+  if (verdict.outcome.cause == Cause::kNone && lists_kinds()) {
+    // What this search left open may hold another kind.
+    Progress next = progress_;
+    next.room.heed_visible(due_);
+    next.room.raise_or_bear(due_, needs_after(verdict.outcome, Claimed::kSafe).waiting, errands);
+    next.room.follow_strays(due_, *due_.program, reached);
+    next.room.raised.merge(Bounds(progress_.room.raised));  // An endless bound keeps the room that it had.
+    if (next.room.raised != progress_.room.raised)
+      return go_on(next, stands ? std::optional(verdict) : std::nullopt);
+  } else if (verdict.outcome.cause == Cause::kNone && stands) {
+    // As in the usual steps, the first search's counts stand unless strays give a shorter violation.
+    if (chosen_ && chosen_->violations.at(0).depth <= verdict.violations[0].depth) {
+      const Violated::Doubt doubt = verdict.violations[0].doubt;
+      verdict = *chosen_;
+      verdict.violations[0].doubt = doubt;
+    }
     if (Progress next = progress_; next.room.follow_strays(due_, *due_.program, reached)) {
-      return go_on(next, std::move(verdict));
+      NextSearch with_strays = go_on(next, verdict);
+      with_strays.chosen = std::move(verdict);
+      return with_strays;
     }
   }
   // The first round of the usual steps has runs that a search with late receives lacks.
@@ -318,25 +339,18 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
   return after_chosen(std::move(verdict), may_be_false);
 }
 
-// The search has gone on past its violations, but what it left open may hold another kind.
-JobPlan::Step JobPlan::after_all_kinds(JobVerdict verdict, const Errands& errands) const {
-  const std::vector<bool> reached = verdict.reached();
-  const Bounds waiting = needs_after(verdict.outcome, Claimed::kSafe).waiting;
-  Progress next = progress_;
-  next.room.heed_visible(due_);
-  next.room.raise_or_bear(due_, waiting, errands);
-  next.room.follow_strays(due_, *due_.program, reached);
-  if (next.room.raised != progress_.room.raised) return go_on(next, std::move(verdict));
+void JobPlan::doubt_other_kinds(JobVerdict& verdict) const {
   SearchOutcome& outcome = verdict.outcome;
-  if (!waiting.empty()) {
+  if (progress_.phase != Phase::kChosen || !needs_after(outcome, Claimed::kSafe).waiting.empty()) {
     outcome.cause = Cause::kDefaultBound;
-    outcome.reason = "other kinds of violation may need more room than a default bound gives; " +
-                     how_to_state(*job_, waiting);
-  } else if (has_left_out_runs(*due_.program, reached)) {
+    outcome.reason = "other kinds of violation may need more room than a default bound gives";
+  } else if (has_left_out_runs(*verdict.program, verdict.reached())) {
     outcome.cause = Cause::kLeftOutRuns;
     outcome.reason = "other kinds of violation may need strays or late loads that were not followed";
+  } else if (has_fair_goal(*job_)) {
+    outcome.cause = Cause::kLeftOutRuns;
+    outcome.reason = "`starved` is sought only once there are no other kinds of violation";
   }
-  return verdict;
 }
 
 JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const {
@@ -530,6 +544,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
       next.room.follow_strays(due_, *due_.program, reached)) {
     next.phase = Phase::kShorten;
+    next.states_for_hangs = 0;  // Smaller steps would make a stray's violation seem deeper.
     if (next.room.states_for_strays == 0)
       next.room.states_for_strays = std::max(kStatesForHangs, kGrowthByStrays * outcome.states);
     if (kept) cast_doubt(*kept, Violated::kLeftOutRuns);

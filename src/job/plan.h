@@ -42,9 +42,10 @@ using PlanNote = std::vector<uint8_t>;  // It is empty for the first search.
 
 struct NextSearch {
   PlanNote note;
-  Reach whole;                       // As in Round::GoesOn.
-  std::optional<JobVerdict> early;   // A violation that stands, to be shown while the job goes on.
-  std::optional<JobVerdict> chosen;  // The `safe` of chosen steps, which stands if the usual ones agree.
+  Reach whole;                      // As in Round::GoesOn.
+  std::optional<JobVerdict> early;  // A violation that stands, to be shown while the job goes on.
+  // The verdict of chosen steps. A `safe` stands if the usual ones agree, and a violation if none is shorter.
+  std::optional<JobVerdict> chosen;
 };
 
 class JobPlan {
@@ -132,7 +133,8 @@ class JobPlan {
   void add_reach_of_whole(NextSearch& search) const;
   Step after_search(SearchOutcome outcome, const Errands& errands) const;
   Step after_search(const ReferenceResult& found, const Errands& errands) const;
-  Step after_all_kinds(JobVerdict verdict, const Errands& errands) const;
+  bool lists_kinds() const { return options_.chosen && options_.chosen->late_receives; }
+  void doubt_other_kinds(JobVerdict& verdict) const;
 
   NextSearch go_on(const Progress& next, std::optional<JobVerdict> early = {}) const;
   void heed_pilot(Progress& next, const SearchOutcome& given_up, const Errands& errands) const;

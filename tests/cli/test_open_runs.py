@@ -83,6 +83,12 @@ def test_a_stray_gives_the_shortest_violation(file_of, steps):
     assert (found["kind"], found["minimal"]) == ("invariant", True)
 
 
+def test_a_search_for_hangs_does_not_deepen_a_strays_violation(file_of):
+    file = file_of(TWO_BUGS.replace("assert(false);", "await (got == 3);") + "stream owed: 1;")
+    found, told = (check(file, *more, status=1)["violation"] for more in ([], ["-Dfabric.copies.counter=8"]))
+    assert (found["kind"], found["depth"]) == ("invariant", told["depth"])
+
+
 def test_a_harmless_stray_leaves_the_trace_minimal(file_of):
     found = check(file_of(TWO_BUGS), "-DMOST=3", status=1)["violation"]
     assert (found["kind"], found["minimal"]) == ("assertion", True)
