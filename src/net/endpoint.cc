@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "net/link.h"
+#include "net/names.h"
 #include "net/secrets.h"
 
 namespace ringcheck::net {
@@ -147,13 +148,11 @@ class Endpoint::Impl : public std::enable_shared_from_this<Impl> {
 
   awaitable<void> greet(Channel& link, const std::optional<Address>& dialed) {
     if (dialed) {
-      tcp::resolver resolver(io_);
-      boost::system::error_code error;
-      const std::string port = std::to_string(dialed->port);
-      auto found = co_await resolver.async_resolve(dialed->host, port, tcp::resolver::numeric_service,
-                                                   asio::redirect_error(use_awaitable, error));
-      if (error) link.close(error.message());
-      co_await link.connect(std::move(found));
+      link.expire_never();
+      const FoundHost found = co_await look_up(*dialed);
+      link.expire_after(std::chrono::milliseconds(options_.handshake_timeout_ms));
+      if (found.error) link.close(found.error.message());
+      co_await link.connect(found.endpoints);
     } else {
       co_await link.accept(lobby_);
     }

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/service_limits.h"
+#include "net/names.h"
 
 namespace ringcheck::net {
 namespace {
@@ -29,10 +30,9 @@ constexpr std::chrono::seconds kBodyTimeout{30};  // For each read.
 awaitable<void> connect_to_server(Connection& connection, const HttpRequest& request) {
   std::vector<AnyProtocol::endpoint> endpoints;
   if (request.socket_path.empty()) {
-    asio::ip::tcp::resolver resolver(connection.get_executor());
-    const std::string port = std::to_string(request.server.port);
-    const auto found = co_await resolver.async_resolve(request.server.host, port, use_awaitable);
-    for (const auto& one : found) endpoints.emplace_back(one.endpoint());
+    const FoundHost found = co_await look_up(request.server);
+    if (found.error) throw boost::system::system_error(found.error);
+    for (const auto& one : found.endpoints) endpoints.emplace_back(one.endpoint());
   } else {
     endpoints.emplace_back(asio::local::stream_protocol::endpoint(request.socket_path));
   }
