@@ -91,8 +91,11 @@ void Fleet::on_frame(net::LinkId link, net::ByteView frame) {
     const net::ByteView start = frame.first(std::min(frame.size(), most_bytes));
     return std::string(start.begin(), std::ranges::find(start, '\n'));
   };
-  if (stage == Stage::kOtherBuild) {
+  if (stage == Stage::kOtherBuild && holder.empty()) {
+    holder = "the worker " + first_line();
     if (scheduler) scheduler->other_build(printable(first_line()));
+  } else if (stage == Stage::kOtherBuild) {
+    coordinator_.exchange_bookmark(first_line(kMaxBookmarkBytes), holder);  // It is still a witness.
     close(link);
   } else if (stage == Stage::kUnnamed) {
     stage = Stage::kUnshown;

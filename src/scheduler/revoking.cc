@@ -19,7 +19,11 @@ void expel_revoked(State& state) {
     }
     if (worker.present) lose_worker(state, worker, Loss::kSilent, "it was revoked");
     state.unsaved.insert({Record::kRoster});
-    entry = state.workers.erase(entry);
+    // A drain belongs to the name, and lasts. No job awaits this machine any more.
+    worker.lasting_id.clear();
+    worker.last_job = 0;
+    worker.replaced = true;
+    entry = worker.draining ? std::next(entry) : state.workers.erase(entry);
   }
   for (auto& [id, job] : state.jobs) {
     const auto revoked = std::ranges::find_if(job.note.searched_by, is_revoked);

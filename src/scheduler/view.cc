@@ -145,6 +145,8 @@ FleetStatus view_fleet(const State& state) {
     status.workers_wanted += workers_wanted(job);
   }
   for (const auto& [name, worker] : state.workers) {
+    const auto knocking = state.turned_away.lower_bound({name});
+    if (!worker.present && knocking != state.turned_away.end() && knocking->first.name == name) continue;
     const bool expired = state.now_ms - worker.heard_ms > state.options.roster_expiry_ms ||
                          (worker.replaced && !worker.draining && !state.unheard(worker));
     if (state.other_builds.contains(name) ? !is_other_build(state, name) : worker.present || !expired)

@@ -1,5 +1,6 @@
 """Three disks that went back in time do not serve while a worker or a client has seen more."""
 import subprocess
+from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually
@@ -24,9 +25,9 @@ def put_all_in(cluster, source):
     start(cluster, *COORDINATORS)
 
 
-def start_worker(cluster):
+def start_worker(cluster, program=RINGCHECK):
     """`up` would wait for the coordinators."""
-    return subprocess.Popen([RINGCHECK, "worker", "--cluster", cluster.file, "--dir",
+    return subprocess.Popen([program, "worker", "--cluster", cluster.file, "--dir",
                              cluster.dir / "worker-0", "--port", "0", "--memory", "256M"])
 
 
@@ -81,6 +82,22 @@ def test_old_disks_wait_for_a_restore_which_ends_the_witnesses_hold(start_cluste
         await_workers_bookmark(cluster)
     assert cluster.run("status", kept["job"]).returncode != 4
     assert_everyone_has(cluster, kept)
+
+
+def test_a_worker_of_another_build_is_a_witness_too(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    other = tmp_path / "other-build"
+    build = cluster.call(0, "/cluster")["build"][-16:].encode()
+    other.write_bytes(Path(RINGCHECK).read_bytes().replace(build, b"f" * 16))
+    other.chmod(0o755)
+    back_up_all(cluster, tmp_path)
+    cluster.call(0, "/revoke", {"user": "ada"})
+    await_workers_bookmark(cluster)
+    cluster.kill(*COORDINATORS, "worker-0")
+    put_all_in(cluster, tmp_path)
+    cluster.children.append(start_worker(cluster, other))
+    other.unlink()
+    await_refusal(cluster)
 
 
 def test_coordinators_that_have_served_go_through_a_restore_by_themselves(start_cluster, tmp_path):

@@ -102,6 +102,16 @@ TEST_F(Revoking, AFoundViolationIsReplayedElsewhere) {
   EXPECT_TRUE(placed.back().start.found);
 }
 
+TEST_F(Revoking, ADrainOutlastsTheRevocationOfItsWorker) {
+  add_workers({4});
+  scheduler->drain("1", true);
+  scheduler->revoke({.ids = {worker(1).id}});
+  Hello emptied = hello_of(1);
+  emptied.secret = "other";
+  scheduler->receive(8, emptied);
+  EXPECT_THAT(worker(1).state, testing::StartsWith("drain"));
+}
+
 TEST_F(Revoking, NeitherANewNameNorANewFolderLetsAWorkerBackIn) {
   add_workers({4});
   scheduler->revoke({.names = {"1"}, .ids = {worker(1).id}});
