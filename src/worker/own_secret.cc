@@ -5,6 +5,7 @@
 
 #include <array>
 #include <fstream>
+#include <set>
 
 #include "base/durable_file.h"
 #include "base/wire.h"
@@ -14,6 +15,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr const char* kSecretFile = "ringcheck-worker-secret";
+constexpr const char* kHostFile = "ringcheck-worker-host";
 constexpr size_t kSecretBytes = 32;
 
 // Empty if it cannot be read.
@@ -23,22 +25,51 @@ std::string start_of(const std::filesystem::path& path) {
   return bytes;
 }
 
+void keep_for_id(const std::filesystem::path& path, const std::string& bytes) {
+  try {
+    write_durably(path, bytes, 0600);
+  } catch (const std::system_error& error) {
+    spdlog::warn("this worker may have another id after a restart: {}", error.what());
+  }
+}
+
+// The name that the machine had when it first used this folder.
+std::string first_host(const std::filesystem::path& dir, const HostMachine& machine) {
+  if (machine.marks.empty()) return machine.host;
+  HostMachine noted;
+  std::ifstream file(dir / kHostFile);
+  if (std::getline(file, noted.marks) && std::getline(file, noted.host) && noted.marks == machine.marks)
+    return noted.host;
+  keep_for_id(dir / kHostFile, machine.marks + '\n' + machine.host + '\n');
+  return machine.host;
+}
+
 }  // namespace
 
-std::string own_secret(const std::filesystem::path& dir) {
+HostMachine this_machine() {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  std::set<std::string> marks = {start_of("/etc/machine-id")};
+  std::error_code ignored;
+  for (const auto& card : std::filesystem::directory_iterator("/sys/class/net", ignored)) {
+    const bool is_permanent = start_of(card.path() / "addr_assign_type") == "0\n";
+    if (is_permanent && std::filesystem::exists(card.path() / "device", ignored))
+      marks.insert(start_of(card.path() / "address"));
+  }
+  HostMachine machine{host.data(), ""};
+  for (const std::string& mark : marks) machine.marks += mark;
+  std::erase(machine.marks, '\n');
+  return machine;
+}
+
+std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine) {
   std::string stored = start_of(dir / kSecretFile);
   if (stored.size() < kSecretBytes) {
     stored = net::random_bytes(kSecretBytes);
-    try {
-      write_durably(dir / kSecretFile, stored, 0600);
-    } catch (const std::system_error& error) {
-      spdlog::warn("this worker will have another id after a restart: {}", error.what());
-    }
+    keep_for_id(dir / kSecretFile, stored);
   }
   // An image is often made of a machine on which a worker has run.
-  std::array<char, 256> host{};
-  gethostname(host.data(), host.size() - 1);
-  return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), std::string(host.data()),
+  return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), first_host(dir, machine),
                                               std::filesystem::canonical(dir).string()));
 }
 

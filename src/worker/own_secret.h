@@ -6,8 +6,16 @@
 
 namespace ringcheck::fleet {
 
-// The same for each start with this folder on this machine. A copy of the folder at another path, or on a
-// machine with another name or machine id, gives another. If the disk refuses it, it lasts for this process.
-std::string own_secret(const std::filesystem::path& dir);
+struct HostMachine {
+  std::string host;
+  std::string
+      marks;  // What a new host name leaves as it was: its machine id, and its network cards' addresses.
+};
+HostMachine this_machine();
+
+// The same for each start with this folder on this machine, whatever that is called by then. A copy of the
+// folder at another path, or on a machine with other marks, gives another. One that has no marks is known by
+// its name. If the disk refuses the secret, it lasts for this process.
+std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine = this_machine());
 
 }  // namespace ringcheck::fleet

@@ -64,7 +64,8 @@ class Gauges:
             self.history.add("overflow", node=node.name)
 
 
-WORKERS_OWN_FILES = ("ringcheck-bookmark", "ringcheck-bookmark.revoked", "ringcheck-worker-secret")
+WORKERS_OWN_FILES = ("ringcheck-bookmark", "ringcheck-bookmark.revoked", "ringcheck-worker-secret",
+                     "ringcheck-worker-host")
 
 
 def leftovers(node):

@@ -48,7 +48,7 @@ def scratch_files(pid):
 def is_clean(cluster):
     node = cluster.nodes()["worker-0"]
     folder = Path(node["dir"])
-    own_files = {folder / "ringcheck-bookmark", folder / "ringcheck-worker-secret"}
+    own_files = {folder / f"ringcheck-{name}" for name in ("bookmark", "worker-secret", "worker-host")}
     try:
         return (not children(node["pid"]) and resident_mib(node["pid"]) < 200
                 and set(filter(Path.is_file, folder.rglob("*"))) <= own_files

@@ -195,6 +195,11 @@ TEST_F(RealFolder, AWorkerKeepsItsSecretButACopyOfItsFolderHasAnother) {
   const std::string next = own_secret(dir / "a");
   EXPECT_NE(next, secret);
   EXPECT_EQ(own_secret(dir / "a"), next);
+
+  const std::string before_renaming = own_secret(dir / "a", {"first", "marks"});
+  EXPECT_EQ(own_secret(dir / "a", {"renamed", "marks"}), before_renaming);
+  EXPECT_NE(own_secret(dir / "a", {"clone", "other marks"}), before_renaming);
+  EXPECT_NE(own_secret(dir / "a", {"one", ""}), own_secret(dir / "a", {"another", ""}));
 }
 
 }  // namespace

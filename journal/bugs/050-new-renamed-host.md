@@ -1,0 +1,15 @@
+# A new host name let a worker escape its revocation
+
+State: fixed
+
+Found by a tester of the operator's tools (a model).
+
+**Cause.** The host's name went into both the worker's id and its default name.
+
+**Fix.** The folder notes the name that the machine first had, with its machine id and its network cards' addresses. While those are the same, the id follows from that first name, so the ids of 0.5.0 stay. The machine id alone would not do, since clones often share it.
+
+**Cost.** None.
+
+**Left.** A container with neither mark is still known by its name. A folder that is moved gets a new id.
+
+**Test.** The test of `own_secret` in log_folder_test.cc.
