@@ -36,6 +36,12 @@ BookmarkFile::BookmarkFile(std::filesystem::path path) : path_(std::move(path)) 
   if (!has_only_words_and_dots(bar_list_)) bar_list_.clear();
 }
 
+void BookmarkFile::inherit(const std::filesystem::path& from, const std::filesystem::path& to) {
+  std::error_code ignored;
+  for (const char* suffix : {"", kListSuffix})
+    std::filesystem::copy_file(from.string() + suffix, to.string() + suffix, ignored);
+}
+
 void BookmarkFile::keep_bar_list(const std::string& list) {
   if ((list == bar_list_ && list_is_saved_) || !has_only_words_and_dots(list)) return;
   bar_list_ = list;

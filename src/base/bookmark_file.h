@@ -21,6 +21,9 @@ class BookmarkFile {
   // With an empty path, both last as long as this object.
   explicit BookmarkFile(std::filesystem::path path);
 
+  // Copies those of the files at one path that the other lacks.
+  static void inherit(const std::filesystem::path& from, const std::filesystem::path& to);
+
   // Empty if there is none. Otherwise a line of letters, digits and dots.
   const std::string& text() const { return text_; }
   const std::string& bar_list() const { return bar_list_; }
@@ -30,7 +33,9 @@ class BookmarkFile {
   void keep_bar_list(const std::string& list);
 
  private:
-  std::filesystem::path list_path() const { return path_.string() + ".revoked"; }
+  static constexpr const char* kListSuffix = ".revoked";
+
+  std::filesystem::path list_path() const { return path_.string() + kListSuffix; }
 
   std::filesystem::path path_;
   std::string text_;

@@ -81,7 +81,7 @@ bool is_local(const ClusterFile& cluster) {
 }
 
 // A copy of a cluster has the same keys and the same first entries, so it must not share a bookmark with its
-// original. It has other addresses, or at least another file.
+// original. It has another file. Addresses and keys may change, above all when a backup is restored.
 std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterFile& cluster) {
   namespace fs = std::filesystem;
   const auto variable = [](const char* name) {
@@ -90,9 +90,13 @@ std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterF
   fs::path state = variable("XDG_STATE_HOME");
   if (!state.is_absolute()) state = variable("HOME") / ".local" / "state";
   if (!state.is_absolute()) return {};
-  const std::string name =
-      fs::absolute(options.cluster).lexically_normal().string() + json(cluster).at("coordinators").dump();
-  return state / "ringcheck" / ("bookmark-" + coordinator::content_hash(name));
+  const auto path_for = [&](const std::string& name) {
+    return state / "ringcheck" / ("bookmark-" + coordinator::content_hash(name));
+  };
+  const std::string file = fs::absolute(options.cluster).lexically_normal();
+  const fs::path of_release_050 = path_for(file + json(cluster).at("coordinators").dump());
+  BookmarkFile::inherit(of_release_050, path_for(file));
+  return path_for(file);
 }
 
 std::string request_body(const json& body) {
