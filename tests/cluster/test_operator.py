@@ -398,6 +398,18 @@ def test_a_copy_of_the_whole_cluster_starts_and_uses_no_id_again(cluster, tmp_pa
     assert ids[0] < ids[1]
 
 
+def test_a_restore_on_disks_that_look_sound_voids_the_tokens_once(cluster):
+    """They may be three images."""
+    kept = save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    assert cluster.run("restore", "--dir", folder(cluster, 2)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_restore(cluster)
+    cluster.down()
+    cluster.up()
+    assert_everyone_has(cluster, kept)
+
+
 def test_a_restore_on_three_copies_voids_the_tokens_and_a_needless_one_says_so(cluster, tmp_path):
     kept = save_job(cluster, *COORDINATORS)
     ada = cluster.run("token", "ada").stdout.strip()

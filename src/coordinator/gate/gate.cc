@@ -28,9 +28,11 @@ std::optional<GateOrder> GateRound::order() const {
   if (order.stamp && plan_.back().kind == kStartWarm) order.wanted = wanted_by(plan_.back().member);
   for (const GateReport& one : members_) {
     order.cold_ms = std::max(order.cold_ms, one.standing.cold_ms);
-    if (one.disk.restored_ms <= order.restored_ms) continue;
-    order.restored_ms = one.disk.restored_ms;
-    order.asked_ms = one.standing.asked_ms;
+    order.restored_ms = std::max(order.restored_ms, one.disk.restored_ms);
+  }
+  for (const GateReport& one : members_) {
+    if (one.disk.restored_ms == order.restored_ms)
+      order.asked_ms = std::max(order.asked_ms, one.standing.asked_ms);
   }
   return order;
 }
@@ -304,7 +306,16 @@ void GateRound::plan_cold_start(int heir) {
     plan_founding(ranking);
   } else if (nothing_is_missed && (doubts < 2 || moved_ms != 0)) {
     const int partner = disk(worst).damaged ? second : choose_partner(second, worst);
-    plan_pair({.kind = kStartCold, .member = best, .cold_ms = unborn ? 0 : now_ms_, .moved_ms = moved_ms},
+    // Three images look like a power cut. No disk need be given up, but the job log records a restore.
+    int64_t asked_ms = 0;
+    for (const GateReport& one : members_) {
+      if (one.restore_ms != 0) asked_ms = std::max(asked_ms, one.asked_ms);
+    }
+    plan_pair({.kind = kStartCold,
+               .member = best,
+               .asked_ms = asked_ms,
+               .cold_ms = unborn ? 0 : now_ms_,
+               .moved_ms = moved_ms},
               partner, is_lost(partner));
   } else {
     plan_restore(is_usable(best) && disk(best).has_had_a_leader() ? best : kNoMember);

@@ -224,7 +224,8 @@ void Gatekeeper::drop_needless_restore() {
     fs::remove(file);
   } else if (peers_.status(index_).ready) {
     etcd_.commit({}, kBarrierStepTimeout);
-    const std::string refusal = *asked_ms <= status().restored_ms ? "" : kNeedlessRestore;
+    const std::string refusal =
+        *asked_ms <= std::max(status().restored_ms, status().standing.asked_ms) ? "" : kNeedlessRestore;
     if (!refusal.empty()) spdlog::warn("{}", refusal);
     answer_word(file, refusal);
   }

@@ -256,6 +256,8 @@ Change JobLog::restore_to_record() const {
     last = {std::max({unix_time_ms(), last.at_ms + 1, mark.restored_ms}), 0, {lost_.begin(), lost_.end()}};
   } else if (last.at_ms < mark.restored_ms) {
     last = {mark.restored_ms, mark.standing.asked_ms};
+  } else if (last.at_ms < std::min(mark.standing.asked_ms, cold_ms)) {
+    last = {cold_ms, mark.standing.asked_ms};
   } else if (index_.last_id() >= static_cast<JobId>(cold_ms)) {
     return {};
   }
