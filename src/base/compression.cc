@@ -44,9 +44,10 @@ std::string compress(std::string_view bytes) {
   return frame;
 }
 
-std::string expand(std::string_view frame) {
+std::string expand(std::string_view frame, uint64_t most_bytes) {
   const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (size > kMaxExpandedBytes) throw std::runtime_error("a stored value has a damaged header");
+  if (size > kMaxExpandedBytes || size > most_bytes)
+    throw std::runtime_error("a stored value has a damaged header");
   std::string bytes(size, '\0');
   // Making a context asks the processor for its features, which a virtual machine takes long to answer.
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),

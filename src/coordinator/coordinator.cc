@@ -10,8 +10,11 @@
 
 #include "base/build_id.h"
 #include "coordinator/api/api.h"
+#include "coordinator/api/issued_certificate.h"
 #include "coordinator/common/restart.h"
+#include "coordinator/common/zone.h"
 #include "coordinator/gate/gatekeeper.h"
+#include "coordinator/gate/stall_watch.h"
 #include "coordinator/store/bookmarks.h"
 #include "coordinator/store/scrubber.h"
 #include "coordinator/store/stored_history.h"
@@ -41,15 +44,16 @@ sigset_t prepare_process() {
 }
 
 HttpOptions http_options(const CoordinatorOptions& options, const ClusterFile& cluster) {
-  const bool own = !options.tls_certificate.empty();
-  return {.listen = {options.listen_host, cluster.coordinators.at(options.index).api_port},
-          .make_tls =
-              [=] {
-                return own ? net::tls_of_api(options.tls_certificate, options.tls_key)
-                           : net::tls_of_api(cluster, options.index);
-              },
-          .renew_after = own ? 5s : 365 * 24h,
-          .plain_http = options.plain_http};
+  HttpOptions http{.listen = {options.listen_host, cluster.coordinators.at(options.index).api_port},
+                   .plain_http = options.plain_http};
+  if (options.tls_certificate.empty()) {
+    http.make_tls = [issued = IssuedCertificate(cluster, options.index)]() mutable {
+      return issued.at(unix_time_ms());
+    };
+  } else {
+    http.make_tls = [=] { return net::tls_of_api(options.tls_certificate, options.tls_key); };
+  }
+  return http;
 }
 
 }  // namespace
@@ -64,6 +68,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   EtcdProcess process(options.etcd, folder, options.index);
   const EtcdClient etcd(folder.socket_path(Folder::client_socket()));
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
+  StallWatch stalls(folder, process, etcd);
   Peers peers(options.index, port);
   HighWater high_water(folder.data());
   const KeptDatabases kept(folder);
@@ -102,18 +107,14 @@ void run_coordinator(const CoordinatorOptions& options) {
   StoredTexts texts(allowance);
   JobStore store(etcd, replicas, log, texts.for_store(), options.store_quota_bytes);
   Scrubber scrubber(folder, kept, replicas, gaps, log, store.blobs());
-  const FleetOptions fleet{
-      .listen = net::Address{options.listen_host, address.worker_port}.text(),
-      .tls = net::tls_of_coordinator(cluster),
-      .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
-      .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks),
-      .exchange_bar_list =
-          [&lists = bookmarks.bar_lists()](const std::string& shown, const std::string& holder) {
-            return lists.show(shown, holder) ? std::optional(lists.present()) : std::nullopt;
-          },
-      .ended_tethers = [&] { return tethers.ended(); },
-      .hear = std::bind_front(&TetherKeeper::hear, &tethers)};
-  Leadership leadership(options.index, fleet, etcd, log, store, peers, port);
+  const FleetOptions fleet{.listen = net::Address{options.listen_host, address.worker_port}.text(),
+                           .tls = net::tls_of_coordinator(cluster),
+                           .silence_ms = static_cast<int64_t>(options.worker_silence_s * 1000),
+                           .exchange_bookmark = std::bind_front(&Bookmarks::exchange, &bookmarks),
+                           .exchange_bar_list = std::bind_front(&BarLists::exchange, &bookmarks.bar_lists()),
+                           .ended_tethers = [&] { return tethers.ended(); },
+                           .hear = std::bind_front(&TetherKeeper::hear, &tethers)};
+  Leadership leadership(options.index, bookmarks.bar_lists().key(), fleet, etcd, log, store, peers, port);
   Api api(cluster.coordinator_key(), options.index, folder, log, bookmarks, store, allowance, texts, peers,
           port, leadership);
   HttpServer server(http_options(options, cluster), api);
@@ -127,6 +128,8 @@ void run_coordinator(const CoordinatorOptions& options) {
     status.troubled = !log.troubles().lasting().empty();
     status.token = leadership.token();
     status.release = own_release();
+    status.stall = stalls.stall();
+    status.utc_offset_s = own_utc_offset_s();
     return status;
   });
   scrubber.start();

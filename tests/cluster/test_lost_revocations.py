@@ -88,6 +88,26 @@ def test_a_witness_knows_every_revocation_however_many(start_cluster, tmp_path, 
     assert cluster.call(0, "/workers")["revoked"] == revoked
 
 
+def test_nor_does_a_restore_under_a_new_key_and_at_new_addresses(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    first = finished(cluster, *cluster.submit(0, ring_job(1)))
+    back_up_all(cluster, tmp_path)
+    revoke(cluster, "worker-0")
+    cluster.down()
+    for index in COORDINATORS:
+        put_in(cluster, index, tmp_path / "1" if index == 1 else None)
+    for name in "coordinator.key", "token":
+        (cluster.dir / "credentials" / name).unlink()
+    cluster.port += 20
+    hosts = ",".join(f"127.0.0.1:{cluster.port + 3 * index}" for index in COORDINATORS)
+    assert cluster.run("credentials", "--dir", cluster.dir, "--coordinators", hosts).returncode == 0
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    await_new_token(cluster)
+    assert cluster.jobs("status", first["job"])[0]["verdict"] is None
+    assert_still_void(cluster, first)
+
+
 def test_nor_does_the_loss_of_its_entry(start_cluster):
     cluster = start_cluster(1)
     first = finished(cluster, *cluster.submit(0, ring_job(1)))

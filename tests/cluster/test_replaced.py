@@ -1,18 +1,29 @@
-"""A coordinator that was replaced has no say when its machine boots again."""
+"""A coordinator is replaced. The old one has no say when its machine boots again."""
 import json
 import shutil
 import subprocess
 
 import pytest
-from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually
+from local_cluster import COORDINATORS, RINGCHECK, LocalCluster, eventually, litmus_job
 from test_gate import assert_everyone_has, save_job
 from test_operator import folder
 
 PORT = 23140
 
 
+def test_a_new_one_in_another_time_zone_counts_nights_as_the_others_do(start_cluster, monkeypatch):
+    monkeypatch.setenv("TZ", "WEST+12")
+    cluster = start_cluster(0)
+    cluster.stop(0)
+    monkeypatch.setenv("TZ", "EAST-12")
+    cluster.start_coordinator(0)
+    cluster.await_ready()
+    before, odd, after = (cluster.submit(index, litmus_job())[0]["night"] for index in (1, 0, 2))
+    assert odd in (before, after)
+
+
 @pytest.mark.parametrize("index", COORDINATORS)
-def test_it_stays_out_and_says_why(start_cluster, index):
+def test_the_old_one_stays_out_and_says_why(start_cluster, index):
     cluster = start_cluster(0)
     first = save_job(cluster, *COORDINATORS)
     old = LocalCluster(cluster.dir, PORT)

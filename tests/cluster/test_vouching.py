@@ -1,5 +1,6 @@
 """Two coordinators that run serve with no operator, since workers vouch for them, and lose nothing by it."""
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -69,6 +70,18 @@ def test_of_those_that_were_stopped_at_once_one_may_stay_away(cluster, stopped):
     stop_at_once(cluster, *stopped)
     start(cluster, *stopped[1:])
     assert_they_serve(cluster, job, 1, 2)
+
+
+def test_one_whose_etcd_hangs_is_as_absent_as_a_dead_one(cluster):
+    time.sleep(1)  # It must have been heard once.
+    (hung,) = cluster.etcd_pids(2)
+    os.kill(hung, signal.SIGSTOP)
+    job = go_on_with(cluster, 0, 1)
+    cluster.kill(1)
+    start(cluster, 1)
+    job = assert_they_serve(cluster, job, 0, 1)
+    os.kill(hung, signal.SIGCONT)
+    assert_everyone_has(cluster, job)
 
 
 def test_the_one_that_crashed_first_needs_the_operators_word(cluster):

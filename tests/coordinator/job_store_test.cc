@@ -573,6 +573,45 @@ TEST_F(Store, ABookmarkIsReplacedOnlyIfTheLogHoldsItAndOnlyOneThatWasSignedCount
   EXPECT_EQ(alarms, 3);
 }
 
+TEST_F(Store, ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers) {
+  JobLog& log = replicas_[0]->log;
+  const BarLists old("old key", log);
+  BarLists lists("new key", log);
+  ASSERT_TRUE(store(0).claim({1, 0, 11, old.key()}));
+  JobResult result = kSafeResult;
+  result.searched_by = {{"w", "1"}};
+  store(0).save_results({{submit("k"), result}}, 1);
+  const std::vector<WorkerRevocation> bars = {{"w", {"1"}}};
+  EXPECT_EQ(lists.exchange(old.list_of(bars), "ada"), "");  // Nothing was lost, so the old key has no say.
+
+  log.append([](const JobIndex& index) {
+    return index.last_restore().at_ms == 0 ? Change{.restores = {{5}}} : Change();
+  });
+  const std::string strange = BarLists("unknown key", log).list_of(bars);
+  EXPECT_EQ(lists.exchange(strange, "ada"), strange);
+  EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker w (1)")));
+  EXPECT_TRUE(record(1).ending);
+
+  EXPECT_FALSE(lists.exchange(old.list_of(bars), "ada"));
+  lists.save_missing();
+  EXPECT_FALSE(record(1).ending);
+  EXPECT_EQ(lists.exchange(strange, "ada"), lists.list_of(bars));
+  EXPECT_THAT(log.troubles().lasting(), testing::Not(testing::Contains(testing::HasSubstr("worker w"))));
+}
+
+TEST_F(Store, ACancelReachesTheWeakeningsOfAVoidedJob) {
+  const Submission first{
+      .user = "ada", .key = "k", .params = "{}", .assumptions = true, .weakenings = {{"fabric.losses", "1"}}};
+  const JobId job = store(0).submit({{first, {{{"a.ring", ""}}, {}}}}).at(0);
+  ASSERT_TRUE(store(0).claim({1, 0, 11}));
+  JobResult result = kSafeResult;
+  result.searched_by = {{"w", "1"}};
+  store(0).save_results({{job, result}}, 1);
+  store(0).revoke(std::vector<WorkerRevocation>{{.name = "w"}});
+  store(0).cancel({job}, "ada", "ada");
+  EXPECT_EQ(replicas_[0]->log.read([](const JobIndex& index) { return index.cancelled().size(); }), 2);
+}
+
 TEST_F(Store, ABarListBringsBackAnyNumberOfRevocationsAndUndoesNoUndo) {
   submit("first");
   std::vector<WorkerRevocation> lost(3000);
@@ -586,14 +625,14 @@ TEST_F(Store, ABarListBringsBackAnyNumberOfRevocationsAndUndoesNoUndo) {
   const std::string list = lists.list_of(lost);
   for (const std::string& harmless :
        {BarLists("other key", log).list_of(lost), list.substr(2), std::string(".")})
-    EXPECT_TRUE(lists.show(harmless, "ada"));
+    EXPECT_TRUE(lists.exchange(harmless, "ada"));
   EXPECT_FALSE(lists.has_doubts());
-  EXPECT_FALSE(lists.show(list, "ada"));
+  EXPECT_FALSE(lists.exchange(list, "ada"));
   lists.save_missing();
   EXPECT_EQ(barred(), 3000);
 
   store(0).revoke(std::vector<WorkerRevocation>{{.name = lost.back().name, .undo = true}});
-  EXPECT_TRUE(lists.show(list, "ada"));
+  EXPECT_TRUE(lists.exchange(list, "ada"));
   lists.save_missing();
   EXPECT_EQ(barred(), 2999);
 }
@@ -609,7 +648,7 @@ TEST_F(Store, ABarListCarriesEveryIdOfANameThatHasHadMany) {
   for (const WorkerRevocation& bar : bars) carried.insert(carried.end(), bar.ids.begin(), bar.ids.end());
   EXPECT_TRUE(std::ranges::is_permutation(carried, order.ids));
   BarLists lists("key", log);
-  EXPECT_TRUE(lists.show(lists.list_of(bars), "ada"));
+  EXPECT_TRUE(lists.exchange(lists.list_of(bars), "ada"));
   EXPECT_EQ(lists.present(), lists.list_of(bars));
 }
 

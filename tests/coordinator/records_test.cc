@@ -48,7 +48,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
       "weakenings": {"e": "f"}, "searched_by": [{"name": "w", "id": "1"}], "attempt": 1, "elapsed_ms": 21,
       "not_reached": true}],
     "cancellations": [{"job": 2, "user": "ada"}],
-    "tenures": [{"token": 4, "coordinator": 1, "process": 11}],
+    "tenures": [{"token": 4, "coordinator": 1, "process": 11, "list_key": "l"}],
     "revocations": [{"user": "ada", "before_ms": 12}],
     "restores": [{"at_ms": 13, "asked_ms": 14, "gives_up": [5]}],
     "early_traces": [{"job": 2, "depth": 15, "violation": "v", "trace": "t"}],

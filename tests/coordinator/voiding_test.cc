@@ -53,6 +53,54 @@ TEST_F(Voiding, OnlyItsSafesAreVoidAndNoneIsReused) {
   EXPECT_EQ(index.queue().jobs, 0);
 }
 
+TEST_F(Voiding, TheNewestSearchIsReusedButNoSafeBesideAViolation) {
+  end(add("a"), "safe", {good});
+  end(add("a"), "safe", {good});
+  reuse("a");
+  EXPECT_EQ(index.reusable("a", "")->job, 2);
+  index.apply({.early_traces = {{.job = add("a"), .trace = "t"}}});
+  end(4, "incomplete", {good});
+  EXPECT_EQ(index.reusable("a", ""), nullptr);
+  end(add("a"), "violation", {good});
+  end(add("a"), "safe", {good});
+  EXPECT_EQ(index.reusable("a", "")->job, 5);
+}
+
+TEST_F(Voiding, AFinishByBindsOnlyTheAttemptsThatBeganBeforeIt) {
+  for (const JobId id : {1, 2}) {
+    index.apply({.submissions = {{.job = id, .time = {.finish_by_ms = static_cast<int64_t>(id) * 100}}}});
+    end(id, "safe", {bad});
+  }
+  revoke({.name = bad.name, .at_ms = 150});
+  EXPECT_EQ(index.find(1)->time().finish_by_ms, 0);
+  EXPECT_EQ(index.find(2)->time().finish_by_ms, 200);
+}
+
+TEST_F(Voiding, ARestoreGivesEachUnfinishedJobANewAttempt) {
+  add("a");
+  index.apply({.tenures = {{.token = 50}}, .restores = {{10}, {}}});  // Only a cold start.
+  EXPECT_EQ(index.find(1)->attempt(), 0);
+  index.apply({.tenures = {{.token = 70}}, .restores = {{20}, {20}}});
+  EXPECT_EQ(index.find(1)->attempt(), 70);
+}
+
+TEST_F(Voiding, ARungStaysReachedThoughTheSafeBelowItIsVoid) {
+  for (const JobId id : {1, 2})
+    index.apply({.submissions = {{.job = id, .meaning = "it compiles", .rung = {"ladder", "N", id, 2}}}});
+  end(1, "safe", {bad});
+  revoke({.name = bad.name});
+  EXPECT_THAT(feed.next(index), ElementsAre(1, 2));
+  end(1, "incomplete", {});
+  EXPECT_TRUE(index.find(1)->was_safe());
+}
+
+TEST_F(Voiding, ACancelOutlastsASafeThatIsVoidOnArrival) {
+  index.apply({.cancellations = {{add("a"), "ada"}}});
+  revoke({.name = bad.name});
+  end(1, "safe", {bad});
+  EXPECT_TRUE(index.cancelled().contains(1));
+}
+
 TEST_F(Voiding, ASafeThatArrivesAfterTheRevocationIsVoidToo) {
   const JobId job = add("a");
   revoke({.name = bad.name});

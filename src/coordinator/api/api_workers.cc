@@ -63,8 +63,9 @@ Response Api::swap_bar_list(const Request& request) {
   const std::string holder = "the user " + request.caller.user;
   BarLists& lists = bookmarks_.bar_lists();
   bool was_lost = false;
-  for (; !lists.show(shown, holder); was_lost = true) lists.save_missing();
-  return json_response({{"list", lists.present()}, {"revoked_again", was_lost}});
+  std::optional<std::string> next;
+  for (; !(next = lists.exchange(shown, holder)); was_lost = true) lists.save_missing();
+  return json_response({{"list", *next}, {"revoked_again", was_lost}});
 }
 
 }  // namespace ringcheck::coordinator

@@ -139,7 +139,7 @@ class HttpServer::Impl {
 
   awaitable<void> keep_certificate_fresh() {
     for (asio::steady_timer timer(io_);;) {
-      timer.expires_after(options_.renew_after);
+      timer.expires_after(5s);
       co_await timer.async_wait(use_awaitable);
       try {
         tls_ = co_await asio::co_spawn(certifier_, make_tls(), use_awaitable);

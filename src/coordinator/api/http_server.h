@@ -13,8 +13,7 @@ namespace ringcheck::coordinator {
 
 struct HttpOptions {
   net::Address listen;
-  std::function<net::Tls()> make_tls;  // Throws InputError.
-  Duration renew_after{};              // When to call that again, for a newer certificate.
+  std::function<net::Tls()> make_tls;  // Called every few seconds. Throws InputError.
   bool plain_http = false;             // Serve it to anyone, and not only on loopback.
 };
 

@@ -33,7 +33,7 @@ Revocations::Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_
 }
 
 bool Revocations::log_has_remembered_bars() const {
-  return bar_lists_.show(bar_lists_.list_of(remembered_.bars()), "this coordinator");
+  return bar_lists_.exchange(bar_lists_.list_of(remembered_.bars()), "this coordinator").has_value();
 }
 
 int64_t Revocations::before_ms(const std::string& user) const {

@@ -141,6 +141,7 @@ void EtcdProcess::make_folder() const {
 }
 
 void EtcdProcess::start(std::optional<uint64_t> seed) {
+  ++starts_;
   stop();
   const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
   fs::remove(socket);

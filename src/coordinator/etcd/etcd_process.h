@@ -34,6 +34,7 @@ class EtcdProcess {
   void stop();
 
   bool running() const { return running_; }
+  uint64_t starts() const { return starts_; }
 
   // Whether etcd has opened its data, and gives the answer without which an empty member cannot start.
   bool names_all_members() const;
@@ -61,6 +62,7 @@ class EtcdProcess {
   int pid_ = 0;  // Not 0 only while that pid is certain to be etcd's.
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> running_ = false;
+  std::atomic<uint64_t> starts_ = 0;
   std::atomic<bool> failing_ = false;
   std::atomic<int> failures_on_data_ = 0;
   std::thread supervisor_;

@@ -11,7 +11,7 @@ namespace ringcheck::coordinator {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PeerStatus, reachable, running, ready, token, obstacle,
                                                 failing, disk_lost, folder, source, restored_ms, standing,
                                                 release, checking, sighting, vouched, sole_holders, seen,
-                                                tethers, troubled)
+                                                stall, utc_offset_s, tethers, troubled)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WalReport, disk, crc)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Receipt, ticket, log)
 
@@ -46,9 +46,17 @@ void Peers::watch(const std::stop_token& stop, int member) {
     const std::string_view before = status.state();
     status = answer ? answer->get<PeerStatus>() : PeerStatus();
     if (status.reachable && status.release < kOldestPeer) status = {.too_old = true};
+    // With no other etcd running, a cold round will end one that hangs.
+    if (status.stall == Stall::kDisk ||
+        (status.stall == Stall::kEtcd &&
+         (own_status_().running || this->status(0 + 1 + 2 - index_ - member).running)))
+      status = {.stall = status.stall};
     if (before != status.state()) spdlog::info("coordinator {} is {}", member, status.state());
     std::unique_lock lock(mutex_);
     statuses_.at(member) = status;
+    if (status.utc_offset_s != kNoUtcOffset) utc_offsets_s_.at(member) = status.utc_offset_s;
+    utc_offsets_s_.at(index_) = own_utc_offset_s();
+    agree_on_zone(utc_offsets_s_);
     lock.unlock();
     // The end of a pipe is the first sign of a crash.
     const auto due = Clock::now() + (status.ready && !status.checking ? 200ms : 50ms);
@@ -113,10 +121,11 @@ std::string Peers::problem() const {
     }
     const CoordinatorAddress address = port_.address(member);
     missing.push_back(fmt::format("coordinator {} ({}:{}) {}", member, address.host, address.api_port,
-                                  peer.too_old      ? "is too old to be upgraded in turn, so upgrade it now"
-                                  : !peer.reachable ? "is unreachable"
-                                  : peer.failing    ? "cannot start its etcd (see its log)"
-                                                    : "waits at the start gate"));
+                                  peer.too_old ? "is too old to be upgraded in turn, so upgrade it now"
+                                  : peer.stall != Stall::kNone ? "has a disk or an etcd that hangs"
+                                  : !peer.reachable            ? "is unreachable"
+                                  : peer.failing               ? "cannot start its etcd (see its log)"
+                                                               : "waits at the start gate"));
   }
   if (missing.empty()) {
     return fmt::format(

@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "coordinator/common/release.h"
+#include "coordinator/common/zone.h"
 #include "coordinator/gate/rejoin.h"
+#include "coordinator/gate/stall_watch.h"
 #include "coordinator/gate/tether.h"
 #include "coordinator/gate/wal.h"
 #include "coordinator/link/peer_port.h"
@@ -37,6 +39,8 @@ struct PeerStatus {
   Sightings seen{};
   TetherView tethers{};
   Release release{};
+  Stall stall = Stall::kNone;
+  int utc_offset_s = kNoUtcOffset;
   bool troubled = false;  // It has lasting Troubles.
 
   const char* state() const;
@@ -86,6 +90,8 @@ class Peers {
   std::function<PeerStatus()> own_status_;
   mutable std::mutex mutex_;
   std::array<PeerStatus, kCoordinatorCount> statuses_;
+  std::vector<int> utc_offsets_s_ =
+      std::vector(kCoordinatorCount, kNoUtcOffset);  // The last that each has given.
   std::array<Receipt, kCoordinatorCount> receipts_;
   std::vector<std::jthread> watchers_;
 };

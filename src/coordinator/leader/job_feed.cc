@@ -25,8 +25,12 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
       hold_back(job.submission);
     }
   }
+  for (auto& [id, awaited] : rungs_) {
+    while (awaited != 0 && (index.find(awaited)->ending || index.find(awaited)->was_safe()))
+      awaited = index.find(awaited)->below;
+  }
   std::erase_if(rungs_, [&](const auto& rung) {
-    const bool is_due = !index.unfinished().contains(rung.second) || index.cancelled().contains(rung.first);
+    const bool is_due = rung.second == 0 || index.cancelled().contains(rung.first);
     if (is_due && index.unfinished().contains(rung.first)) jobs.push_back(rung.first);
     return is_due;
   });

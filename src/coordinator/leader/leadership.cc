@@ -37,10 +37,11 @@ auto Leadership::on_fleet(Call call) {
   return result.get();
 }
 
-Leadership::Leadership(int index, const FleetOptions& options, const EtcdClient& etcd, JobLog& log,
-                       JobStore& store, const Peers& peers, PeerPort& port)
+Leadership::Leadership(int index, std::string list_key, const FleetOptions& options, const EtcdClient& etcd,
+                       JobLog& log, JobStore& store, const Peers& peers, PeerPort& port)
     : index_(index),
       process_(net::random_id()),
+      list_key_(std::move(list_key)),
       etcd_(etcd),
       log_(log),
       store_(store),
@@ -68,7 +69,7 @@ void Leadership::run(const std::stop_token& stop) {
     const Tenure tenure = newest_tenure(log_);
     try {
       if (writes_ && (tenure.token != token_ || writes_->deposed() || !log_.ready())) leave_office();
-      if (!writes_ && should_claim(tenure)) take_office({tenure.token + 1, index_, process_});
+      if (!writes_ && should_claim(tenure)) take_office({tenure.token + 1, index_, process_, list_key_});
       if (writes_) feed();
       if (writes_) try_unreadable();
       if (writes_ || leader()) log_.troubles().clear(kNotScheduling);

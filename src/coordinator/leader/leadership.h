@@ -26,8 +26,8 @@ namespace ringcheck::coordinator {
 
 class Leadership {
  public:
-  Leadership(int index, const FleetOptions& options, const EtcdClient& etcd, JobLog& log, JobStore& store,
-             const Peers& peers, PeerPort& port);
+  Leadership(int index, std::string list_key, const FleetOptions& options, const EtcdClient& etcd,
+             JobLog& log, JobStore& store, const Peers& peers, PeerPort& port);
   ~Leadership();
 
   void start();
@@ -66,6 +66,7 @@ class Leadership {
 
   const int index_;
   const uint64_t process_;
+  const std::string list_key_;
   const EtcdClient& etcd_;
   JobLog& log_;
   JobStore& store_;

@@ -16,6 +16,8 @@ namespace {
 using Bars = std::vector<WorkerRevocation>;
 
 constexpr size_t kBarsOnAPage = 1024;
+constexpr uint64_t kMostStrangeBytes = 1 << 20;  // Of a page, expanded.
+constexpr size_t kMostStrangePages = 8;
 constexpr size_t kMostListsInDoubt = 64;  // Holders show theirs again.
 
 std::vector<Bars> pages_of(std::string_view list) {
@@ -31,11 +33,32 @@ Bars bars_missing_from(const JobIndex& index, const Bars& page) {
   return {missing.begin(), missing.end()};
 }
 
+std::string seal_for(const std::string& key, std::string_view pages) {
+  return to_hex(net::keyed_hash(key, std::string("bars ").append(pages)).substr(0, 16));
+}
+
+Bars bars_of_strange(std::string_view list) {
+  Bars bars;
+  for (size_t page = 0, dot = 0; page < kMostStrangePages && (dot = list.find('.')) != std::string_view::npos;
+       ++page, list.remove_prefix(dot + 1)) {
+    if (const auto change =
+            change_of_strange_entry(from_hex(list.substr(0, dot)).value_or(""), kMostStrangeBytes))
+      bars.insert(bars.end(), change->revoked_workers.begin(), change->revoked_workers.end());
+  }
+  return bars;
+}
+
+std::string accusation_of(const WorkerIdentity& worker) {
+  return fmt::format("the worker {} ({}) may have been revoked before the last restore",
+                     printable(worker.name), worker.id);
+}
+
 }  // namespace
 
-std::string BarLists::seal_for(std::string_view pages) const {
-  return to_hex(net::keyed_hash(key_, std::string("bars ").append(pages)).substr(0, 16));
-}
+BarLists::BarLists(std::string coordinator_key, JobLog& log)
+    : coordinator_key_(std::move(coordinator_key)),
+      key_(to_hex(net::keyed_hash(coordinator_key_, "bar lists"))),
+      log_(log) {}
 
 std::string BarLists::list_of(std::span<const WorkerRevocation> bars) const {
   std::string pages;
@@ -43,14 +66,17 @@ std::string BarLists::list_of(std::span<const WorkerRevocation> bars) const {
     const std::span page = bars.subspan(first, std::min(kBarsOnAPage, bars.size() - first));
     pages += to_hex(encode_entry({.change = {.revoked_workers = {page.begin(), page.end()}}}).value()) + '.';
   }
-  return pages.empty() ? pages : pages + seal_for(pages);
+  return pages.empty() ? pages : pages + seal_for(key_, pages);
 }
 
 // Call it with the mutex locked.
 const std::string& BarLists::refresh() {
   log_.read([&](const JobIndex& index) {
-    if (std::exchange(present_count_, index.bars().size()) != index.bars().size())
-      present_ = list_of(index.bars());
+    if (std::exchange(present_count_, index.bars().size()) == index.bars().size()) return;
+    present_ = list_of(index.bars());
+    for (const WorkerIdentity& worker : accused_) {
+      if (index.revoked_workers().covers(worker)) log_.troubles().clear(accusation_of(worker));
+    }
   });
   return present_;
 }
@@ -65,19 +91,51 @@ std::string BarLists::seal() {
   return std::string(seal_of(refresh()));
 }
 
-bool BarLists::show(const std::string& list, const std::string& holder) {
+bool BarLists::is_genuine(std::string_view list) const {
   const std::string_view seal = seal_of(list);
-  if (const std::lock_guard lock(mutex_); held_.contains(seal)) return true;
-  const std::string right = seal_for(std::string_view(list).substr(0, list.size() - seal.size()));
-  if (seal.size() != right.size() || CRYPTO_memcmp(seal.data(), right.data(), seal.size()) != 0) return true;
+  std::set<std::string> keys =
+      log_.read([](const JobIndex& index) { return index.list_keys_before_restore(); });
+  keys.insert({key_, coordinator_key_});
+  return std::ranges::any_of(keys, [&](const std::string& key) {
+    const std::string right = seal_for(key, list.substr(0, list.size() - seal.size()));
+    return seal.size() == right.size() && CRYPTO_memcmp(seal.data(), right.data(), seal.size()) == 0;
+  });
+}
+
+// Gives whether the list may tell of a revocation that matters, and that a restore has lost.
+bool BarLists::note_strange(std::string_view list, const std::string& holder) {
+  if (log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) == 0) return false;
+  std::set<std::string> ids;
+  for (const WorkerRevocation& bar : bars_of_strange(list)) ids.insert(bar.ids.begin(), bar.ids.end());
+  const std::lock_guard lock(mutex_);
+  return log_.read([&](const JobIndex& index) {
+    bool matters = false;
+    for (const WorkerIdentity& worker : index.known_workers()) {
+      if (!ids.contains(worker.id) || index.revoked_workers().covers(worker)) continue;
+      matters = true;
+      accused_.insert(worker);
+      log_.troubles().note(accusation_of(worker),
+                           printable(holder) +
+                               " has a list that says so, under a key that the job store lacks; if it is "
+                               "right, revoke that id",
+                           0s);
+    }
+    return matters;
+  });
+}
+
+std::optional<std::string> BarLists::exchange(const std::string& list, const std::string& holder) {
+  const std::string_view seal = seal_of(list);
+  if (const std::lock_guard lock(mutex_); list.empty() || held_.contains(seal)) return refresh();
+  if (!is_genuine(list)) return note_strange(list, holder) ? list : present();
 
   const bool is_held = std::ranges::all_of(pages_of(list), [&](const Bars& page) {
     return log_.read([&](const JobIndex& index) { return bars_missing_from(index, page).empty(); });
   });
   const std::lock_guard lock(mutex_);
-  if (is_held) held_.insert(right);
+  if (is_held) held_.emplace(seal);
   if (!is_held && in_doubt_.size() < kMostListsInDoubt) in_doubt_.emplace(list, holder);
-  return is_held;
+  return is_held ? std::optional(refresh()) : std::nullopt;
 }
 
 bool BarLists::has_doubts() const {

@@ -3,7 +3,11 @@
 // A bar list holds all of JobIndex::bars(), and ends with a seal, which is its signature. Each bookmark names
 // the seal of the present list. A holder whose list has another shows it, and gets the present one only once
 // the job log has all that it showed. So a holder never gives up a revocation, whatever the log has lost. An
-// undo is in no list, since it might be saved again after a newer revocation. Thread-safe.
+// undo is in no list, since it might be saved again after a newer revocation.
+//
+// The seal's key comes from coordinator.key, and each tenure records it. So a restored log can check the
+// lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody. If it
+// names a worker that has results here, that is a trouble, and its holder keeps it. Thread-safe.
 #pragma once
 
 #include <map>
@@ -17,15 +21,17 @@ namespace ringcheck::coordinator {
 
 class BarLists {
  public:
-  BarLists(std::string coordinator_key, JobLog& log) : key_(std::move(coordinator_key)), log_(log) {}
+  BarLists(std::string coordinator_key, JobLog& log);
+
+  const std::string& key() const { return key_; }
 
   // Both are empty if no worker was ever revoked.
   std::string present();
   std::string seal();
 
-  // Whether the log is known to have all of the list, or that is forged or damaged. If not, the next
-  // save_missing() sees to it. It does not wait.
-  bool show(const std::string& list, const std::string& holder);
+  // The list that the holder should keep. Nothing, if the log lacks some of this one; the next save_missing()
+  // then sees to that. It does not wait.
+  std::optional<std::string> exchange(const std::string& list, const std::string& holder);
 
   std::string list_of(std::span<const WorkerRevocation> bars) const;
 
@@ -36,13 +42,16 @@ class BarLists {
 
  private:
   const std::string& refresh();
-  std::string seal_for(std::string_view pages) const;
+  bool is_genuine(std::string_view list) const;
+  bool note_strange(std::string_view list, const std::string& holder);
 
+  const std::string coordinator_key_;  // It sealed the lists of 0.5.0.
   const std::string key_;
   JobLog& log_;
   mutable std::mutex mutex_;
   std::string present_;
   size_t present_count_ = 0;
+  std::set<WorkerIdentity> accused_;             // By lists that cannot be checked.
   std::map<std::string, std::string> in_doubt_;  // With who showed each.
   std::set<std::string, std::less<>> held_;      // By their seals. A whole fleet shows the same list.
 };

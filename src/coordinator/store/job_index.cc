@@ -18,6 +18,12 @@ bool is_decided(const SavedResult& ending) {
   return ending.verdict == "safe" || (ending.verdict == "violation" && !ending.cut_short);
 }
 
+// The greatest speaks for all identical jobs.
+auto rank_for_reuse(const SavedResult& ending) {
+  return std::tuple(ending.verdict == "violation", is_decided(ending), ending.reused_from == 0,
+                    ending.finished_ms, ending.job);
+}
+
 }  // namespace
 
 void JobIndex::apply(Change change) {
@@ -41,6 +47,7 @@ void JobIndex::apply(Change change) {
   for (const Tenure& tenure : change.tenures) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
+    if (!tenure.list_key.empty()) list_keys_.insert(tenure.list_key);
   }
   revocation_count_ += change.revocations.size() + change.restores.size() + change.revoked_workers.size();
   for (const Revocation& revocation : change.revocations) {
@@ -80,7 +87,6 @@ void JobIndex::add(Submission submission) {
 
 void JobIndex::end(SavedResult ending) {
   if (unfinished_.erase(ending.job) == 0) return;
-  cancelled_.erase(ending.job);
   Job& job = jobs_[place_of(ending.job)];
   // One that runs again takes no place in the queue, so that a revocation keeps no new job out.
   if (!job.voided) {
@@ -113,21 +119,26 @@ void JobIndex::end(SavedResult ending) {
   job.ending = std::move(ending);
   job.may_be_void = source != nullptr && source->may_be_void;
   if (void_if_revoked(job)) return;
+  cancelled_.erase(job.submission.job);
   offer_for_reuse(job);
   release_followers(job);
 }
 
 void JobIndex::offer_for_reuse(const Job& job) {
-  if (!job.ending || !is_decided(*job.ending) || job.ending->other_text || job.may_be_void) return;
+  if (!job.ending || job.ending->verdict == "incomplete" || job.ending->other_text || job.may_be_void) return;
   for (const std::string& hash : {job.submission.identity, job.submission.meaning}) {
-    if (!hash.empty()) by_identity_.emplace(paired(hash, job.ending->build), job.submission.job);
+    if (hash.empty()) continue;
+    JobId& best = by_identity_.emplace(paired(hash, job.ending->build), job.submission.job).first->second;
+    if (rank_for_reuse(*job.ending) > rank_for_reuse(*find(best)->ending)) best = job.submission.job;
   }
 }
 
 void JobIndex::note_restore() {
+  list_keys_before_restore_ = list_keys_;
   by_identity_.clear();
   for (Job& job : jobs_) {
     job.may_be_void = job.ending && job.ending->verdict == "safe";
+    if (!job.ending) job.least_attempt = tenure_.token;  // A restore sets that by the clock.
     offer_for_reuse(job);
   }
 }
@@ -140,6 +151,7 @@ void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
       bars_.push_back({name, {some.begin(), some.end()}, false, at_ms});
     }
     revoked_workers_.ids.insert(ids.begin(), ids.end());
+    if (!undo) last_bar_ms_ = std::max(last_bar_ms_, at_ms);
     if (!name.empty()) last_order_ms_[name] = std::max(last_order_ms(name), at_ms);
     if (undo) revoked_workers_.names.erase(name);
     if (!undo && !name.empty()) revoked_workers_.names.insert(name);
@@ -188,7 +200,9 @@ void JobIndex::void_ending(Job& job, const std::string& worker) {
     reopened_.push_back(id);
   }
   job.ending->attempt = std::max(job.ending->attempt, job.attempt());
-  job.voided = std::make_shared<const VoidedResult>(VoidedResult{*std::move(job.ending), worker});
+  // A revocation that is saved again after a restore keeps its first time.
+  const int64_t at_ms = std::max({last_bar_ms_, last_restore_.at_ms, job.ending->finished_ms});
+  job.voided = std::make_shared<const VoidedResult>(VoidedResult{*std::move(job.ending), worker, at_ms});
   job.ending.reset();
   job.searched_by.reset();
   unfinished_.insert(id);
@@ -231,7 +245,14 @@ QueueLoad JobIndex::queue_of(const std::string& user) const {
 
 const SavedResult* JobIndex::reusable(const std::string& identity, std::string_view build) const {
   const auto found = by_identity_.find(paired(identity, build));
-  return found == by_identity_.end() ? nullptr : &*find(found->second)->ending;
+  if (found == by_identity_.end()) return nullptr;
+  const SavedResult& best = *find(found->second)->ending;
+  return is_decided(best) ? &best : nullptr;
+}
+
+bool JobIndex::has_violation(const std::string& identity, std::string_view build) const {
+  const auto found = by_identity_.find(paired(identity, build));
+  return found != by_identity_.end() && find(found->second)->ending->verdict == "violation";
 }
 
 int64_t JobIndex::last_order_ms(const std::string& name) const {

@@ -2,6 +2,7 @@
 // and traces stay in etcd. Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <memory>
@@ -21,6 +22,7 @@ namespace ringcheck::coordinator {
 struct VoidedResult {
   SavedResult ending;
   std::string worker;
+  int64_t at_ms = 0;  // When it became void.
 };
 
 struct Job {
@@ -35,8 +37,28 @@ struct Job {
   std::shared_ptr<const VoidedResult> voided;
   JobId below = 0;  // The next smaller rung of its ladder that compiles, among the jobs before it.
 
+  // A restore came before its end, and may have lost the names of some of its workers. This is above any
+  // attempt that those had a part in.
+  uint32_t least_attempt = 0;
+
   // Only an ending of this attempt or a later one counts.
-  uint32_t attempt() const { return voided ? voided->ending.attempt + 1 : 0; }
+  uint32_t attempt() const { return std::max(least_attempt, voided ? voided->ending.attempt + 1 : 0); }
+
+  // Of that attempt. A `finish_by` does not bind one that began after it.
+  TimeLimits time() const {
+    TimeLimits limits = submission.time;
+    if (voided && voided->at_ms >= limits.finish_by_ms) limits.finish_by_ms = 0;
+    return limits;
+  }
+
+  // Whether any attempt has ended so. What that has set going does not stop when it becomes void.
+  bool was_safe() const { return voided || (ending && ending->verdict == "safe"); }
+
+  // The jobs that weaken it, whichever attempt added them.
+  std::vector<JobId> weakened() const {
+    if (ending && !ending->weakened.empty()) return ending->weakened;
+    return voided ? voided->ending.weakened : std::vector<JobId>();
+  }
 
   const std::map<std::string, std::string>& weakenings() const {
     return ending && !ending->weakenings.empty() ? ending->weakenings : submission.weakenings;
@@ -69,7 +91,9 @@ class JobIndex {
   const Job* find_by_key(const std::string& user, const std::string& key) const;
 
   // The `safe` or `violation` that this build found for the very text of a job of this identity or meaning.
+  // It is that of the newest search, but never a `safe` once any has met a violation.
   const SavedResult* reusable(const std::string& identity, std::string_view build) const;
+  bool has_violation(const std::string& identity, std::string_view build) const;
 
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
@@ -99,6 +123,7 @@ class JobIndex {
   const std::vector<JobId>& reopened() const { return reopened_; }
 
   const Tenure& tenure() const { return tenure_; }
+  const std::set<std::string>& list_keys_before_restore() const { return list_keys_before_restore_; }
   int64_t revoked_before_ms(const std::string& user) const;
   Change revocations() const;                                      // Those of tokens, and bars().
   uint64_t revocation_count() const { return revocation_count_; }  // It rises whenever those change.
@@ -135,8 +160,11 @@ class JobIndex {
   std::set<JobId> follows_;
   std::multimap<JobId, JobId> followers_;  // By the job that they follow, or did until they were cancelled.
   std::vector<JobId> reopened_;
+  int64_t last_bar_ms_ = 0;
   uint64_t revocation_count_ = 0;
   Tenure tenure_;
+  std::set<std::string> list_keys_;
+  std::set<std::string> list_keys_before_restore_;
   JobId last_id_ = 0;
   Restore last_restore_;
 };

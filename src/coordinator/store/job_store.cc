@@ -40,6 +40,8 @@ Submission add_job(const JobIndex& index, Submission job, Change& change) {
 std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blobs, const Submission& job) {
   if (!job.reuse) return std::nullopt;
   const SavedResult* same = index.reusable(job.identity, build_id());
+  if (same != nullptr && same->verdict == "safe" && index.has_violation(job.meaning, build_id()))
+    same = nullptr;
   const SavedResult* known = same != nullptr ? same : index.reusable(job.meaning, build_id());
   if (known == nullptr || blobs.was_unreadable(known->result) || blobs.was_unreadable(known->trace))
     return std::nullopt;
@@ -88,10 +90,12 @@ void add_ending(const JobIndex& index, const Blobs& blobs, const Submission& job
 }
 
 void add_lower_rungs(const JobIndex& index, JobSpec& spec) {
-  const Job* lower = index.find(index.find(spec.id)->below);
-  spec.not_reached = lower != nullptr && lower->ending && lower->ending->verdict != "safe";
-  for (; lower != nullptr; lower = index.find(lower->below))
-    spec.time.spent_ms += lower->ending ? lower->ending->elapsed_ms : 0;
+  for (const Job* lower = index.find(index.find(spec.id)->below); lower != nullptr;
+       lower = index.find(lower->below)) {
+    if (!lower->ending) continue;
+    spec.not_reached |= !lower->was_safe();
+    spec.time.spent_ms += lower->ending->elapsed_ms;
+  }
 }
 
 bool has_same_content(const Submission& earlier, const Submission& job) {
@@ -390,7 +394,9 @@ void JobStore::cancel(const std::vector<JobId>& jobs, const std::string& user,
         throw Refusal(kForbidden, fmt::format("job {} belongs to {}, so {} cannot cancel it", id,
                                               job->submission.user, *owner));
       }
-      for (const JobId each : job->ending ? job->ending->weakened : std::vector{id}) {
+      std::vector<JobId> family = job->weakened();
+      family.push_back(id);
+      for (const JobId each : family) {
         if (index.unfinished().contains(each) && !index.cancelled().contains(each)) {
           change.cancellations.push_back({each, user});
         }
@@ -612,7 +618,7 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
                        job.workers,
                        job.exhaustive});
       specs.back().attempt = index.find(id)->attempt();
-      specs.back().time = job.time;
+      specs.back().time = index.find(id)->time();
       specs.back().has_trace = index.find(id)->early.has_value();
       add_lower_rungs(index, specs.back());
     }

@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/service_limits.h"
 #include "coordinator/common/encoding.h"
+#include "coordinator/common/zone.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/store/record_text.h"
 
@@ -29,7 +30,7 @@ RINGCHECK_RECORD(WorkerRevocation, name, ids, undo, at_ms)
 RINGCHECK_RECORD(EarlyTrace, job, depth, violation, trace)
 RINGCHECK_RECORD(RunRecord, id, user, run, origin, keys, at_ms, night)
 RINGCHECK_RECORD(Cancellation, job, user)
-RINGCHECK_RECORD(Tenure, token, coordinator, process)
+RINGCHECK_RECORD(Tenure, token, coordinator, process, list_key)
 RINGCHECK_RECORD(Revocation, user, before_ms)
 RINGCHECK_RECORD(Restore, at_ms, asked_ms, gives_up)
 RINGCHECK_RECORD(Change, submissions, endings, cancellations, tenures, revocations, restores, early_traces,
@@ -153,8 +154,19 @@ LogEntry decode_entry(const std::string& bytes) {
   return entry;
 }
 
+std::optional<Change> change_of_strange_entry(const std::string& bytes, uint64_t most_bytes) {
+  try {
+    const std::string text = expand(bytes, most_bytes);
+    LogEntry entry;
+    RecordReader(text).read(entry);
+    return std::move(entry.change);
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+}
+
 std::string night_of(int64_t time_ms) {
-  std::tm time = fmt::localtime(static_cast<std::time_t>(time_ms / 1000));
+  std::tm time = time_in_zone(time_ms);
   if (time.tm_hour < 12) --time.tm_mday;
   timegm(&time);  // Carries a day 0 into the month before.
   return fmt::format("{:%Y-%m-%d}", time);

@@ -112,6 +112,7 @@ struct Tenure {
   uint32_t token = 0;
   int coordinator = 0;
   uint64_t process = 0;
+  std::string list_key{};  // That coordinator's (bar_lists.h). Empty before 0.6.0, and for a restore.
 };
 
 // The user of the token that is made together with a cluster's keys.
@@ -210,6 +211,9 @@ bool is_entry(const std::string& bytes, uint64_t id);
 
 // The bytes have a head. Ends the process if the entry is of a later format or release.
 LogEntry decode_entry(const std::string& bytes);
+
+// For bytes that anyone may have made. Nothing, if they are no entry, or expand to more than that.
+std::optional<Change> change_of_strange_entry(const std::string& bytes, uint64_t most_bytes);
 
 // The night that a moment belongs to, as the local date on which it began at noon.
 std::string night_of(int64_t time_ms);
