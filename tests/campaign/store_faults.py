@@ -5,6 +5,8 @@ Each spoils at most one disk, or else first makes sure that the disk which is le
 import contextlib
 import functools
 import http.client
+import json
+import shutil
 import signal
 import socket
 import subprocess
@@ -134,6 +136,31 @@ def restore(strike):
     strike.history.add("restore", since=since)
 
 
+def return_after_a_replacement(strike):
+    """The old machine has its own ports, which only its own cluster.json still names."""
+    node, testbed = strike.nodes[0], strike.testbed
+    folder, file = testbed.folder / "replaced", testbed.folder / "replaced.json"
+    listing = json.loads(testbed.cluster.path.read_text())
+    for port in "api_port", "worker_port", "peer_port":
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            listing["coordinators"][node.index][port] = free.getsockname()[1]
+    file.write_text(json.dumps(listing))
+    strike.begin()
+    kill([node])
+    folder.mkdir()
+    damage.copy(node.data, folder / "etcd")
+    damage.empty(node.data, strike.dice)
+    node.start()
+    wait_until(testbed.all_ready, 120)
+    flags = ["--index", str(node.index), "--cluster", file, "--dir", folder, "--listen", node.host]
+    with subprocess.Popen([*node.prefix, RINGCHECK, "coordinator", *flags], stderr=subprocess.PIPE) as old:
+        strike.hold(4)
+        old.kill()
+        if b"the gate opens" in old.stderr.read():
+            strike.history.add("trouble", node=node.name, message="its old machine passed the gate")
+    shutil.rmtree(folder)
+
+
 def fill_the_raft_log(node):
     """Writes that change nothing stand for the heartbeats of half an hour."""
     def write(count):
@@ -235,6 +262,7 @@ STORE_KINDS = [
          spoils_a_store=True),
     Kind("store: one is lost as all return", all_coordinators, lose_one_as_all_return, spoils_a_store=True),
     Kind("store: restore", all_coordinators, restore, spoils_a_store=True),
+    Kind("store: a replaced one returns", all_coordinators, return_after_a_replacement, spoils_a_store=True),
     Kind("store: flipped bit, then snapshots", all_coordinators, spread_by_snapshots, spoils_a_store=True),
     Kind("store: power cut of one", a_coordinator, cut_power, needs_real_disks=True),
     Kind("store: power cut of all", all_coordinators, cut_power, needs_real_disks=True),

@@ -12,7 +12,7 @@ from pathlib import Path
 from first_release import pack, unpack_sources, write_traces
 from local_cluster import LocalCluster, eventually
 
-COMMITS = {"0.2.0": "ca0b5b5", "0.3.0": "af48316", "0.4.0": "1a7056a"}
+COMMITS = {"0.2.0": "ca0b5b5", "0.3.0": "af48316", "0.4.0": "1a7056a", "0.5.0": "0747c0e"}
 PORT = 29450
 
 # Random runs meet the violation at once, and a search would need 60 ** 6 states.
@@ -45,6 +45,9 @@ def archive_of(version):
 def thin_out(traces):
     seen = Counter()
     for trace in sorted(traces.glob("*.trace"), key=lambda path: (path.stat().st_size, path.name)):
+        if not trace.with_suffix(".json").exists():  # One of several that a sweep wrote.
+            trace.unlink()
+            continue
         file = json.loads(trace.read_text())
         traits = {file["violation"]["kind"], *(step.split()[0] for group in file["steps"] for step in group)}
         if all(seen[trait] >= 3 for trait in traits):
