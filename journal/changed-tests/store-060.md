@@ -7,3 +7,4 @@
 - job_store_test.cc: `BarLists::show` is now `exchange`. The assertions are the same.
 - The campaign has one more fault of the store, `a replaced one returns`. So the same seed deals those faults in another order. Each is still dealt.
 - rolling_upgrade.py expects fabric 6 of the new release.
+- `test_comments_and_spacing_keep_a_result_which_says_whose_lines_it_has` demanded the oldest of two searches, which was [a bug](../bugs/050-49-doubted-safe-is-reused.md). It now demands the newest.

@@ -52,7 +52,7 @@ def test_comments_and_spacing_keep_a_result_which_says_whose_lines_it_has(cluste
     exact = submit(edited, "-DN=3")
     assert exact["reused_from"] == fresh["job"] and "other_text" not in exact
     assert exact["violation"]["line"] == 10
-    assert submit(TEXT + "\n", "-DN=3")["reused_from"] == first["job"]
+    assert submit(TEXT + "\n", "-DN=3")["reused_from"] == fresh["job"]
 
 
 def test_any_other_edit_is_searched(cluster, submit):
