@@ -58,3 +58,11 @@ The passes for attempts, chores and work ahead went, with their marks in both en
 | an endless one | 9,896,101 | 11,034,898 |
 
 An `abort` with names needs no log of errors.
+
+An endless service with one goal now needs the search for fair runs once it reaches its `abort`. With both paths of the endless `rtrs` failing and one request, 0.5.0 took 15 s on three busy cores.
+We stopped the new search after 400 s. With `fair abort` it takes 9 s. Letting the proof of finite runs take out a lone `progress`, as it does a `deliver`, did not help there, so we left that out.
+
+## Old traces
+
+The new rule for hangs only adds violations, so it seemed to need no switch. But under `arm` a thread has a further step beside an avoidable `abort`, and one trace of 0.5.0 that we aimed at this did not replay.
+Keeping the old passes for that one bit would take over 400 lines. The reader takes it from the trace's steps instead.

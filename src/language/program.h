@@ -29,6 +29,7 @@ struct Variant {
   std::map<std::string, std::string> defines;  // -D NAME=VALUE.
   uint32_t fabric = kFabricVersion;            // Only a trace file stores this.
   std::vector<std::string> raised;             // Likewise: the defines that a job added, to raise bounds.
+  bool aborts_are_sure = false;                // See read_trace(). Nothing stores this.
   bool operator==(const Variant&) const = default;
 };
 

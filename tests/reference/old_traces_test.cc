@@ -38,6 +38,13 @@ TEST(OldTraces, KeepTheirFencesOnArmAndTheirHangs) {
   }
 }
 
+TEST(OldTraces, KeepTheirEarlyTestsWhetherOrNotAnAbortWasAvoidable) {
+  for (const char* name : {"early-test-beside-a-sure-abort", "early-test-beside-an-avoidable-abort"}) {
+    const Trace trace = trace_of("0.5.0", name);
+    EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message) << name;
+  }
+}
+
 TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
   for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
     const Trace trace = trace_of("0.3.0", name);

@@ -185,7 +185,8 @@ void exempt_endless_processes(Program& program) {
 }
 
 void find_avoidable_ends(Program& program) {
-  const bool excuses_aborts = can_excuse_aborts(program);
+  const bool excuses_aborts =
+      can_excuse_aborts(program) && !(program.old.code_counts_as_written && program.variant.aborts_are_sure);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
     if (thread_has(thread, Code::kCut)) find_avoidable_assumptions(thread);

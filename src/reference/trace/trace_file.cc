@@ -94,6 +94,23 @@ std::vector<Step> parse_steps(const Json& json) {
   return steps;
 }
 
+// Under `arm`, a thread can have a further step if some `abort` is avoidable. Version 5 of the fabric decided
+// that from the shape of the code, and only a trace's steps tell what it found.
+bool took_aborts_as_sure(const Trace& trace) {
+  const auto has_abort = [](const Variant::File& file) {
+    return file.text.find("abort") != std::string::npos;
+  };
+  if (trace.variant.fabric != 5 || std::ranges::none_of(trace.variant.files, has_abort)) return false;
+  const Program program = build_program(trace.variant);
+  if (program.cpu != Cpu::kArm || !has_avoidable(program, Code::kAbort)) return false;
+  try {
+    replay(program, trace);
+    return false;
+  } catch (const ReplayError&) {
+    return true;
+  }
+}
+
 Trace parse_trace(std::string_view text) {
   const Json json = Json::parse(text);
   if (!json.is_object() || json.value("format", Json()) != kTraceFormat) {
@@ -147,7 +164,9 @@ Trace read_trace(std::string_view text) {
   }
   if (const auto excess = json_excess(text, kMaxTraceNesting)) reject_trace("it " + *excess);
   try {
-    return parse_trace(text);
+    Trace trace = parse_trace(text);
+    trace.variant.aborts_are_sure = took_aborts_as_sure(trace);
+    return trace;
   } catch (const Json::parse_error& error) {
     reject_trace(fmt::format("it is not JSON from byte {} on", error.byte));
   } catch (const Json::exception& error) {
