@@ -98,9 +98,8 @@ void note_mistake(const Move& move, EndId end) {
 // To use a new connection before the peer has joined it is a mistake, whatever broke the old one.
 void note_time_out(const Move& move, EndId end, StepKind kind) {
   const EndState& own = move.state.ends[end];
-  if (kind != StepKind::kTimeOut) {
-    note_strike(move, end);
-  } else if (own.rejoining || (own.severed && !move.state.ends[peer_of(end)].rejoining)) {
+  if (kind != StepKind::kTimeOut) return note_strike(move, end);
+  if (own.rejoining || (own.severed && !move.state.ends[peer_of(end)].rejoining)) {
     note_mistake(move, end);
   } else if (move.program.queue_pair_of(end).notes_strikes && !own.struck && stays_dead(move, peer_of(end))) {
     note_strike(move, end);
