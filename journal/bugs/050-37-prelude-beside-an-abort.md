@@ -1,11 +1,11 @@
 # Steps beside an `abort` cost their square
 
-State: open
+State: fixed
 
-Found by a tester of large and odd inputs (a model). A sender with 14,000 steps before its first write, beside a watchdog, is searched at 100 states a second.
+Found by a tester of large and odd inputs (a model). A sender with 14,000 steps before its first write, beside a watchdog, was searched at 100 states a second.
 
-**Cause.** Beside an avoidable end, the search for a way out remembers only that all runs are cut, and forgets that it found progress. So each state searches the whole way again.
+**Cause.** Beside an avoidable end, one whole search stood in for the chain, and forgot that it had found progress. So each state searched the whole way again.
 
-**Fix.** None yet. The tester proposes to remember progress for the states on the way.
+**Fix.** The chain runs first there too, and looks only for real progress. The whole search follows if it finds none. 12,000 steps now take 2.1 s, and 1.6 s without the `abort`. To remember progress in the whole search, as the tester proposed, would let an answer at its limit on memory depend on what a worker had seen. The cost is one chain more for each state whose runs are all cut.
 
-**Test.** `test_steps_beside_an_abort_cost_about_what_they_do_without_it` is expected to fail.
+**Test.** `tests/cli/test_large_variants.py`.

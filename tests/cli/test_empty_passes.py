@@ -32,6 +32,11 @@ def test_a_routine_that_nothing_calls_is_not_covered(check, shape):
     assert '"audited" was never reached' in said and "1 of 2 statements" in said
 
 
+def test_a_call_in_an_empty_range_is_only_switched_off(check):
+    assert check("""fabric { } host h { } fn inner() { cover("spare"); } fn outer() { inner(); }
+        process p on h { choose { when (true) { } when (i in 1..0: true) { outer(); } } }""") == ""
+
+
 @pytest.mark.parametrize("offer, take", [
     ("send(q, 0);", "read(q, tx.slot[n % 2], copy); poll(q);"),
     ("write_from(q, rx.copy, slot[n % 2], signaled = false); send(q, 0);", "")])

@@ -7,11 +7,11 @@ from cli_support import run
 
 @pytest.fixture
 def check(tmp_path):
-    def processor_s(text):
+    def processor_s(text, status=0):
         """Other programs do not use that up."""
         (tmp_path / "a.ring").write_text(text)
         before = os.times().children_user
-        run("check", tmp_path / "a.ring", "--workers=1", status=0)
+        run("check", tmp_path / "a.ring", "--workers=1", status=status)
         return os.times().children_user - before
 
     return processor_s
@@ -43,3 +43,12 @@ def test_a_chain_of_conditions_counts_each_term_once(check, last):
 def test_only_declared_words_count_against_their_limit(check):
     check("""fabric { } host a crashes { mem x[8192]: bool; } lock mutex on a; host b { mem x[8192]: bool; }
         process p on a { x[0] = true; }""")
+
+
+def test_steps_beside_an_abort_cost_about_what_they_do_without_it(check):
+    text = """fabric { loss = 1; } host a { mem x: bool; } host b { mem x: bool; }
+        qp q: a <-> b { depth = 4; }
+        process p on a { for (i in 1..8000) { x = i %% 2; } write(q, b.x, true); poll(q); }
+        service watchdog on a { loop { choose { when (true) { } when (failed(q)) { %s } } } }
+        process r on b { await (x); }"""
+    assert check(text % "abort(q);", status=1) < 5 * check(text % "", status=1)

@@ -48,7 +48,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
                                                           })),
       heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
                          std::ranges::count(plan.usage.may_pause, false) != 0),
-      short_search_(stepper_, actions_, plan),
+      short_search_(stepper_, actions_, plan, WaySearch::AtCuts::kJudge),
       long_walk_steps_(
           std::clamp(kLongWalkBytes / static_cast<int>(layout.words * sizeof(uint64_t) + sizeof(Waymark)),
                      kWalkSteps, kLongWalkSteps)),
@@ -275,9 +275,10 @@ void RestJudge::begin_decisive_search() {
 void RestJudge::begin_team() {
   const Team& team = teams_.at(goal_)[team_];
   if (phase_ == Phase::kChain || phase_ == Phase::kBusyChain) {
-    return has_cuts_ ? short_search_.begin(rest_, team, UINT64_MAX)
-                     : chain_.begin(rest_, team, for_goal(team_));
+    is_in_chain_ = true;
+    return chain_.begin(rest_, team, for_goal(team_));
   }
+  is_in_chain_ = false;
   const uint64_t luck = UINT32_MAX / (StateHash(state_).rest >> 32U | 1U);
   const uint64_t most_states = std::max(kShortSearchStates, kLuckyStates * luck);
   phase_ == Phase::kShortSearch ? short_search_.begin(rest_, team, UINT64_MAX, most_states)
@@ -285,11 +286,15 @@ void RestJudge::begin_team() {
 }
 
 Way RestJudge::search_teams(uint64_t stop_work) {
-  for (;; begin_team()) {
+  for (;;) {
     const bool is_long = phase_ == Phase::kChain || phase_ == Phase::kBusyChain;
-    const Way way = is_long && !has_cuts_ ? chain_.resume(stop_work) : short_search_.resume(stop_work);
+    const Way way = is_in_chain_ ? chain_.resume(stop_work) : short_search_.resume(stop_work);
     if (way == Way::kUnfinished || way == Way::kProgress) {
       return way;
+    }
+    if (has_cuts_ && std::exchange(is_in_chain_, false)) {
+      short_search_.begin(rest_, teams_.at(goal_)[team_], UINT64_MAX);
+      continue;
     }
     // A team without work could only put another violation in the place of this one.
     if (way != Way::kNone && !(is_long && way == Way::kTooLarge && !teams_.at(goal_)[team_].has_work)) {
@@ -298,6 +303,7 @@ Way RestJudge::search_teams(uint64_t stop_work) {
     if (++team_ == teams_.at(goal_).size() || (!is_long && way != Way::kNone)) {
       return way_of_teams_;
     }
+    begin_team();
   }
 }
 

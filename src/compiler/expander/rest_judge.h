@@ -104,7 +104,8 @@ class RestJudge {
   std::array<std::vector<uint64_t>, kTiers> tiers_;  // A bit for each action.
   std::vector<Deliverer> deliverers_;
   WayChain chain_;
-  bool has_cuts_;  // Then a whole search by `short_search_` stands in for the chain.
+  bool has_cuts_;  // Then a whole search by `short_search_` follows a chain that finds no progress.
+  bool is_in_chain_ = false;
   // Merged and pulled steps leave threads more old values than some runs have, and can pass a quiet state and
   // set the fabric going. So a hang can show late. That is ruled out, or else Points::kHangMayShowLate is
   // reached.

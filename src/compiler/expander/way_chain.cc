@@ -9,7 +9,7 @@ constexpr size_t kLongLinkStates = 16;
 }  // namespace
 
 WayChain::WayChain(Stepper& stepper, std::span<const Action> actions, const Plan& plan)
-    : search_(stepper, actions, plan),
+    : search_(stepper, actions, plan, WaySearch::AtCuts::kAvoid),
       answers_(stepper.words, kAnswerBytes),
       has_forms_(!plan.program.sequences.empty()) {}
 

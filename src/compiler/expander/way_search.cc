@@ -33,11 +33,12 @@ bool loads_old(const Program& program, const Action& action) {
          !polls_shared_queue(program.threads[action.actor].code[action.pc]);
 }
 
-WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan)
+WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan, AtCuts at_cuts)
     : stepper_(stepper),
       actions_(actions),
       program_(plan.program),
-      has_cuts_(plan.cuts == Cuts::kJudged),
+      has_cuts_(plan.cuts == Cuts::kJudged && at_cuts == AtCuts::kJudge),
+      avoids_cuts_(plan.cuts == Cuts::kJudged && at_cuts == AtCuts::kAvoid),
       doubts_cuts_(plan.cuts == Cuts::kDoubted),
       is_hasty_(plan.may_hide_hangs),
       all_cut_(stepper.words, kAllCutBytes),
@@ -168,6 +169,9 @@ Way WaySearch::take_next_step() {
       start(state_at(0));
       return way_;
     }
+    if (path_.empty() && avoids_cuts_) {
+      return Way::kUndecided;
+    }
     if (path_.empty()) {
       const Way way = graph_.has_cuts() ? way_by_cuts() : Way::kNone;
       is_all_cut_ = way == Way::kProgress;
@@ -185,7 +189,7 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_);
+  Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_ || avoids_cuts_);
   if (status == kCutShort && doubts_cuts_) {
     return Way::kUndecided;
   }
@@ -203,7 +207,7 @@ Way WaySearch::take_next_step() {
     return Way::kUnfinished;
   }
   if (way == Way::kCut) {
-    graph_.add_cut(frame.state + 1, deed.thread, first_step_of(actions_[action]));
+    if (!avoids_cuts_) graph_.add_cut(frame.state + 1, deed.thread, first_step_of(actions_[action]));
     return Way::kUnfinished;
   }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);

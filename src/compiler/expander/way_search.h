@@ -77,9 +77,12 @@ class WaySearch {
   // A search that would take more than this is too large.
   static constexpr size_t kMostBytes = size_t{128} << 20U;
 
-  // If cuts are judged, there can be no ceiling, and kProgress also
-  // stands for a state from which every fair run comes to such an end.
-  WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan);
+  // What it does if the plan has cuts judged. With kJudge there can be no ceiling, and kProgress also stands
+  // for a state from which every fair run comes to such an end. With kAvoid it looks only for real progress,
+  // and without any it is undecided.
+  enum class AtCuts : uint8_t { kJudge, kAvoid };
+
+  WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan, AtCuts at_cuts);
 
   // Of the threads, only the team moves. It must last as long as this.
   void begin(std::span<const uint64_t> root, const Team& team, uint64_t ceiling,
@@ -126,6 +129,7 @@ class WaySearch {
   std::span<const Action> actions_;
   const Program& program_;
   bool has_cuts_;  // They are judged.
+  bool avoids_cuts_;
   bool doubts_cuts_;
   // A hasty search leaves threads more old values than some of its runs have, so a way that loads one may not
   // be theirs.

@@ -1,39 +1,65 @@
 #include "language/lowering/uncalled.h"
 
+#include <functional>
+
 namespace ringcheck::language {
 namespace {
 
-bool is_cover(const Statement& statement) {
-  if (statement.kind != Statement::kCall) return false;
-  const Node& call = statement.operands[0];
-  return call.name.text == "cover" && !call.children.empty() && call.children[0].kind == Node::kString;
-}
-
-void mark_routine(ProgramBuilder& builder, const Routine& routine);
-
-void mark_block(ProgramBuilder& builder, const Block& block, bool is_uncalled) {
+// It does not enter the routines that the block declares.
+void for_each_statement(const Block& block, const std::function<void(const Statement&)>& visit) {
   for (const Statement& statement : block) {
-    if (statement.kind == Statement::kRoutine) {
-      mark_routine(builder, *statement.routine);
-    } else if (is_uncalled && statement.kind != Statement::kConst) {
-      builder.statement_mark(statement.where);
-      if (is_cover(statement)) builder.goal_mark(statement.operands[0].children[0].name);
-    }
-    for (const Arm& arm : statement.arms) mark_block(builder, arm.body, is_uncalled);
+    visit(statement);
+    for (const Arm& arm : statement.arms) for_each_statement(arm.body, visit);
   }
 }
 
-void mark_routine(ProgramBuilder& builder, const Routine& routine) {
-  mark_block(builder, routine.body, !builder.inlined.contains(&routine));
+void add_called_names(const Node& node, std::vector<std::string>& names) {
+  if (node.kind == Node::kCall) names.push_back(node.name.text);
+  for (const Node& part : node.owner) add_called_names(part, names);
+  for (const Node& part : node.children) add_called_names(part, names);
+}
+
+void add_called_names(const Block& block, std::vector<std::string>& names) {
+  for_each_statement(block, [&](const Statement& statement) {
+    for (const Node& operand : statement.operands) add_called_names(operand, names);
+    if (statement.binding && statement.binding->value)
+      add_called_names(statement.binding->value.value(), names);
+    for (const Arm& arm : statement.arms) {
+      if (arm.condition) add_called_names(*arm.condition, names);
+    }
+  });
+}
+
+void mark_as_unreached(ProgramBuilder& builder, const Statement& statement) {
+  if (statement.kind == Statement::kConst || statement.kind == Statement::kRoutine) return;
+  builder.statement_mark(statement.where);
+  if (statement.kind != Statement::kCall) return;
+  const Node& call = statement.operands[0];
+  if (call.name.text == "cover" && !call.children.empty() && call.children[0].kind == Node::kString)
+    builder.goal_mark(call.children[0].name);
 }
 
 }  // namespace
 
 void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
+  std::multimap<std::string, const Routine*> uncalled;
+  std::vector<std::string> called;
+  const auto add = [&](const Routine* routine) {
+    if (builder.inlined.contains(routine)) return add_called_names(routine->body, called);
+    if (routine != nullptr) uncalled.emplace(routine->name.text, routine);
+  };
   for (const Declaration& declaration : declarations) {
-    if (declaration.where.file != 0) continue;
-    if (declaration.kind == Declaration::kRoutine) mark_routine(builder, *declaration.routine);
-    mark_block(builder, declaration.body, false);
+    add(declaration.routine.get());
+    for_each_statement(declaration.body, [&](const Statement& statement) { add(statement.routine.get()); });
+    add_called_names(declaration.body, called);
+  }
+  // A call within an empty range is not inlined, but constants have switched it off.
+  for (size_t next = 0; next < called.size(); ++next) {
+    while (const auto found = uncalled.extract(called[next])) add_called_names(found.mapped()->body, called);
+  }
+  for (const auto& [name, routine] : uncalled) {
+    if (routine->name.where.file != 0) continue;
+    for_each_statement(routine->body, [&](const Statement& each) { mark_as_unreached(builder, each); });
   }
 }
 
