@@ -79,12 +79,9 @@ def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
     expect(long["states"] > 3 * short["states"], right=False, known=True)
 
 
-@known_bug("050-37-prelude-beside-an-abort")
-def test_steps_beside_an_abort_cost_about_what_they_do_without_it(tmp_path):
-    text = """fabric { loss = 1; } host a { mem x: bool; } host b { mem x: bool; }
-        qp q: a <-> b { depth = 4; }
-        process p on a { for (i in 1..5000) { x = i %% 2; } write(q, b.x, true); poll(q); }
-        service watchdog on a { loop { choose { when (true) { } when (failed(q)) { %s } } } }
-        process r on b { await (x); }"""
-    calm, giving_up = (processor_s(tmp_path, text % last, "violation") for last in ("", "abort(q);"))
-    expect(giving_up > 3 * calm, right=False, known=True)
+@known_bug("050-36-pairwise-invariant")
+def test_a_computed_index_does_not_slow_the_compiling_of_an_invariant(tmp_path):
+    text = """fabric { } host h { mem w[24]: 0..3; mem first: 0..23; } process p on h { w[0] = 1; first = 1; }
+        invariant forall (i in 0..23) forall (j in 0..23) h.w[i] < 2 || h.w[%s] != 3;"""
+    fixed, computed = (processor_s(tmp_path, text % index, "safe") for index in ("j", "(h.first + j) % 24"))
+    expect(computed > 3 * fixed, right=False, known=True)
