@@ -141,9 +141,8 @@ def return_after_a_replacement(strike):
     node, testbed = strike.nodes[0], strike.testbed
     folder, file = testbed.folder / "replaced", testbed.folder / "replaced.json"
     listing = json.loads(testbed.cluster.path.read_text())
-    for port in "api_port", "worker_port", "peer_port":
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            listing["coordinators"][node.index][port] = free.getsockname()[1]
+    first = listing["coordinators"][0]["api_port"]
+    listing["coordinators"][node.index].update(api_port=first - 3, worker_port=first - 2, peer_port=first - 1)
     file.write_text(json.dumps(listing))
     strike.begin()
     kill([node])
