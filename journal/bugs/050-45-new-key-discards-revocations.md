@@ -6,7 +6,7 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 
 **Cause.** Lists were sealed with `coordinator.key`, and a holder's list with another seal was replaced in silence.
 
-**Fix.** Lists have a key of their own, derived from that one, which each tenure records in the log. A restored log accepts the keys from before its restore. `credentials` could not keep the old key, as was proposed, since the steps delete that first. A list that still cannot be checked revokes nobody, or any reader could. But if it names a worker that has results, it stays with its holder, and `troubles` says so.
+**Fix.** Lists have a key of their own, derived from that one, which each tenure records in the log. A restored log accepts the keys from before its restore. `credentials` could not keep the old key, as was proposed, since the steps delete that first. A list that still cannot be checked revokes nobody, or any reader could. But `troubles` names its workers, and if one has results, the list stays with its holder. At first only those were named, so a founding under a new key said nothing, as a tester showed.
 
 **Cost.** Whoever has a copy of the store, and also a valid token or `worker.key`, can forge a list. That can revoke workers, but not let one in.
 

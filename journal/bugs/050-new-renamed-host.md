@@ -10,6 +10,6 @@ Found by a tester of the operator's tools (a model).
 
 **Cost.** None.
 
-**Left.** A container with neither mark is still known by its name. A folder that is moved gets a new id.
+**Left.** A container with no card of its own is still known by its name. The first fix trusted its machine id, and a tester showed that clones then shared an id. A folder that is moved gets a new id.
 
 **Test.** The test of `own_secret` in log_folder_test.cc.

@@ -49,13 +49,14 @@ std::string first_host(const std::filesystem::path& dir, const HostMachine& mach
 HostMachine this_machine() {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
-  std::set<std::string> marks = {start_of("/etc/machine-id")};
+  std::set<std::string> marks;
   std::error_code ignored;
   for (const auto& card : std::filesystem::directory_iterator("/sys/class/net", ignored)) {
     const bool is_permanent = start_of(card.path() / "addr_assign_type") == "0\n";
     if (is_permanent && std::filesystem::exists(card.path() / "device", ignored))
       marks.insert(start_of(card.path() / "address"));
   }
+  if (!marks.empty()) marks.insert(start_of("/etc/machine-id"));  // Containers often share that.
   HostMachine machine{host.data(), ""};
   for (const std::string& mark : marks) machine.marks += mark;
   std::erase(machine.marks, '\n');

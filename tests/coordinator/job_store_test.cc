@@ -591,6 +591,9 @@ TEST_F(Store, ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers) {
   EXPECT_EQ(lists.exchange(strange, "ada"), strange);
   EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker w (1)")));
   EXPECT_TRUE(record(1).ending);
+  const std::vector<WorkerRevocation> without_results = {{"idle", {"2"}}};
+  EXPECT_EQ(lists.exchange(BarLists("unknown key", log).list_of(without_results), "ada"), "");
+  EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker idle (2)")));
 
   EXPECT_FALSE(lists.exchange(old.list_of(bars), "ada"));
   lists.save_missing();

@@ -17,6 +17,7 @@ using Bars = std::vector<WorkerRevocation>;
 
 constexpr size_t kBarsOnAPage = 1024;
 constexpr uint64_t kMostStrangeBytes = 1 << 20;  // Of a page, expanded.
+constexpr size_t kMostAccusedWithoutResults = 16;
 constexpr size_t kMostStrangePages = 8;
 constexpr size_t kMostListsInDoubt = 64;  // Holders show theirs again.
 
@@ -50,7 +51,7 @@ Bars bars_of_strange(std::string_view list) {
 
 std::string accusation_of(const WorkerIdentity& worker) {
   return fmt::format("the worker {} ({}) may have been revoked before the last restore",
-                     printable(worker.name), worker.id);
+                     printable(worker.name), printable(worker.id));
 }
 
 }  // namespace
@@ -105,20 +106,28 @@ bool BarLists::is_genuine(std::string_view list) const {
 // Gives whether the list may tell of a revocation that matters, and that a restore has lost.
 bool BarLists::note_strange(std::string_view list, const std::string& holder) {
   if (log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) == 0) return false;
-  std::set<std::string> ids;
-  for (const WorkerRevocation& bar : bars_of_strange(list)) ids.insert(bar.ids.begin(), bar.ids.end());
+  std::map<std::string, std::string> name_of_id;
+  for (const WorkerRevocation& bar : bars_of_strange(list)) {
+    for (const std::string& id : bar.ids) name_of_id[id] = bar.name.substr(0, 100);
+  }
   const std::lock_guard lock(mutex_);
   return log_.read([&](const JobIndex& index) {
-    bool matters = false;
-    for (const WorkerIdentity& worker : index.known_workers()) {
-      if (!ids.contains(worker.id) || index.revoked_workers().covers(worker)) continue;
-      matters = true;
+    const auto accuse = [&](const WorkerIdentity& worker) {
+      if (index.revoked_workers().covers(worker)) return false;
       accused_.insert(worker);
       log_.troubles().note(accusation_of(worker),
                            printable(holder) +
                                " has a list that says so, under a key that the job store lacks; if it is "
                                "right, revoke that id",
                            0s);
+      return true;
+    };
+    bool matters = false;
+    for (const WorkerIdentity& worker : index.known_workers()) {
+      if (name_of_id.erase(worker.id) > 0) matters |= accuse(worker);
+    }
+    for (const auto& [id, name] : name_of_id) {
+      if (accused_.size() < kMostAccusedWithoutResults) accuse({name, id.substr(0, 100)});
     }
     return matters;
   });

@@ -6,8 +6,8 @@
 // undo is in no list, since it might be saved again after a newer revocation.
 //
 // The seal's key comes from coordinator.key, and each tenure records it. So a restored log can check the
-// lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody. If it
-// names a worker that has results here, that is a trouble, and its holder keeps it. Thread-safe.
+// lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody, but
+// after a restore it is a trouble. Its holder keeps it if it names a worker with results here. Thread-safe.
 #pragma once
 
 #include <map>
