@@ -101,6 +101,30 @@ def test_a_late_copy_of_a_revocation_or_of_its_undoing_is_refused(start_cluster)
     assert names_after(never_sent) == ["worker-0"]
 
 
+def test_orders_for_workers_go_by_the_last_one_and_not_by_a_clock(start_cluster):
+    cluster = start_cluster(1)
+    sent = []
+
+    def record(path, _, headers):
+        if path == "/api/v1/revoke":
+            sent.append(float(headers["As-Of"]))
+        return True
+
+    with cluster.proxy(record) as options:
+        for flags in [], ["--undo"], []:
+            last = cluster.call(0, "/workers")["last_order"]
+            assert cluster.run("revoke", "worker-0", *flags, *options).returncode == 0
+            assert sent[-1] == last < cluster.call(0, "/workers")["last_order"]
+
+
+def test_a_wait_for_a_drain_ends_if_the_worker_is_revoked(start_cluster):
+    cluster = start_cluster(1)
+    order(cluster, 0, "/drain", {"workers": ["worker-0"]})
+    order(cluster, 0, "/revoke", {"workers": ["worker-0"]})
+    eventually(lambda: [worker["state"] for worker in cluster.call(0, "/workers")["workers"]] == ["revoked"])
+    assert cluster.run("drain", "worker-0", "--wait").returncode == 0
+
+
 def test_a_write_that_is_saved_gets_its_answer_though_the_token_has_just_expired(start_cluster):
     cluster = start_cluster(0)
 

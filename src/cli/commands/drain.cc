@@ -25,7 +25,8 @@ std::vector<std::string> not_yet_drained(Client& client, const std::vector<std::
   std::vector<std::string> left;
   for (const nlohmann::json& worker : fleet.at("workers")) {
     const std::string name = worker.at("name");
-    if (worker.at("state") != "drained" && std::ranges::count(names, name) > 0) left.push_back(name);
+    const bool holds_nothing = worker.at("state") == "drained" || worker.at("state") == "revoked";
+    if (!holds_nothing && std::ranges::count(names, name) > 0) left.push_back(name);
   }
   return left;
 }

@@ -18,13 +18,13 @@ struct RevokeOptions {
   bool undo = false;
 };
 
-// With the time, a try that is held up on its way overturns no later order. Of two that cross, the revocation
+// With `As-Of`, a try that is held up on its way overturns no later order. Of two that cross, the revocation
 // prevails.
 nlohmann::json give_revocation(Client& client, const RevokeOptions& options) {
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
     try {
       return client.post("/revoke", {{"workers", options.workers}, {"undo", options.undo}},
-                         client.get("/cluster").at("time").dump());
+                         client.get("/workers").value("last_order", nlohmann::json(1)).dump());
     } catch (const ApiError& error) {
       if (error.code != "overtaken" || options.undo) throw;
     }

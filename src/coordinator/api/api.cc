@@ -24,7 +24,7 @@ constexpr std::string_view kJobPath = "/api/v1/jobs/";
 constexpr std::chrono::microseconds kRequestCost{500};
 constexpr Duration kRequestBurst = 2s;
 constexpr Duration kDrainSavedWithin = 2s;
-constexpr Duration kMostClockSkew = 5min;
+constexpr double kLatestAsOfS = 1e12;
 constexpr const char* kRevoked = "this token was revoked";
 
 bool is_about_health(const Request& request) {
@@ -82,8 +82,8 @@ std::optional<int64_t> time_of_revocation_ms(const Request& request) {
   std::istringstream text(request.as_of);
   double before_s = 0;
   if (!(text >> before_s) || before_s <= 0 || !text.eof())
-    throw Refusal(kBadRequest, "`As-Of` must be the `time` of /cluster");
-  return std::llround(std::min(before_s, api_time(unix_time_ms() + kMostClockSkew.count())) * 1000);
+    throw Refusal(kBadRequest, "`As-Of` must be the `time` of /cluster, or the `last_order` of /workers");
+  return std::llround(std::min(before_s, kLatestAsOfS) * 1000);
 }
 
 void require_admin(const Caller& caller) {
@@ -210,6 +210,8 @@ Response Api::workers(const Request&) {
   fleet.erase("jobs");
   const RevokedWorkers revoked = log_.read([](const JobIndex& index) { return index.revoked_workers(); });
   fleet["revoked"] = {{"names", revoked.names}, {"ids", revoked.ids}};
+  const int64_t order_ms = log_.read([](const JobIndex& index) { return index.last_order_ms(); });
+  fleet["last_order"] = api_time(std::max<int64_t>(order_ms, 1));  // `As-Of` cannot be 0.
   const json serial = fleet.at("serial");
   fleet["serial"] = fmt::format("{}-{}", serial.at("token").dump(), serial.at("orders").dump());
   return json_response(fleet);

@@ -260,6 +260,12 @@ int64_t JobIndex::last_order_ms(const std::string& name) const {
   return found == last_order_ms_.end() ? 0 : found->second;
 }
 
+int64_t JobIndex::last_order_ms() const {
+  int64_t latest_ms = 0;
+  for (const auto& [name, at_ms] : last_order_ms_) latest_ms = std::max(latest_ms, at_ms);
+  return latest_ms;
+}
+
 Change JobIndex::revocations() const {
   Change change{.restores = {last_restore_}, .revoked_workers = bars_};
   for (const auto& [user, before_ms] : revoked_) change.revocations.push_back({user, before_ms});

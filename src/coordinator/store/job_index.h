@@ -115,6 +115,7 @@ class JobIndex {
   const std::vector<WorkerRevocation>& bars() const { return bars_; }
   // When that name was last revoked or let in again, or 0.
   int64_t last_order_ms(const std::string& name) const;
+  int64_t last_order_ms() const;  // Of any name.
   // All that any ending has named.
   const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }
   // A job that had reused a `safe` which is now void does not run. It gets the new verdict of that job.

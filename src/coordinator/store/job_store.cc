@@ -414,15 +414,12 @@ void JobStore::revoke(const Revocation& revocation) {
 }
 
 // The ids are written down, so that the log alone tells which results are void. So is an order that changes
-// nothing, since it too overtakes a contrary one. The times of a name's orders rise, whatever the clocks say.
+// nothing, since it too overtakes a contrary one. The times of orders rise, whatever the clocks say.
 void JobStore::revoke(const std::vector<WorkerRevocation>& revocations, std::optional<int64_t> given_ms) {
-  const int64_t as_of_ms = given_ms.value_or(log_.read([&](const JobIndex& index) {
-    int64_t latest_ms = 0;
-    for (const WorkerRevocation& order : revocations)
-      latest_ms = std::max(latest_ms, index.last_order_ms(order.name));
-    return latest_ms;
-  }));
+  const int64_t as_of_ms =
+      given_ms.value_or(log_.read([&](const JobIndex& index) { return index.last_order_ms(); }));
   log_.append([&](const JobIndex& index) {
+    const int64_t at_ms = std::max(unix_time_ms(), index.last_order_ms() + 1);
     const RevokedWorkers& revoked = index.revoked_workers();
     Change change;
     for (WorkerRevocation order : revocations) {
@@ -432,7 +429,7 @@ void JobStore::revoke(const std::vector<WorkerRevocation>& revocations, std::opt
                       fmt::format("the worker {:.200} was {} after this order was given",
                                   json(order.name).dump(), order.undo ? "revoked" : "let in again"));
       }
-      order.at_ms = std::max({unix_time_ms(), as_of_ms + 1, last_ms + 1});
+      order.at_ms = at_ms;
       const std::set<WorkerIdentity>& known = index.known_workers();
       for (auto next = known.lower_bound({order.name}); next != known.end() && next->name == order.name;
            ++next)
