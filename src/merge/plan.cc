@@ -126,6 +126,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
                        return plan.program.exprs[post->fence].range.high != 0;
                      });
   direction.acknowledgements_act = queue_pair.ordered_landing || direction.fences;
+  direction.mixes_connections = responder.resets() && !queue_pair.reuses && !queue_pair.has_pieces();
   direction.resends = queue_pair.is_srd() && has_sources && plan.program.loss > 0 && !queue_pair.reliable;
   direction.shows_time_outs = queue_pair.is_srd() && direction.used &&
                               (has_step(plan.program, Code::kAbort) ||

@@ -44,6 +44,10 @@ class ModelLimits {
            "an armed queue gives its event at once and only for a new entry, and holds one at most");
     add_if(!program_.timers.empty(),
            "`start` and `stop` are fences where another thread can tell their effect");
+    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
+             return is_atomic(post.verb) && !pair.reuses;
+           }),
+           "no request of a fresh connection falls within an atomic of the old one");
     add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
     return std::move(phrases_);
   }

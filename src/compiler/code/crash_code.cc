@@ -137,6 +137,18 @@ void note_unflushed(const Codegen& codegen, EndId requester, uint32_t array, Val
             [&] { writers.set(code, index, writers.get(code, index) | own); });
 }
 
+void disown_unflushed(const Codegen& codegen, EndId requester) {
+  const Program& program = codegen.program;
+  const int64_t own = flush_bit_of(program, requester);
+  if (own == 0) return;
+  Emitter& code = codegen.code;
+  for (const uint32_t id : persistent_arrays_of(program, program.host_of(peer_of(requester)))) {
+    const Column& writers = codegen.layout.durable.at(id).writers;
+    code.for_range(0, program.arrays[id].size,
+                   [&](Value index) { writers.set(code, index, writers.get(code, index) & ~own); });
+  }
+}
+
 void flush_to_media(const Codegen& codegen, EndId requester, Value entry) {
   const Program& program = codegen.program;
   const int64_t own = flush_bit_of(program, requester);

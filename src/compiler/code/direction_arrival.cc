@@ -86,10 +86,11 @@ void DirectionCode::place_unordered(Value choice) {
   code_.leave_if(item_is(0, Item::kUpdate), kNoMoreChoices);
   const Cell words = code_.cell(0);
   const Cell chosen = code_.cell(placing());
+  const Value notice = next_notice();
   code_.for_range(1, placing(), [&](Value index) {
-    const Value is_word = item_is(index, Item::kWord);
-    words.set(words.get() + is_word);
-    chosen.set(select(is_word && words.get() == choice, index, chosen.get()));
+    const Value can_go = item_is(index, Item::kWord) || (plan_.mixes_connections && index == notice);
+    words.set(words.get() + can_go);
+    chosen.set(select(can_go && words.get() == choice, index, chosen.get()));
   });
   code_.leave_if(words.get() < choice, kNoMoreChoices);
   place_item(chosen.get());

@@ -245,8 +245,12 @@ class DirectionCode {
   std::pair<Value, Value> update_of(Verb verb, Value old) const;
   Value first_untransmitted() const;
 
-  void move_notice();
-  void delay_notice() const;
+  Value first_of_connection(Value index) const;  // These three are as in reference/fabric/rules.h,
+  void pass_earlier_connections() const;
+  Value next_notice() const;  // but this gives -1 for none.
+  void remove_leading_item(Value index);
+  void move_notice(Value index);
+  void delay_notice(Value index) const;
   void drop_delayed_notices() const;
   void write_result(Value index) const;
   void abandon_atomics() const;

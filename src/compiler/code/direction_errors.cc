@@ -106,8 +106,7 @@ void DirectionCode::responder_fails() const {
 void DirectionCode::lose_placement_queue() {
   drop_atomics();
   drop_delayed_notices();
-  code_.repeat_while([&] { return placing() != 0; },
-                     [&] { call(Routine::kRemoveItem, 0, [&] { remove_item(0); }); });
+  code_.repeat_while([&] { return placing() != 0; }, [&] { remove_leading_item(0); });
 }
 
 void DirectionCode::clear_completions() const {

@@ -39,7 +39,7 @@ void DirectionCode::execute(Value index) {
   code_.leave_if(unexecuted() <= index, kNoMoreChoices);
   code_.leave_if(update_waits(), kNoMoreChoices);
   code_.leave_if(atomics.get(code_, index, Part::kAhead),
-                 plan_.atomics_pass ? kTryNextChoice : kNoMoreChoices);
+                 plan_.atomics_pass || plan_.mixes_connections ? kTryNextChoice : kNoMoreChoices);
   const Value items = placing();
   const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
   state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));

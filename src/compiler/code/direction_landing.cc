@@ -51,11 +51,11 @@ void DirectionCode::land(Value choice) const {
   code_.leave(kNoMoreChoices);
 }
 
-// The oldest item has just been copied to `notices`.
-void DirectionCode::delay_notice() const {
+// That item has just been copied to `notices`.
+void DirectionCode::delay_notice(Value index) const {
   state_.delayed.add(code_, 1);
   for (const auto& [thread, waiting] : state_.settle_notices) {
-    waiting.set(code_, select(state_.settles.at(thread).get(code_), delayed(), waiting.get(code_)));
+    waiting.set(code_, select(state_.settles.at(thread).get(code_) > index, delayed(), waiting.get(code_)));
   }
 }
 

@@ -2,6 +2,7 @@
 //
 // A stale packet has no request, like one of an end in error. So it is put first in flight, and accepted by
 // that code, with the end made to look so for a moment.
+#include "compiler/code/crash_code.h"
 #include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
@@ -111,6 +112,11 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
+  if (plan_.mixes_connections) {
+    close_last_request();
+    code_.when(placing() != 0, [&] { state_.items.set(code_, placing() - 1, Part::kEndsConnection, 1); });
+    disown_unflushed(codegen_, end_);
+  }
   if (!queue_pair_.reuses) {
     return state_.stale.truncate(code_, 0);
   }
@@ -119,6 +125,28 @@ void DirectionCode::responder_resets() {
     code_.when(due_is(index, Due::kExecute) || due_is(index, Due::kExecuteOnly),
                [&] { state_.severed.set(code_, 1); });
   });
+}
+
+Value DirectionCode::first_of_connection(Value index) const {
+  if (!plan_.mixes_connections) return 0;
+  const Cell first = code_.cell(0);
+  code_.for_range(0, index, [&](Value each) {
+    first.set(select(item(each, Part::kEndsConnection), each + 1, first.get()));
+  });
+  return first.get();
+}
+
+void DirectionCode::pass_earlier_connections() const {
+  if (!plan_.mixes_connections) return;
+  const auto pass = [&](const Queue& queue, Value index) {
+    const Value ahead = queue.get(code_, index, Part::kAhead);
+    code_.when(ahead != 0 && !queue.get(code_, index, Part::kStale), [&] {
+      const Value passes = item(ahead - 1, Part::kEndsConnection) && !item_is(0, Item::kUpdate);
+      queue.set(code_, index, Part::kAhead, select(passes, 0, ahead));
+    });
+  };
+  code_.for_range(0, state_.accepted.get(code_), [&](Value index) { pass(state_.requests, index); });
+  code_.for_range(0, unexecuted(), [&](Value index) { pass(state_.unexecuted, index); });
 }
 
 Value DirectionCode::needs_no_turn(Value stale_index) const {

@@ -145,6 +145,7 @@ Value DirectionCode::try_accept(bool is_alone) {
     leave_copy(packet);
     if (!is_alone) blur_fits(StaleFit::kEarly);
   });
+  code_.when(plan_.mixes_connections ? taken : 0, [&] { pass_earlier_connections(); });
   drop_marks();
   return taken;
 }
@@ -241,6 +242,8 @@ void DirectionCode::remove_item(Value index) {
           [&] { state_.placing_requests.add(code_, -1); });
     });
   }
+  code_.when(index > 0 && item(index, Part::kEndsConnection),
+             [&] { state_.items.set(code_, index - 1, Part::kEndsConnection, 1); });
   state_.items.remove(code_, index);
   state_.placing.add(code_, -1);
   for (const auto& [thread, waiting] : state_.settles) {
@@ -260,32 +263,49 @@ void DirectionCode::remove_item(Value index) {
       state_.requests.set(code_, request, Part::kAhead, ahead - (index < ahead));
     });
   }
+  pass_earlier_connections();
 }
 
-void DirectionCode::move_notice() {
-  state_.notices.push(code_, {{Part::kValue, item(0, Part::kValue)}});
+Value DirectionCode::next_notice() const {
+  const Value first = first_of_connection(placing());
+  const Value is_there = first < placing();
+  const Value is_notice = item_is(plan_.mixes_connections ? select(is_there, first, 0) : 0, Item::kNotice);
+  return select(is_there && is_notice && !item_is(0, Item::kUpdate), first, -1);
+}
+
+void DirectionCode::move_notice(Value index) {
+  if (!plan_.mixes_connections) index = 0;
+  state_.notices.push(code_, {{Part::kValue, item(index, Part::kValue)}});
   if (plan_.late_notices) {
-    delay_notice();
+    delay_notice(index);
   }
-  call(Routine::kRemoveItem, 0, [&] { remove_item(0); });
+  remove_leading_item(index);
+}
+
+// The first of its connection.
+void DirectionCode::remove_leading_item(Value index) {
+  call(Routine::kRemoveItem, index, [&] { remove_item(plan_.mixes_connections ? code_.argument() : 0); });
 }
 
 void DirectionCode::place(Value index) {
   code_.leave_if(placing() <= index, kNoMoreChoices);
   const bool passes_notices = queue_pair_.words_pass_notices();
-  code_.leave_if(passes_notices && index != 0 && item_is(index, Item::kNotice), kTryNextChoice);
-  code_.for_range(0, index, [&](Value earlier) {
+  const Value first =
+      plan_.mixes_connections ? select(item_is(0, Item::kUpdate), 0, first_of_connection(index)) : 0;
+  code_.leave_if(passes_notices && index != first && item_is(index, Item::kNotice), kTryNextChoice);
+  code_.for_range(first, index, [&](Value earlier) {
     const Value passed = item_is(earlier, Item::kWord) || (passes_notices && item_is(earlier, Item::kNotice));
-    const Value ordered = queue_pair_.placement == Placement::kAny ? 0 : item(earlier, Part::kLast);
-    code_.leave_if(ordered || !passed || !item_is(index, Item::kWord), kNoMoreChoices);
+    const Value ordered = queue_pair_.placement == Placement::kAny ? 0 : queue_pair_.placement == Placement::kWord || item(earlier, Part::kLast);
+    code_.leave_if(ordered || !passed || !item_is(index, Item::kWord),
+                   plan_.mixes_connections ? kTryNextChoice : kNoMoreChoices);
   });
   place_item(index);
 }
 
 void DirectionCode::place_item(Value index) {
   const int64_t wakes = wake_on_accept();
-  code_.when(index.is(0) && item_is(0, Item::kNotice), [&] {
-    move_notice();
+  code_.when((index.is(0) || plan_.mixes_connections) && item_is(index, Item::kNotice), [&] {
+    move_notice(index);
     code_.leave(wakes);
   });
   // Any other word was made to fit when it was posted, or when its atomic ran.
@@ -298,7 +318,12 @@ void DirectionCode::place_item(Value index) {
     const Value value = item(index, Part::kValue);
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
     remote_memory().write(array, word, fitted, item(index, Part::kStrict));
-    note_unflushed(codegen_, end_, array, word);
+    code_.when(target.persistent, [&] {
+      // An update goes to the head, whichever connection it is of.
+      const Value is_earlier = select(item_is(index, Item::kUpdate), item(index, Part::kEndsConnection),
+                                      index < first_of_connection(placing()));
+      code_.when(!is_earlier, [&] { note_unflushed(codegen_, end_, array, word); });
+    });
     code_.for_range(
         0, target.device && plan_.reads_device ? state_.accepted.get(code_) : 0, [&](Value request) {
           code_.when(index < due(request, Part::kAhead), [&] { remote_memory().note_queue(request); });
@@ -479,8 +504,9 @@ void DirectionCode::take_eager_steps() {
                       });
       code_.when(try_acknowledge(), [&] { took(wake_senders()); });
     }
-    code_.when(moves_notices() && placing() != 0 && item_is(0, Item::kNotice), [&] {
-      move_notice();
+    const Value notice = next_notice();
+    code_.when(moves_notices() && notice >= 0, [&] {
+      move_notice(notice);
       took(wake_receivers());
     });
   };
@@ -500,7 +526,7 @@ Offered offers_fetch(const Site& at) {
 Offered offers_place(const Site& at) {
   const Placement order = at.queue_pair().placement;
   return only_if(
-      true, at.queue_pair().has_pieces() ||
+      true, at.queue_pair().has_pieces() || at.planned().mixes_connections ||
                 (order != Placement::kWord && at.posts_long(is_write, order == Placement::kAny ? 1 : 2)));
 }
 

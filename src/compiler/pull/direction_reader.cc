@@ -50,6 +50,9 @@ bool DirectionReader::needs_explicit_steps() {
       has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
+  for (uint32_t index = 0; plan_.mixes_connections && index < placing_; ++index) {
+    if (item(index, Part::kEndsConnection) != 0) return true;
+  }
   // An accept could then have to wait for an atomic to run.
   if (plan_.defers_atomics && table_.plan.usage.ends[end_].resets() &&
       layout_.unexecuted.read_size(state_) + items_ - placing_ + stale_ > queue_pair_.most_unexecuted()) {

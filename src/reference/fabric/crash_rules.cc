@@ -138,6 +138,13 @@ void note_unflushed(const Move& move, EndId requester, uint32_t address) {
   }
 }
 
+void disown_unflushed(const Move& move, EndId requester) {
+  for (uint32_t address = 0; address < move.state.durable.size(); ++address) {
+    if (move.program.arrays[move.fabric.array_of(address)].host == move.program.host_of(peer_of(requester)))
+      move.state.durable[address].writers &= ~move.program.queue_pair_of(requester).flush_bits[requester % 2];
+  }
+}
+
 void flush_to_media(const Move& move, EndId requester, const Request& flush) {
   const int64_t own = move.program.queue_pair_of(requester).flush_bits[requester % 2];
   for (uint32_t address = flush.remote; address < flush.remote + flush.operand; ++address) {

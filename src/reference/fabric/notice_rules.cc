@@ -6,22 +6,30 @@
 
 namespace ringcheck::rules {
 
+uint32_t next_notice(const EndState& end) {
+  const std::vector<Pending>& queue = end.placement;
+  const uint32_t first = first_of_connection(queue, queue.size());
+  return first < queue.size() && queue[first].kind == Pending::kNotice && queue[0].kind != Pending::kUpdate
+             ? first
+             : kNone;
+}
+
 bool can_delay_notice(const Program& program, const State& state, EndId end) {
-  const std::vector<Pending>& queue = state.ends[end].placement;
-  return program.queue_pair_of(end).delays_notices() && !queue.empty() &&
-         queue.front().kind == Pending::kNotice;
+  return program.queue_pair_of(end).delays_notices() && next_notice(state.ends[end]) != kNone;
 }
 
 void delay_notice(State& state, EndId end) {
   EndState& responder = state.ends[end];
-  responder.notices.push_back(take_oldest(responder.placement).value);
+  const uint32_t item = next_notice(responder);
+  responder.notices.push_back(responder.placement[item].value);
+  responder.placement.erase(responder.placement.begin() + item);
   ++responder.delayed;
   for (ThreadState& thread : state.threads) {
-    if (thread.settle_end == end && thread.settle_ahead > 0) {
+    if (thread.settle_end == end && thread.settle_ahead > item) {
       thread.settle_notices = responder.delayed;
     }
   }
-  note_departure(state, end, 0);
+  note_departure(state, end, item);
 }
 
 bool waits_to_revoke(const EndState& end) {
@@ -78,11 +86,23 @@ uint32_t unraised_notice(const Attempt& at, const Tracked& tracked, uint32_t ahe
   return unraised[ahead];
 }
 
+void track_delay(Tracking& taken) {
+  EndNumbers& end = taken.end();
+  end.notices.push_back(taken.request);
+  end.placement.erase(end.placement.begin() + next_notice(taken.before.ends[taken.step.actor]));
+}
+
 constexpr auto kNoticeTable = std::to_array<Rule>({
     {.kind = StepKind::kDelayNotice,
      .enabled = [](const Attempt& at) { return can_delay_notice(at.program, at.state, at.step.actor); },
      .fire = [](Move& move, Step step) { delay_notice(move.state, step.actor); },
-     .track = [](Tracking& taken) { taken.end().notices.push_back(take_oldest(taken.end().placement)); }},
+     .subject =
+         [](const Attempt& at) { return Subject{.value = at.end().placement[next_notice(at.end())].value}; },
+     .request =
+         [](const Attempt& at, const Tracked& tracked) {
+           return tracked.ends[at.step.actor].placement[next_notice(at.end())];
+         },
+     .track = track_delay},
     {.kind = StepKind::kRaise,
      .enabled = [](const Attempt& at) { return at.end().delayed != 0 && !waits_to_revoke(at.end()); },
      .fire =

@@ -282,6 +282,7 @@ void accept(Move& move, EndId requester) {
       note_device_queue(move, peer_of(requester), *request);
     }
   }
+  pass_earlier_connections(move.state, requester);
   drop_marks(sender);
 }
 
@@ -408,7 +409,8 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
            (queue_pair.placement == Placement::kAny ||
             (queue_pair.placement == Placement::kMessage && !earlier.last));
   };
-  if (!std::all_of(queue.begin(), queue.begin() + item, can_pass) ||
+  const uint32_t first = queue[0].kind == Pending::kUpdate ? 0 : first_of_connection(queue, item);
+  if (!std::all_of(queue.begin() + first, queue.begin() + item, can_pass) ||
       (queue[item].kind == Pending::kNotice &&
        (state.ends[end].delayed != 0 || waits_to_revoke(state.ends[end])))) {
     return Wait::kForOthers;
@@ -421,7 +423,12 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
 void place(Move& move, EndId end, uint32_t item) {
   EndState& responder = move.state.ends[end];
   const Pending pending = responder.placement[item];
+  // An update goes to the head, whichever connection it is of.
+  const bool is_earlier = pending.kind == Pending::kUpdate
+                              ? pending.ends_connection
+                              : item < first_of_connection(responder.placement, responder.placement.size());
   responder.placement.erase(responder.placement.begin() + item);
+  if (item > 0) responder.placement[item - 1].ends_connection |= pending.ends_connection;
   if (pending.last && item > 0) {
     responder.placement[item - 1].last = true;
   }
@@ -431,7 +438,7 @@ void place(Move& move, EndId end, uint32_t item) {
   } else if (const auto fitted = move.fitted(pending.address, pending.value, "a write_from")) {
     const uint32_t array = move.fabric.array_of(pending.address);
     adapter_writes(move, end, pending.address, *fitted, pending.strict);
-    note_unflushed(move, peer_of(end), pending.address);
+    if (!is_earlier) note_unflushed(move, peer_of(end), pending.address);
     for (Request& request : move.state.ends[peer_of(end)].requests) {
       if (move.program.arrays[array].device && item < request.ahead) {
         note_device_queue(move, end, request);
@@ -439,6 +446,24 @@ void place(Move& move, EndId end, uint32_t item) {
     }
   }
   note_departure(move.state, end, item);
+}
+
+uint32_t first_of_connection(const std::vector<Pending>& placement, uint32_t item) {
+  while (item > 0 && !placement[item - 1].ends_connection) --item;
+  return item;
+}
+
+void pass_earlier_connections(State& state, EndId requester) {
+  const std::vector<Pending>& queue = state.ends[peer_of(requester)].placement;
+  const auto pass = [&](uint32_t& ahead) {
+    if (ahead != 0 && ahead <= queue.size() && queue[ahead - 1].ends_connection &&
+        queue[0].kind != Pending::kUpdate)
+      ahead = 0;
+  };
+  for (Request& request : state.ends[requester].requests) pass(request.ahead);
+  for (Unexecuted& atomic : state.ends[requester].unexecuted) {
+    if (!atomic.stale) pass(atomic.ahead);
+  }
 }
 
 void note_departure(State& state, EndId end, uint32_t item) {
@@ -454,6 +479,7 @@ void note_departure(State& state, EndId end, uint32_t item) {
   for (ThreadState& thread : state.threads) {
     thread.settle_ahead -= thread.settle_end == end && item < thread.settle_ahead ? 1 : 0;
   }
+  pass_earlier_connections(state, peer_of(end));
 }
 
 // 5. Sample.

@@ -122,6 +122,11 @@ void reset_responder(Move& move, EndId id) {
   peer.displaced = false;
   strays_meet_responders_reset(move, peer_of(id));
   if (!move.program.queue_pair_of(id).reuses) {
+    if (!move.program.old.connections_keep_order && !move.program.queue_pair_of(id).has_pieces()) {
+      close_last_request(end.placement);
+      if (!end.placement.empty()) end.placement.back().ends_connection = true;
+      disown_unflushed(move, peer_of(id));
+    }
     return peer.stale.clear();
   }
   blur_fits(peer, StaleFit::kPassed);

@@ -130,9 +130,15 @@ void acknowledge(Move& move, EndId end, uint32_t word);
 // Adds a completion, which takes over the places of the unsignaled requests before it.
 void complete(EndState& end, Status status, int64_t id);
 // Item `item` has left the placement queue of `end`: tells the reads and the settles that waited for it.
+// The first item that came on the same connection as `item`, which can be the next one to come.
+uint32_t first_of_connection(const std::vector<Pending>& placement, uint32_t item);
+// Frees the requests that wait for nothing but items of earlier connections.
+void pass_earlier_connections(State& state, EndId requester);
 void note_departure(State& state, EndId end, uint32_t item);
 
 // Notices that fall behind later requests, and the keys that their sends revoke, in notice_rules.cc.
+uint32_t next_notice(
+    const EndState& end);  // The one in its placement queue that waits for no item, or kNone.
 bool can_delay_notice(const Program& program, const State& state, EndId end);
 void delay_notice(State& state, EndId end);
 bool waits_to_revoke(const EndState& end);  // Of the next notice to be raised.
@@ -271,6 +277,7 @@ void complete_in_error(Move& move, EndId id);
 void vanish(EndState& end);
 
 // Persistent words, in crash_rules.cc. Each does nothing for any other word, or once no crash can come.
+void disown_unflushed(const Move& move, EndId requester);  // No flush of its next connection covers them.
 void note_unflushed(const Move& move, EndId requester, uint32_t address);  // Its word has just been placed.
 void flush_to_media(const Move& move, EndId requester, const Request& flush);
 void write_back(const Move& move, uint32_t address);

@@ -21,6 +21,7 @@ struct KeyItem {
   bool strict = false;
   int64_t awaited = 0;
   int64_t unseen = 0;
+  bool ends_connection = false;
 };
 
 void add_packet(const Packet& packet, std::vector<KeyItem>& items) {
@@ -177,6 +178,7 @@ class KeyWriter {
                        pending.words});
       items.back().strict = pending.strict;
       items.back().awaited = pending.awaited;
+      items.back().ends_connection = pending.ends_connection;
     }
     put(items.size());
     if (!dead) {
@@ -202,7 +204,8 @@ class KeyWriter {
     put(items.size());
     for (const KeyItem& item : items) {
       put(item.kind, item.last, item.address, item.value, item.expected, item.fenced_by,
-          item.grant.region + 1, item.grant.key, item.strict, item.awaited, item.unseen);
+          item.grant.region + 1, item.grant.key, item.strict, item.awaited, item.unseen,
+          item.ends_connection);
     }
   }
 

@@ -206,9 +206,6 @@ class MergedSteps {
       const Step place = start_.placing(end, item);
       if (fabric_.enabled(state_, place)) {
         offer(ActionKind::kPlace, end, item, [&](StepBuilder& run) { return run.take(place); });
-      } else if (queue[item].kind != Pending::kNotice ||
-                 !plan_.program.queue_pair_of(end).words_pass_notices()) {
-        return;
       }
     }
   }

@@ -61,6 +61,7 @@ bool can_pass_older_work(StepKind kind) {
 // Whether the step leaves the oldest of its queue where it is, though that can always go on.
 bool spares_the_oldest(const Program& program, const State& state, Step step) {
   if (program.old.ends_have_one_duty) return false;
+  if (step.kind == StepKind::kDelayNotice) return rules::next_notice(state.ends[step.actor]) != 0;
   if (step.kind == StepKind::kLoseStale) return state.ends[step.actor].stale.size() > 1;
   if (step.kind == StepKind::kAcceptStale)
     return rules::first_stale_accepted(program, state, step.actor, step.which) != 0;
