@@ -6,7 +6,7 @@ Found by a tester with protocols from the field (a model). A leader that forgot 
 
 **Cause.** A timer waited for a `stop` that no thread could still run.
 
-**Fix.** A timer holds nothing back once each of its holders has left it: by ending, by waiting with no `stop` or `expired` ahead, or by looping for ever. Steps at those places are explicit.
+**Fix.** A timer holds nothing back once each of its holders has left it: by ending, by waiting with no `stop` or `expired` ahead, or by looping or polling with no `stop` ahead. The first fix counted only loops with no exit, until a tester of the fix (a model) hid the bug behind an `abort`. Steps at those places are explicit.
 
 **Cost.** None without `outlasts`.
 

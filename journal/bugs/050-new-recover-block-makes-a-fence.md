@@ -6,7 +6,7 @@ Found by a tester of the rules (a model). A reordering that needs no fault was `
 
 **Cause.** Every other thread counted as one that could tell, though a `recover` block never runs beside its host's ordinary threads.
 
-**Fix.** Only threads that can run together count.
+**Fix.** [No such call is a fence](050-25-store-outlasts-grace.md) any more.
 
 **Cost.** None.
 

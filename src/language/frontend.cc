@@ -44,7 +44,6 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
   exempt_endless_processes(program);
   find_excused_streams(program);
   for (Thread& thread : program.threads) simplify_flow(program, thread);
-  if (!program.old.signals_fence_as_written) drop_needless_waits(program);
   for (Thread& thread : program.threads) keep_receives_behind_stores(program, thread);
   return program;
 }

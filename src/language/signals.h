@@ -27,6 +27,46 @@ inline const ArmedQueue* armed_queue_of(const Program& program, EndId end, bool 
   return found == program.armed_queues.end() ? nullptr : &*found;
 }
 
+// The one behind those of the timers and the queues.
+inline uint32_t first_lag(const Program& program) {
+  if (program.armed_queues.empty()) return program.timers.size();
+  return program.armed_queues.back().due_at(program.armed_queues.back().ends.back()) + 1;
+}
+
+// `start`, `stop` and `arm` are no fences. They act at once, but show to other threads only behind the stores
+// that were buffered then. A *lag* counts those. Each thread has one for each timer, and then one for each
+// queue.
+inline uint32_t lag_of(const Program& program, uint32_t thread, uint32_t timer) {
+  return first_lag(program) + thread * (program.timers.size() + program.armed_queues.size()) + timer;
+}
+inline uint32_t lag_of(const Program& program, uint32_t thread, const ArmedQueue& queue) {
+  return lag_of(program, thread, program.timers.size() + (&queue - program.armed_queues.data()));
+}
+
+inline bool outlasts(const Program& program, uint32_t longer, uint32_t shorter) {
+  return std::ranges::count(program.timers[longer].outlasts, shorter) != 0;
+}
+
+// The lags of a timer or a queue that can be above 0, but for one thread's.
+std::vector<uint32_t> lags_of(const Program& program, const auto& subject, uint32_t except = kNone) {
+  std::vector<uint32_t> lags;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    if (thread != except && program.threads[thread].buffers_arms)
+      lags.push_back(lag_of(program, thread, subject));
+  }
+  return lags;
+}
+
+// Those that keep the thread from seeing the timer expire. No store buffer is as slow as the margin of
+// `outlasts`.
+inline std::vector<uint32_t> lags_before_expiry(const Program& program, uint32_t thread, uint32_t timer) {
+  const std::vector<uint32_t>& shorter = program.timers[timer].outlasts;
+  std::vector<uint32_t> lags = lags_of(program, timer, shorter.empty() ? thread : kNone);
+  for (const uint32_t each : shorter)
+    std::ranges::copy(lags_of(program, each, thread), std::back_inserter(lags));
+  return lags;
+}
+
 struct SignalPlace {
   uint32_t host = 0;
   int64_t most = 0;
@@ -46,8 +86,14 @@ inline std::vector<SignalPlace> signals_of(const Program& program) {
           queue.of_notices ? program.notice_places(end) : program.queue_pair_of(end).depth;
       signals.push_back({host, entries + 1});
     }
-    signals.push_back({host, queue.is_shared ? program.stores : 0});
-    signals.push_back({host, queue.is_shared ? std::ssize(program.threads) - 1 : 0});
+  }
+  for (const Thread& thread : program.threads) {
+    const auto add_lag = [&](bool can_lag) {
+      signals.push_back({thread.host, thread.buffers_arms && can_lag ? program.stores : 0});
+    };
+    for (const DeclaredTimer& timer : program.timers) add_lag(timer.host == thread.host);
+    for (const ArmedQueue& queue : program.armed_queues)
+      add_lag(queue.is_shared && program.host_of(queue.ends[0]) == thread.host);
   }
   return signals;
 }

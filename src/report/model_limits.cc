@@ -43,11 +43,13 @@ class ModelLimits {
     add_if(!program_.armed_queues.empty(),
            "an armed queue gives its event at once and only for a new entry, and holds one at most");
     add_if(!program_.timers.empty(),
-           "`start` and `stop` are fences where another thread can tell their effect");
-    add_if(has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
-             return is_atomic(post.verb) && !pair.reuses;
-           }),
-           "no request of a fresh connection falls within an atomic of the old one");
+           "no timer expires while another thread's `start` or `stop` of it, or of one that it outlasts, is "
+           "behind a buffered store");
+    add_if(
+        has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
+          return is_atomic(post.verb) && !pair.reuses;
+        }),
+        "an atomic's update, and any atomic with `atomics = ordered`, keeps its order across a fresh reset");
     add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
     return std::move(phrases_);
   }
@@ -161,9 +163,8 @@ class ModelLimits {
         !waiting.empty(),
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
-           "without a pool, an end starts with `notices` receives, or else any number from `depth` up, and "
-           "`recv` posts one again as soon as its "
-           "thread's stores allow");
+           "without a pool or a stated `notices`, no notice has to wait for a receive; `recv` posts one "
+           "again as soon as its thread's stores allow");
     add_if(!program_.doorbells.empty(),
            "on EFA, an adapter has seen a receive once it has sent a later post or read from memory");
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };

@@ -1,6 +1,5 @@
-// No thread sees a timer start, or a queue be armed, ahead of earlier stores. But an `arm` is no fence, nor is a `start` if none looks.
-// expect: safe
-// expect with ARMS=1: violation final
+// No thread sees a timer start, or a queue be armed, ahead of earlier stores. But neither is a fence, whoever looks.
+// expect with ARMS=0,1: violation final
 // expect with ARMS=0,1 LOOKS=0: violation final
 param ARMS = 0;
 param LOOKS = 1;

@@ -1,7 +1,9 @@
 // A stale packet fits the new connection wherever its sequence number does, so also behind newer packets.
 // expect: violation final
 // expect with SAME=0: safe
+// expect with SAME=0 SETTLE=0: violation final
 param SAME = 1;
+param SETTLE = 1;
 
 fabric { }
 
@@ -23,6 +25,7 @@ process sender on tx {
 process owner on rx {
   recv(control);
   reset(q);
+  if (SETTLE) { settle(q); }
   send(control, 0);
 }
 

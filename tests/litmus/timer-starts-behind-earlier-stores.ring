@@ -1,14 +1,28 @@
-// A `start` decides which leases its timer waits for, so it stays behind earlier stores. A `start` of the lease that
-// constants switch off makes it no fence.
+// A grace period begins only once the stores before its `start` are visible. Yet a load can pass that `start`.
 // expect: safe
-// expect with LEASED=0: violation final
-param LEASED = 1;
+// expect with FORGETS=1: violation invariant
+// expect with LOOKS=1: violation final
+param FORGETS = 0;
+param LOOKS = 0;
 
 fabric { }
-host node { mem x: bool; mem y: bool; mem saw_x: bool; mem saw_y: bool; }
+host node { mem barred: bool; mem inside[2]: bool; mem missed[2]: bool; mem wants: bool; }
 timer lease on node;
 timer grace on node outlasts lease;
 
-process holder on node { y = true; mfence; saw_x = x; if (LEASED) { start(lease); stop(lease); } }
-process heir on node { x = true; start(grace); saw_y = y; }
-final node.saw_x || node.saw_y;
+process holder on node {
+  wants = true;
+  mfence;
+  start(lease);
+  if (!barred) { missed[0] = true; inside[0] = true; inside[0] = false; }
+  stop(lease);
+}
+process heir on node {
+  barred = !FORGETS;
+  start(grace);
+  if (LOOKS) { missed[1] = !wants; }
+  await (expired(grace));
+  inside[1] = true;
+}
+invariant !(node.inside[0] && node.inside[1]);
+final !(node.missed[0] && node.missed[1]);

@@ -1,7 +1,7 @@
 // A holder that will not stop its lease cannot keep a longer timer from expiring.
-// expect with HOW=ENDS,SERVES,AWAITS_A_GRANT,TAKES_A_NOTICE: violation invariant
+// expect with HOW=ENDS,SERVES,SPINS,POLLS,AWAITS_A_GRANT,TAKES_A_NOTICE: violation invariant
 // expect with HOW=STEPS_DOWN,WAITS_AND_STOPS: safe
-enum How { ENDS, SERVES, AWAITS_A_GRANT, TAKES_A_NOTICE, STEPS_DOWN, WAITS_AND_STOPS }
+enum How { ENDS, SERVES, SPINS, POLLS, AWAITS_A_GRANT, TAKES_A_NOTICE, STEPS_DOWN, WAITS_AND_STOPS }
 param HOW = ENDS;
 
 fabric { }
@@ -18,6 +18,8 @@ service holder on old {
   send(q, 0);
   if (HOW == ENDS) { return; }
   if (HOW == SERVES) { loop { poll(q); write(q, new.beat, true); } }
+  if (HOW == SPINS) { while (leads) { } }
+  if (HOW == POLLS) { poll(q); poll(q); }
   if (HOW == AWAITS_A_GRANT) { recv(q); recv(q); start(lease); }
   if (HOW == TAKES_A_NOTICE || HOW == WAITS_AND_STOPS) { recv(q); }
   leads = false;

@@ -295,7 +295,9 @@ void DirectionCode::place(Value index) {
   code_.leave_if(passes_notices && index != first && item_is(index, Item::kNotice), kTryNextChoice);
   code_.for_range(first, index, [&](Value earlier) {
     const Value passed = item_is(earlier, Item::kWord) || (passes_notices && item_is(earlier, Item::kNotice));
-    const Value ordered = queue_pair_.placement == Placement::kAny ? 0 : queue_pair_.placement == Placement::kWord || item(earlier, Part::kLast);
+    const Value ordered = queue_pair_.placement == Placement::kAny
+                              ? 0
+                              : queue_pair_.placement == Placement::kWord || item(earlier, Part::kLast);
     code_.leave_if(ordered || !passed || !item_is(index, Item::kWord),
                    plan_.mixes_connections ? kTryNextChoice : kNoMoreChoices);
   });

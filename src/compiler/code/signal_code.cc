@@ -35,16 +35,29 @@ void note_new_entry(const Codegen& codegen, const ArmedQueue& queue) {
   });
 }
 
+Value any_signal_of(const Codegen& codegen, const std::vector<uint32_t>& signals) {
+  Value any = 0;
+  for (const uint32_t id : signals) any = any || signal_value(codegen, id) != 0;
+  return any;
+}
+
+void show_arms_if(Value shows, const Codegen& codegen, const ArmedQueue& queue) {
+  codegen.code.when(shows, [&] {
+    for (const uint32_t lag : lags_of(codegen.program, queue)) set_signal(codegen, lag, 0);
+  });
+}
+
 void buffer_arm(const Codegen& codegen, const ArmedQueue& queue, uint32_t thread) {
   const Value event = signal_value(codegen, queue.event);
+  const Value stores = codegen.layout.threads[thread].stores.size(codegen.code);
   const Value was_armed = signal_value(codegen, queue.due_at(queue.ends[0])) != 0;
-  const Value is_own =
-      signal_value(codegen, queue.stores_ahead()) && signal_value(codegen, queue.armer()) == thread;
-  codegen.code.when(!(is_own && (was_armed || event == kNewEvent)), [&] {
-    const Value ahead = select(was_armed, 0, codegen.layout.threads[thread].stores.size(codegen.code));
-    set_signal(codegen, queue.stores_ahead(), ahead);
-    set_signal(codegen, queue.armer(), select(ahead, thread, 0));
-    set_signal(codegen, queue.event, select(ahead && event, kEventBeforeArm, event));
+  const Value joins =
+      any_signal_of(codegen, lags_of(codegen.program, queue)) && (was_armed || event == kNewEvent);
+  show_arms_if(!joins || !stores, codegen, queue);
+  codegen.code.when(!was_armed || joins, [&] {
+    const uint32_t lag = lag_of(codegen.program, thread, queue);
+    codegen.code.when(!signal_value(codegen, lag), [&] { set_signal(codegen, lag, stores); });
+    set_signal(codegen, queue.event, select(!joins && stores && event, kEventBeforeArm, event));
   });
 }
 
@@ -65,16 +78,30 @@ Value is_left_running(const Codegen& codegen, uint32_t timer) {
 
 }  // namespace
 
-void start_timer(const Codegen& codegen, uint32_t timer) {
-  set_signal(codegen, timer, kTimerRuns);
+void stop_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
+  set_signal(codegen, timer, 0);
+  set_signal(codegen, lag_of(codegen.program, thread, timer),
+             codegen.layout.threads[thread].stores.size(codegen.code));
+}
+
+void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
+  const Program& program = codegen.program;
+  stop_timer(codegen, thread, timer);
+  Value own = kTimerRuns;
+  for (uint32_t longer = timer + 1; longer < program.timers.size(); ++longer) {
+    if (outlasts(program, longer, timer))
+      own = own | select(any_signal_of(codegen, lags_of(program, longer)), holding_back(longer), 0);
+  }
+  set_signal(codegen, timer, own);
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts) {
     const Value bits = signal_value(codegen, shorter);
     set_signal(codegen, shorter, select(bits, bits | holding_back(timer), 0));
   }
 }
 
-Value can_expire(const Codegen& codegen, uint32_t timer) {
-  Value can = signal_value(codegen, timer) != 0;
+Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer) {
+  Value can = signal_value(codegen, timer) != 0 &&
+              !any_signal_of(codegen, lags_before_expiry(codegen.program, thread, timer));
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts)
     can =
         can && (!(signal_value(codegen, shorter) & holding_back(timer)) || is_left_running(codegen, shorter));
@@ -92,18 +119,18 @@ void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, E
 Value has_event(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end) {
   const ArmedQueue& queue = *armed_queue_of(codegen.program, end, at.number != 0);
   const Value event = signal_value(codegen, queue.event);
-  const Value is_hidden =
-      signal_value(codegen, queue.stores_ahead()) && signal_value(codegen, queue.armer()) != thread;
+  const Value is_hidden = any_signal_of(codegen, lags_of(codegen.program, queue)) &&
+                          !signal_value(codegen, lag_of(codegen.program, thread, queue));
   return select(is_hidden, event == kEventBeforeArm, event || has_new_entry(codegen, queue));
 }
 
-void pass_on_arms(const Codegen& codegen, uint32_t thread) {
-  for (const ArmedQueue& queue : codegen.program.armed_queues) {
-    const Value ahead = signal_value(codegen, queue.stores_ahead());
-    codegen.code.when(ahead && signal_value(codegen, queue.armer()) == thread, [&] {
-      set_signal(codegen, queue.stores_ahead(), ahead - 1);
-      set_signal(codegen, queue.armer(), select(ahead == 1, 0, thread));
-    });
+void shorten_lags(const Codegen& codegen, uint32_t thread) {
+  const Program& program = codegen.program;
+  for (const ArmedQueue& queue : program.armed_queues)
+    show_arms_if(signal_value(codegen, lag_of(program, thread, queue)) == 1, codegen, queue);
+  for (uint32_t id = lag_of(program, thread, 0); id < lag_of(program, thread + 1, 0); ++id) {
+    const Value lag = signal_value(codegen, id);
+    set_signal(codegen, id, lag - (lag != 0));
   }
 }
 

@@ -5,13 +5,14 @@
 
 namespace ringcheck::compiler {
 
-void start_timer(const Codegen& codegen, uint32_t timer);
-Value can_expire(const Codegen& codegen, uint32_t timer);
+void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer);
+void stop_timer(const Codegen& codegen, uint32_t thread, uint32_t timer);
+Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer);
 
 void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end);
 Value has_event(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end);
 void take_event(const Codegen& codegen, const Instruction& at, EndId end);
-void pass_on_arms(const Codegen& codegen, uint32_t thread);
+void shorten_lags(const Codegen& codegen, uint32_t thread);
 void keep_events(const Codegen& codegen, Code code, EndId end);
 
 }  // namespace ringcheck::compiler

@@ -132,7 +132,7 @@ void StoreBuffer::commit(Value store, const std::vector<DirectionCode>& directio
   });
   DateCode(codegen_, thread_).renumber();
   const int64_t viewers = pass_on_calls(codegen_, directions, thread_, store);
-  pass_on_arms(codegen_, thread_);
+  shorten_lags(codegen_, thread_);
   stores.remove(code_, store);
   const Cell wakes = code_.cell(codegen_.wake_thread(thread_));
   if (!sites_.empty()) {

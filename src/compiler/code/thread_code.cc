@@ -284,9 +284,9 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: write_cpu_atomic(pc); break;
     case Code::kAcquire: write_acquire(at); break;
     case Code::kPersist: write_back(codegen_, at.word.array, value(at.word.index)); break;
-    case Code::kStartTimer: start_timer(codegen_, at.number); break;
-    case Code::kStopTimer: codegen_.layout.signals[at.number].set(code_, 0); break;
-    case Code::kExpired: set(at.variable, can_expire(codegen_, at.number)); break;
+    case Code::kStartTimer: start_timer(codegen_, id_, at.number); break;
+    case Code::kStopTimer: stop_timer(codegen_, id_, at.number); break;
+    case Code::kExpired: set(at.variable, can_expire(codegen_, id_, at.number)); break;
     case Code::kArm: for_picked(pc, [&](EndId end) { arm_queue(codegen_, id_, at, end); }); break;
     case Code::kHasEvent: for_picked(pc, [&](EndId end) { set(at.variable, has_event(codegen_, id_, at, end)); }); break;
     case Code::kGetEvent:

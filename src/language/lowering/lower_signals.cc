@@ -49,16 +49,18 @@ void declare_timer(ProgramBuilder& builder, const Declaration& declaration) {
 }
 
 void connect_signals(Program& program) {
-  for (const Thread& thread : program.threads) {
+  for (Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       if (!is_on_timer(at.code) && !is_on_events(at.code)) continue;
       if (program.cpu == Cpu::kArm) {
         refuse(at.where, "the model does not say what can pass '{}' under cpu = arm; use cpu = tso",
                kInstructions[at.code].name);
       }
+      thread.buffers_arms |=
+          is_on_timer(at.code) && at.code != Code::kExpired && !program.old.signals_fence_as_written;
       for (const EndId end : at.pick.ids) {
         if (armed_queue_of(program, end, at.number != 0) != nullptr) continue;
-        const auto event = static_cast<uint32_t>(signals_of(program).size());
+        const uint32_t event = first_lag(program);
         program.armed_queues.push_back(
             {at.pick.completion_queue == kNone ? std::vector{end} : at.pick.ids, at.number != 0, event});
         note_sharing(program, program.armed_queues.back());
@@ -75,7 +77,7 @@ ExprId Lowering::step_on_timer(Code code, const Node& call) {
            program.hosts[timer.host], program.hosts[thread_.host]);
   }
   if (code != Code::kExpired) {
-    out_.emit({.code = Code::kAwaitStores, .where = call.where});
+    if (program.old.signals_fence_as_written) out_.emit({.code = Code::kAwaitStores, .where = call.where});
     out_.emit({.code = code, .where = call.where, .number = id});
     return kNone;
   }

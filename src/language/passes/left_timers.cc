@@ -14,6 +14,12 @@ bool can_rest_for_ever(const Instruction& at) {
   return at.in_guard || std::ranges::count(std::array{kEnd, kRecv, kGetEvent, kAwait, kChoose}, at.code) != 0;
 }
 
+bool waits_for_its_adapter(const Program& program, const Instruction& at) {
+  const auto can_lack_room = [&](EndId end) { return !program.queue_pair_of(end).overflows; };
+  return at.code == Code::kPoll ||
+         (at.code == Code::kPost && std::ranges::any_of(at.pick.ids, can_lack_room));
+}
+
 // Unmarks the instructions to which no cycle of marked ones leads.
 void keep_those_in_loops(const Thread& thread, std::vector<bool>& marked) {
   std::vector<uint32_t> ways_in(marked.size());
@@ -33,23 +39,34 @@ void keep_those_in_loops(const Thread& thread, std::vector<bool>& marked) {
 }
 
 // Gives whether the thread starts or stops the timer at all.
-bool mark_where_left(Thread& thread, uint32_t timer) {
+bool mark_where_left(const Program& program, Thread& thread, uint32_t timer) {
   using enum Code;
   const auto is = [&](const Instruction& at, Code code) { return at.code == code && at.number == timer; };
   const auto changes = [&](const Instruction& at) { return is(at, kStartTimer) || is(at, kStopTimer); };
   const auto heeds = [&](const Instruction& at) { return is(at, kExpired) || is(at, kStopTimer); };
   const auto ends = [&](const Instruction& at) {
-    return changes(at) || at.code == kEnd || at.code == kAbort || at.code == kCut;
+    return at.code == kEnd || at.code == kAbort || at.code == kCut;
   };
   if (std::ranges::none_of(thread.code, changes)) return false;
   const std::vector<bool> can_heed =
       goal_follows(thread, heeds, [&](const Instruction& at) { return !is(at, kStartTimer); });
-  std::vector<bool> is_endless = goal_follows(thread, ends, [](const Instruction&) { return true; });
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) is_endless[pc] = !is_endless[pc] && !ends(thread.code[pc]);
-  keep_those_in_loops(thread, is_endless);
+  const auto can_come_to = [&](const auto& is_goal) {
+    std::vector<bool> can = goal_follows(thread, is_goal, [](const Instruction&) { return true; });
+    for (Pc pc = 0; pc < can.size(); ++pc) can[pc] = can[pc] || is_goal(thread.code[pc]);
+    return can;
+  };
+  const std::vector<bool> can_change = can_come_to(changes);
+  const std::vector<bool> can_look = can_come_to(heeds);
+  const std::vector<bool> can_end = can_come_to(ends);
+  std::vector<bool> has_forgotten(thread.code.size());
+  for (Pc pc = 0; pc < thread.code.size(); ++pc)
+    has_forgotten[pc] = !can_change[pc] && !(can_look[pc] && can_end[pc]);
+  std::vector<bool> loops_on = has_forgotten;
+  keep_those_in_loops(thread, loops_on);
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
-    if (is_endless[pc] || (can_rest_for_ever(at) && !can_heed[pc] && !heeds(at)))
+    if (loops_on[pc] || (has_forgotten[pc] && waits_for_its_adapter(program, at)) ||
+        (can_rest_for_ever(at) && !can_heed[pc] && !heeds(at)))
       at.left_timers |= 1U << timer;
   }
   return true;
@@ -64,7 +81,7 @@ void find_left_timers(Program& program) {
     };
     if (std::ranges::none_of(program.timers, outlasts_it)) continue;
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
-      if (mark_where_left(program.threads[id], timer)) program.timers[timer].holders.push_back(id);
+      if (mark_where_left(program, program.threads[id], timer)) program.timers[timer].holders.push_back(id);
     }
   }
 }

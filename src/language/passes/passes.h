@@ -77,8 +77,7 @@ void count_faults(Program& program);
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);
 
-// Turns the waits before `start` and `stop` into jumps, where no other thread can tell. It must follow the
-// removal of dead code, and come before each pass that asks what can follow a store.
+// For OldRules::signals_fence_as_written: turns the waits of which no other thread can tell into jumps.
 void drop_needless_waits(Program& program);
 
 // Sets DeclaredTimer::holders and Instruction::left_timers. The code must be final.

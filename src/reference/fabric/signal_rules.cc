@@ -17,17 +17,24 @@ bool has_new_entry(const State& state, const ArmedQueue& queue) {
   });
 }
 
-// An `arm` acts at once, but other threads see its event only behind the stores that are buffered now. If the
-// queue was armed already, or still holds the event of this thread's last `arm`, the earlier one decides.
-void buffer_arm(State& state, const ArmedQueue& queue, uint32_t thread) {
+bool any_is_set(const State& state, const std::vector<uint32_t>& signals) {
+  return std::ranges::any_of(signals, [&](uint32_t id) { return state.signals[id] != 0; });
+}
+
+void show_arms(const Program& program, State& state, const ArmedQueue& queue) {
+  for (const uint32_t lag : lags_of(program, queue)) state.signals[lag] = 0;
+}
+
+// Several calls can stand behind one event, which then shows with the first of them.
+void buffer_arm(const Program& program, State& state, const ArmedQueue& queue, uint32_t thread) {
   int64_t& event = state.signals[queue.event];
-  int64_t& ahead = state.signals[queue.stores_ahead()];
-  int64_t& armer = state.signals[queue.armer()];
+  const int64_t stores = std::ssize(state.threads[thread].stores);
   const bool was_armed = state.signals[queue.due_at(queue.ends[0])] != 0;
-  if (ahead != 0 && armer == thread && (was_armed || event == kNewEvent)) return;
-  ahead = was_armed ? 0 : std::ssize(state.threads[thread].stores);
-  armer = ahead != 0 ? thread : 0;
-  if (ahead != 0 && event != 0) event = kEventBeforeArm;
+  const bool joins = any_is_set(state, lags_of(program, queue)) && (was_armed || event == kNewEvent);
+  if (!joins || stores == 0) show_arms(program, state, queue);
+  if (was_armed && !joins) return;
+  if (int64_t& lag = state.signals[lag_of(program, thread, queue)]; lag == 0) lag = stores;
+  if (!joins && stores != 0 && event != 0) event = kEventBeforeArm;
 }
 
 bool is_left_running(const Program& program, const State& state, uint32_t timer) {
@@ -46,15 +53,27 @@ void note_new_entry(State& state, const ArmedQueue& queue) {
   for (const EndId end : queue.ends) state.signals[queue.due_at(end)] = 0;
 }
 
-void start_timer(const Program& program, State& state, uint32_t timer) {
+void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer) {
+  state.signals[timer] = 0;
+  if (program.threads[thread].buffers_arms)
+    state.signals[lag_of(program, thread, timer)] = std::ssize(state.threads[thread].stores);
+}
+
+void start_timer(const Program& program, State& state, uint32_t thread, uint32_t timer) {
+  stop_timer(program, state, thread, timer);
   state.signals[timer] = kTimerRuns;
   for (const uint32_t shorter : program.timers[timer].outlasts) {
     if (state.signals[shorter] != 0) state.signals[shorter] |= holding_back(timer);
   }
+  // A longer timer counts as started only once that shows.
+  for (uint32_t longer = timer + 1; longer < program.timers.size(); ++longer) {
+    if (outlasts(program, longer, timer) && any_is_set(state, lags_of(program, longer)))
+      state.signals[timer] |= holding_back(longer);
+  }
 }
 
-bool can_expire(const Program& program, const State& state, uint32_t timer) {
-  return state.signals[timer] != 0 &&
+bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer) {
+  return state.signals[timer] != 0 && !any_is_set(state, lags_before_expiry(program, thread, timer)) &&
          std::ranges::none_of(program.timers[timer].outlasts, [&](uint32_t shorter) {
            return (state.signals[shorter] & holding_back(timer)) != 0 &&
                   !is_left_running(program, state, shorter);
@@ -64,23 +83,26 @@ bool can_expire(const Program& program, const State& state, uint32_t timer) {
 void arm_queue(const Program& program, State& state, uint32_t thread, const Instruction& at, EndId end) {
   const ArmedQueue& queue = *armed_queue_of(program, end, at.number != 0);
   note_new_entry(state, queue);
-  if (queue.is_shared) buffer_arm(state, queue, thread);
+  if (queue.is_shared) buffer_arm(program, state, queue, thread);
   for (const EndId each : queue.ends) state.signals[queue.due_at(each)] = entries_at(state, queue, each) + 1;
 }
 
 bool has_event(const Program& program, const State& state, uint32_t thread, const Instruction& at,
                EndId end) {
   const ArmedQueue& queue = *armed_queue_of(program, end, at.number != 0);
-  if (state.signals[queue.stores_ahead()] != 0 && state.signals[queue.armer()] != thread)
+  if (any_is_set(state, lags_of(program, queue)) && state.signals[lag_of(program, thread, queue)] == 0)
     return state.signals[queue.event] == kEventBeforeArm;
   return state.signals[queue.event] != 0 || has_new_entry(state, queue);
 }
 
-void pass_on_arms(const Program& program, State& state, uint32_t thread) {
+void shorten_lags(const Program& program, State& state, uint32_t thread) {
+  for (uint32_t timer = 0; timer < program.timers.size(); ++timer) {
+    if (int64_t& lag = state.signals[lag_of(program, thread, timer)]; lag != 0) --lag;
+  }
   for (const ArmedQueue& queue : program.armed_queues) {
-    int64_t& ahead = state.signals[queue.stores_ahead()];
-    if (ahead == 0 || state.signals[queue.armer()] != thread) continue;
-    if (--ahead == 0) state.signals[queue.armer()] = 0;
+    int64_t& lag = state.signals[lag_of(program, thread, queue)];
+    if (lag == 1) show_arms(program, state, queue);
+    if (lag != 0) --lag;
   }
 }
 

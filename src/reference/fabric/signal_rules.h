@@ -5,8 +5,9 @@
 
 namespace ringcheck::rules {
 
-void start_timer(const Program& program, State& state, uint32_t timer);
-bool can_expire(const Program& program, const State& state, uint32_t timer);
+void start_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
+void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
+bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer);
 
 // These take the queue that the instruction names at this end.
 void arm_queue(const Program& program, State& state, uint32_t thread, const Instruction& at, EndId end);
@@ -14,7 +15,7 @@ bool has_event(const Program& program, const State& state, uint32_t thread, cons
 void take_event(const Program& program, State& state, const Instruction& at, EndId end);
 
 // The thread's oldest store has reached memory.
-void pass_on_arms(const Program& program, State& state, uint32_t thread);
+void shorten_lags(const Program& program, State& state, uint32_t thread);
 
 // Moves an event from the entry that stands for it into the queue's signal. No thread can tell.
 void note_new_entry(State& state, const ArmedQueue& queue);

@@ -162,9 +162,9 @@ class ThreadRun {
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;
       case Code::kAcquire: acquire(at); break;
       case Code::kPersist: write_back(move_, address(at.word)); break;
-      case Code::kStartTimer: start_timer(move_.program, state_, at.number); break;
-      case Code::kStopTimer: state_.signals[at.number] = 0; break;
-      case Code::kExpired: give(at, can_expire(move_.program, state_, at.number)); break;
+      case Code::kStartTimer: start_timer(move_.program, state_, index_, at.number); break;
+      case Code::kStopTimer: stop_timer(move_.program, state_, index_, at.number); break;
+      case Code::kExpired: give(at, can_expire(move_.program, state_, index_, at.number)); break;
       case Code::kArm: arm_queue(move_.program, state_, index_, at, id); break;
       case Code::kHasEvent: give(at, has_event(move_.program, state_, index_, at, id)); break;
       case Code::kGetEvent: take_event(move_.program, state_, at, id); break;
@@ -550,7 +550,7 @@ void commit_store(Move& move, uint32_t thread, uint32_t store) {
     post_receive(move, thread, pool);
   }
   pass_on_calls(move, thread, store);
-  pass_on_arms(move.program, move.state, thread);
+  shorten_lags(move.program, move.state, thread);
   if (store > 0) {
     self.stores[store - 1].fenced = self.stores[store].fenced;
   }

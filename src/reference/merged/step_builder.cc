@@ -74,9 +74,10 @@ void StepBuilder::finish_thread(uint32_t thread) {
 }
 
 Step StepBuilder::placing(EndId end, uint32_t item) const {
-  const bool delays = item == 0 && plan.directions[end].late_notices &&
+  const bool delays = item == rules::next_notice(state.ends[peer_of(end)]) &&
+                      plan.directions[end].late_notices &&
                       rules::can_delay_notice(plan.program, state, peer_of(end));
-  return {delays ? StepKind::kDelayNotice : StepKind::kPlace, peer_of(end), item};
+  return delays ? Step{StepKind::kDelayNotice, peer_of(end)} : Step{StepKind::kPlace, peer_of(end), item};
 }
 
 bool StepBuilder::take_eager(EndId end) {
@@ -99,8 +100,8 @@ bool StepBuilder::take_eager(EndId end) {
       step && take(*step)) {
     return true;
   }
-  if (direction.eager_notices && !responder.placement.empty() &&
-      responder.placement.front().kind == Pending::kNotice && take(placing(end, 0))) {
+  if (const uint32_t notice = rules::next_notice(responder);
+      direction.eager_notices && notice != kNone && take(placing(end, notice))) {
     return true;
   }
   if (!direction.late_notices && responder.delayed != 0 && take({StepKind::kRaise, peer_of(end)})) {
