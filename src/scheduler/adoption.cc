@@ -43,17 +43,31 @@ bool gathered(const State& state, const JobEntry& job, const std::optional<TaskR
           !sits_out(state, job));
 }
 
+// Nobody saw the loss of members that went with the last scheduler, and the time of their work stays spent.
+void count_unseen_loss(State& state, JobEntry& job) {
+  if (!std::exchange(job.note.is_spending, false)) return;
+  ++job.note.recoveries;
+  state.unsaved.insert({Record::kNote, job.id()});
+}
+
 }  // namespace
 
 bool adopt(State& state, JobEntry& job) {
   const std::optional<TaskReport> newest = newest_task(job);
   const bool gathering = job.phase == Phase::kGathering;
-  if (job.holders.empty()) return !gathering || !(state.regrouping() || sits_out(state, job));
+  if (job.holders.empty()) {
+    if (gathering && (state.regrouping() || sits_out(state, job))) return false;
+    if (gathering) count_unseen_loss(state, job);
+    return true;
+  }
   if (!job.gathering_ms) job.gathering_ms = state.now_ms;
   if (newest) job.progress.redo_s = newest->status.redo_s;
   if ((newest || gathering) && !gathered(state, job, newest)) return false;
   state.enter(job, Phase::kQueued);
-  if (!newest) return true;
+  if (!newest) {
+    if (gathering) count_unseen_loss(state, job);
+    return true;
+  }
 
   job.note.recoveries = std::max(job.note.recoveries, newest->recoveries);
   job.note.elapsed_ms = std::max(job.note.elapsed_ms, newest->elapsed_ms);
@@ -72,6 +86,7 @@ bool adopt(State& state, JobEntry& job) {
       state.add_holder(job, worker);
     }
   }
+  if (gathering && job.members.size() < newest->group_size) count_unseen_loss(state, job);
   return true;
 }
 

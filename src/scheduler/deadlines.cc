@@ -38,6 +38,9 @@ void keep_time(const State& state, JobEntry& job) {
 
 void note_spent_time(State& state, JobEntry& job) {
   const int64_t max_ms = job.spec->time.max_ms;
+  const bool is_spending = max_ms > 0 && !job.members.empty();
+  if (job.phase != Phase::kGathering && std::exchange(job.note.is_spending, is_spending) != is_spending)
+    state.unsaved.insert({Record::kNote, job.id()});
   const int64_t unnoted_ms = job.note.spent_ms - job.noted_spent_ms;
   if (max_ms == 0 || unnoted_ms < std::max(kLeastUnnotedMs, max_ms / kNotesPerMaxTime)) return;
   job.noted_spent_ms += unnoted_ms;

@@ -20,7 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 served_ms, elapsed_ms, stage, identity, peak_bytes,
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
                                                 of_part, had_stretches, spent_ms, earlier_bytes, whole,
-                                                attempt, searched_by, fit, walk, turn_ms, searches, purpose)
+                                                attempt, searched_by, fit, walk, turn_ms, searches, purpose,
+                                                is_spending)
 
 namespace {
 

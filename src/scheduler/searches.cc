@@ -44,6 +44,7 @@ JobNote lasting_part(JobNote note) {
           .served_ms = note.served_ms,
           .elapsed_ms = note.elapsed_ms,
           .spent_ms = note.spent_ms,
+          .is_spending = note.is_spending,
           .earlier_bytes = std::max(note.earlier_bytes, note.peak_bytes),
           .attempt = note.attempt,
           .searched_by = std::move(note.searched_by),
@@ -89,6 +90,8 @@ void begin_again(State& state, JobEntry& job) {
   ++job.note.attempt;
   job.note.searched_by.clear();
   job.saved_names = 0;
+  job.note.spent_ms = job.noted_spent_ms = 0;
+  job.time_up_ms.reset();
   begin_search(state, job, {}, "the first one again, since a worker that had a part in it may be revoked");
 }
 

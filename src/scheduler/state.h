@@ -163,6 +163,7 @@ struct JobNote {
   int64_t served_ms = 0;                 // The time that it has run, times its members.
   int64_t elapsed_ms = 0;                // Before its present group formed.
   int64_t spent_ms = 0;                  // Of its `max_time`. See deadlines.h.
+  bool is_spending = false;              // It has a `max_time` and a group.
   uint64_t earlier_bytes = 0;            // The peak of its earlier searches.
   uint32_t attempt = 0;                  // As in JobSpec.
   std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().

@@ -45,6 +45,20 @@ TEST_F(Deadlines, TheTimeOutlastsTheSchedulerAndAllWorkers) {
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
+// A night takes a `max_time` for the variant's own only if the job has had no recovery.
+TEST_F(Deadlines, AMemberThatIsLostWithTheSchedulerCountsAsARecovery) {
+  add_workers({4});
+  submit({.max_ms = 60'000});
+  for (const bool is_lost : {false, true}) {
+    run_for(16'000);
+    if (is_lost) reports[1] = {};
+    change_scheduler();
+  }
+  run_for(40'000);
+  ASSERT_EQ(explained(), Cause::kMaxTime);
+  EXPECT_EQ(placed.back().start.found.value().recoveries, 1);
+}
+
 TEST_F(Deadlines, TheSilenceOfAMemberIsNotTheJobsTime) {
   add_workers({4});
   submit({.max_ms = 1000});
@@ -89,6 +103,18 @@ TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   run_for(28'000);
   EXPECT_EQ(explained(), Cause::kNone);
   run_for(3000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, AJobThatARevocationBeginsAgainHasAllItsTime) {
+  add_workers({4, 4});
+  submit({.max_ms = 60'000});
+  run_for(50'000);
+  reach({.phase = MemberPhase::kSearching, .closed_levels = 50, .level = 50});
+  scheduler->revoke({.ids = {worker(placed.back().worker).id}});
+  run_for(55'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(20'000);
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
