@@ -8,4 +8,6 @@ Found by a tester of the commands and the operator's tools (a model). `// expect
 
 **Fix.** A kind or a misspelt `violation` counts as one too, as does a verdict before `NAME=VALUE`, and `=` or `-` may follow the first word. It remains a guess at what was meant.
 
+The first fix refused sound files, as a tester of it (a model) found: the statement `expected = skipped;`, and prose such as `// except for the final slot, where head==tail`. It also missed `// expect saef` and `// expect asertion`. Now only comments are read, every verdict and kind has its near misses, and those count only where the rest of the line is no prose.
+
 **Test.** `test_expect_lines`.

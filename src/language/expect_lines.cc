@@ -6,6 +6,7 @@
 #include <cctype>
 #include <iterator>
 #include <optional>
+#include <span>
 #include <sstream>
 
 #include "base/error.h"
@@ -29,12 +30,17 @@ std::vector<std::string> words_of_line(const std::string& line) {
 
 bool is_verdict(const std::string& word) { return word == "safe" || word == "violation"; }
 
+bool is_kind(const std::string& word) { return std::ranges::count(kViolationNames, word) > 0; }
+
 bool is_like_verdict(const std::string& word) {
-  return is_verdict(word) || std::ranges::count(kViolationNames, word) > 0 ||
-         !language::suggestion(word, {"violation"}).empty();
+  std::vector<std::string> names = {"safe", "unsafe", "violation"};
+  names.insert(names.end(), kViolationNames.begin(), kViolationNames.end());
+  return std::ranges::count(names, word) > 0 || !language::suggestion(word, names).empty();
 }
 
-bool is_define(const std::string& word) { return word.find('=') != std::string::npos && word.size() > 2; }
+bool has_equals(const std::string& word) { return word.find('=') != std::string::npos; }
+
+bool is_prose(const std::string& word) { return word != ":" && !has_equals(word) && !is_like_verdict(word); }
 
 // Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
 // expectation would pass a test that never ran.
@@ -44,19 +50,22 @@ bool resembles_expectation(std::string comment) {
                          [](unsigned char letter) { return letter < 0x80 ? std::tolower(letter) : ' '; });
   comment.erase(0, comment.find_first_not_of("/*! \t"));
   if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos)
-    comment.erase(gap, comment.find_first_not_of(" =-", gap) - gap).insert(gap, 1, ' ');
+    comment.erase(gap, comment.find_first_not_of(" =->", gap) - gap).insert(gap, 1, ' ');
   std::vector<std::string> words = words_of_line(comment);
   for (std::string& word : words) word.erase(word.find_last_not_of(".,;*/") + 1);
   std::erase(words, "");
   if (words.size() < 2 ||
       (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
     return false;
-  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_like_verdict);
-  if (verdict == words.end()) return false;
-  if (std::any_of(verdict, words.end(), is_define) && std::find(verdict, words.end(), ":") == words.end())
+  const auto rest = std::span(words).subspan(1);
+  const auto exact = std::ranges::find_if(rest, is_verdict);
+  if (exact != rest.begin() && exact != rest.end() && (exact[-1] == ":" || has_equals(exact[-1])))
     return true;
-  return verdict == words.begin() + 1 ? std::all_of(verdict + 1, words.end(), is_like_verdict)
-                                      : verdict[-1] == ":" || is_define(verdict[-1]);
+  if (rest.size() > 1 && rest[0] == ":" && is_kind(rest[1])) return true;
+  // Kinds are everyday words, so a sentence that merely has one is prose. A define may have its "with".
+  const auto verdict = std::ranges::find_if(rest, is_like_verdict);
+  return verdict != rest.end() && std::find(verdict, rest.end(), ":") == rest.end() &&
+         std::ranges::count_if(rest, is_prose) <= (std::ranges::any_of(rest, has_equals) ? 1 : 0);
 }
 
 // Nothing if the comment is prose that happens to start with "expect".
@@ -102,12 +111,15 @@ std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::s
   std::vector<ExpectLine> all;
   std::istringstream lines(language::normalized(text));
   size_t number = 1;
+  bool in_block = false;
   for (std::string line; std::getline(lines, line); ++number) {
     const size_t start = std::min(line.find("//"), line.find("/*"));
     const bool is_whole_line =
         start != line.npos && start == line.find_first_not_of(" \t") && line[start + 1] == '/';
-    const std::string comment =
-        start == line.npos ? line : line.substr(start + 2);  // It may be within a block.
+    const std::string comment = start != line.npos ? line.substr(start + 2) : in_block ? line : "";
+    const size_t opening = line.rfind("/*");
+    in_block = opening == line.npos ? in_block && line.find("*/") == line.npos
+                                    : line.find("*/", opening + 2) == line.npos;
     try {
       if (std::optional<ExpectLine> expected = is_whole_line ? parse_expect_comment(comment) : std::nullopt) {
         all.push_back(std::move(*expected));

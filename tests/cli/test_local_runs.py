@@ -98,10 +98,14 @@ def test_a_manifest_is_held_to_its_expectations(counter, tmp_path):
     *((f"// expect: safe\n{line}", 2, "error: write `// expect: safe`") for line in (
         "// Expect with N=3: safe.", "// Expect with N=3 safe", "// expected with N=3; safe",
         "// expect range", "// expect vilation", "// Expect: stuck", "// Expects safe with N=3",
+        "// expect saef", "// expect asertion", "// Expect with N=3: saef", "// expect -> unsafe",
         "// expect=safe", "// expect - violation", "/*\n * expect with N=3: safe\n */")),
     ("// expect: safe\n// A note.\r// expect with N=3: safe", 1, "expected safe, but it is violation"),
     ("\ufeff// expect: safe\r\n// Without the fence: violation\r\n// Expect this: it is slow", 0,
      "1 as expected"),
+    *((f"// expect: safe\n{line}", 0, "1 as expected") for line in (
+        "// Expect a duplicate if the ack is lost and N=1.", "// except for the final slot, where head==tail",
+        "/* A\nnote. */\nconst skipped = 1; const\nexpected = skipped;")),
     ("// expect with N: safe", 2, "write `N` as NAME=VALUE"),
     ("// expect: violation stuk", 2, "`stuk` is not one of the kinds"),
     ("", 2, "it has no line such as"),
