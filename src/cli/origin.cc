@@ -29,15 +29,21 @@ std::string own_origin(const Manifest& manifest) {
 
 std::string stated_origin(const std::string& text, const std::filesystem::path& manifest) {
   namespace fs = std::filesystem;
-  const bool was_printed =
-      text.find('#') != text.npos ||
-      text.starts_with(origin_of(text.substr(0, text.find_first_not_of("0123456789abcdef")), "/"));
-  if (was_printed) return text;
+  constexpr std::string_view kBeforeFolder = "#folder=";
+  const size_t machine_bytes = origin_of(content_hash(""), "").find(':');
+  const bool names_a_machine =
+      text.find_first_not_of("0123456789abcdef") == machine_bytes && text[machine_bytes] == ':';
+  if (names_a_machine || text.find(kBeforeFolder) != text.npos) return text;
   const fs::path folder = fs::absolute(manifest).lexically_normal().parent_path();
-  fs::path top = folder;
-  while (top.has_relative_path() && !fs::exists(top / ".git")) top = top.parent_path();
-  const fs::path within = folder.lexically_relative(top.has_relative_path() ? top : fs::current_path());
-  return within == "." || *within.begin() == ".." ? text : fmt::format("{}#{}", text, within.string());
+  fs::path top = fs::current_path();
+  // A submodule's .git is a file, and the checkout is the one around it.
+  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
+    if (fs::exists(above / ".git")) top = above;
+    if (fs::is_directory(above / ".git")) break;
+  }
+  const fs::path within = folder.lexically_relative(top);
+  if (within == "." || *within.begin() == "..") return text;
+  return fmt::format("{}{}{}", text, kBeforeFolder, within.string());
 }
 
 void note_namesakes(const std::vector<RunState>& runs) {

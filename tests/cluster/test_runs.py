@@ -161,13 +161,17 @@ def test_another_checkout_mends_a_night_under_its_origin(cluster, tmp_path):
     assert standings(cluster, "mend") == ["as_expected"]
 
 
-def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_path):
+@pytest.mark.parametrize("user, origin", [("apart", "git.example/rings"), ("branch", "git.example/r#main"),
+                                          ("ssh", "db:/srv/rings"), ("submodules", "git.example/rings")])
+def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_path, user, origin):
     def run(checkout, folder, text):
         (tmp_path / checkout / ".git").mkdir(parents=True, exist_ok=True)
-        manifest = manifest_of(tmp_path / checkout / folder, "apart", "a.ring")
+        manifest = manifest_of(tmp_path / checkout / folder, user, "a.ring")
         (manifest.parent / "a.ring").write_text(text)
-        cluster.run(*nightly_of("apart"), manifest, "--origin", "git.example/rings")
-        return standings(cluster, "apart")
+        if user == "submodules":
+            (manifest.parent / ".git").write_text(f"gitdir: ../.git/modules/{folder}")
+        cluster.run(*nightly_of(user), manifest, "--origin", origin)
+        return standings(cluster, user)
 
     run("first", "one", BROKEN)
     assert run("first", "two", VARIANT) == ["as_expected", "unexpected"]
