@@ -162,3 +162,15 @@ def test_a_long_write_can_fail_a_responder_that_is_ahead(tmp_path, engine, cpu, 
     receiver = "await (asked); assert(!failed(q)); return;"
     (tmp_path / "a.ring").write_text(text % (sender, receiver, "rx.x == 1"))
     run_json("check", tmp_path / "a.ring", *engine, f"-Dfabric.cpu={cpu}", status=status)
+
+
+def test_a_write_that_took_an_old_acknowledgement_is_not_called_a_late_one(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host tx { } host rx { mem x: 0..1; mem y: 0..1; }
+        qp q: tx <-> rx; qp side: tx <-> rx { path = 1; }
+        process p on tx {
+          write(q, rx.x, 1); reset(q); send(side, 0); recv(side); write(q, rx.y, 1); poll(q); send(side, 0);
+        }
+        process r on rx { recv(side); reset(q); send(side, 0); recv(side); settle(q); assert(y == 1); }""")
+    result, = run_json("check", tmp_path / "a.ring", status=1)
+    opening = " ".join(result["violation"]["summary"])
+    assert "an old acknowledgement had completed" in opening and "not yet visible" not in opening

@@ -91,6 +91,7 @@ class Summary {
     bool landed = false;                     // A word of its result has.
     std::map<uint32_t, std::string> copied;  // For Word::copied, by the address that it goes to.
     bool notifies = false;                   // It was accepted with a notice.
+    bool took_old_acknowledgement = false;
   };
   struct Reader {
     uint32_t newest_seen = 0;     // The greatest number of a request whose effect the thread has seen.

@@ -295,6 +295,7 @@ void Summary::watch_stray(const State& before, const Event& event, uint32_t inde
     return rules::has_wrong_key(before, packet.verb, packet.grant);
   };
   told_ = event.request;
+  if (event.step.kind == StepKind::kOldAcknowledgement) facts_[event.request].took_old_acknowledgement = true;
   found_[Hazard::kStale] = {index, event.step.kind == StepKind::kAcceptCopy
                                        ? fmt::format("A retransmitted copy of {} arrived after {} was reset, "
                                                      "and with reuse = same it passed for new{}.",
@@ -533,6 +534,9 @@ void Summary::watch_early_read(const State& before, uint32_t reading, uint32_t a
       text = fmt::format(
           "{} {} after a packet of {} was discarded: with reuse = same, it passed for a duplicate.", thread,
           read, named(number));
+    } else if (facts_[number].took_old_acknowledgement) {
+      text = fmt::format("{} {} without the data of {}, which an old acknowledgement had completed.", thread,
+                         read, named(number));
     } else if (reader.newest_seen >= number && history_.story(reader.newest_seen).thread == story.thread) {
       text = fmt::format("{} {} from #{}, then {} while {} was not yet visible: {}.", thread, reader.how,
                          reader.newest_seen, read, named(number), why_overtaken(number, reader.newest_seen));
