@@ -86,4 +86,6 @@ def test_the_dashboard_warns_of_an_older_fabric(browser, cluster):
     page = Dashboard(browser, cluster).sign_in()
     page.go("job/" + next(job["job"] for job in cluster.said["jobs"] if job["verdict"] == "safe"))
     page.expect("#findings .caveats", f"found on version {cluster.fabric} of the fabric")
+    page.go("")
+    page.expect("#jobs", f"on fabric {cluster.fabric}")
     browser.get("about:blank")

@@ -37,11 +37,12 @@ function weakenedCell({ weakenings }) {
   return parts.length === 0 ? null : html("div", { class: "weakened" }, faint("Weaker fabrics: "), parts);
 }
 
-function verdictCell(job) {
+function verdictCell(job, cluster) {
   const method = job.verdict === "safe" && job.method && job.method !== "breadth-first";
   return [verdictBadge(job), standingNote(job),
           job.weakens && faint(" weakens job ", jobLink(job.weakens)),
           method ? faint(` by ${job.method}`) : null, job.reused_from && faint(" reused"),
+          job.fabric_version < cluster.fabric_version ? faint(` on fabric ${job.fabric_version}`) : null,
           noteCell(job), weakenedCell(job)];
 }
 
@@ -64,7 +65,7 @@ export function jobTable(jobs, cluster) {
     ["Job", "id", (job) => jobLink(job.job)],
     ["User", "user", (job) => job.user],
     ["Variant", "", variantCell],
-    ["Verdict", "", verdictCell],
+    ["Verdict", "", (job) => verdictCell(job, cluster)],
     ["States", "number long", (job) => job.state === "queued" ? "" : commas(job.states)],
     ["Time", "number", (job) => job.state === "queued" ? "" : duration(job.seconds)],
     ["", "action", (job) => actionCell(job, cluster)],
