@@ -94,7 +94,7 @@ Reductions reductions_of(const CheckOptions& options) {
 }
 
 JobPlan plan_of(const Program& program, const CheckOptions& options) {
-  PlanOptions plan{.limits = {options.max_states, static_cast<uint32_t>(options.max_depth)},
+  PlanOptions plan{.limits = limits_of(options.max_states, options.max_depth),
                    .exhaustive = options.exhaustive,
                    .second_search = !options.no_second_search};
   plan.proofs.switched_off = reductions_of(options).switched_off;
@@ -159,6 +159,7 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
 
 ReferenceResult search_reference(const Semantics& semantics, bool numbered, const CheckOptions& options,
                                  SearchProgress& progress, const SearchAlarm& alarm) {
+  const uint32_t max_depth = limits_of(options.max_states, options.max_depth).depth_limit();
   Cause stopped_by = Cause::kNone;
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
     progress.show(so_far.states, so_far.depth, "",
@@ -166,8 +167,8 @@ ReferenceResult search_reference(const Semantics& semantics, bool numbered, cons
                                   so_far.states / progress.watch.seconds()));
     stopped_by = alarm.cause();
     if (stopped_by != Cause::kNone) return reason_of_alarm(stopped_by, options);
-    if (so_far.depth <= options.max_depth) return "";
-    return fmt::format("the search passed its limit of depth {}", options.max_depth);
+    if (so_far.depth <= max_depth) return "";
+    return fmt::format("the search passed its limit of depth {}", max_depth);
   };
   const Refusable refusable;
   ReferenceResult found = check_reference(semantics, {.max_states = options.max_states,
@@ -309,7 +310,7 @@ void add_search_options(CLI::App& app, CheckOptions& options) {
   add_count_option(app, "--max-states", options.max_states, UINT64_MAX,
                    "End as incomplete past this many states (default: 1.2e10)");
   add_count_option(app, "--max-depth", options.max_depth, UINT32_MAX,
-                   "End as incomplete past this depth (default: 100,000)");
+                   "End as incomplete past this depth (default: 100,000, and none in a proof)");
   app.add_option("--memory", options.memory_bytes,
                  "The most resident memory, as 8GiB (default: most of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))

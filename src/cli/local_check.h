@@ -21,7 +21,7 @@ uint64_t usable_cores();
 struct CheckOptions {
   uint64_t workers = usable_cores();
   uint64_t max_states = SearchLimits().max_states;
-  uint64_t max_depth = SearchLimits().max_depth;
+  uint64_t max_depth = 0;  // 0 if it was not stated.
   TimeLimits time;
   uint64_t memory_bytes = 0;
   std::optional<uint64_t> disk_bytes;

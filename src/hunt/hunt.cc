@@ -36,7 +36,7 @@ constexpr uint64_t kQuietUs = 500'000;  // A search that ends this soon needs no
 
 Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits, MemberClock& clock)
     : model_(model, &model->for_runs()),
-      states_at_limit_(std::min(limits.max_states, limits.max_depth * kUsualWidth)),
+      states_at_limit_(std::min(limits.max_states, limits.depth_limit() * kUsualWidth)),
       traces_(limits.traces),
       states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),

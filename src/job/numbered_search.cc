@@ -54,8 +54,8 @@ SearchOutcome search_numbered(const Program& program, Reductions reductions, con
     if (has_reached_stop(limits, {.coverage = {so_far.coverage.begin(), so_far.coverage.end()}}))
       return "a default bound made a step wait";
     stopped_by = Cause::kDepthLimit;
-    if (so_far.depth > limits.max_depth)
-      return fmt::format("the search passed its limit of depth {}", limits.max_depth);
+    if (so_far.depth > limits.depth_limit())
+      return fmt::format("the search passed its limit of depth {}", limits.depth_limit());
     return "";
   };
   const ReferenceResult found = check_reference(*semantics, options);
@@ -63,7 +63,7 @@ SearchOutcome search_numbered(const Program& program, Reductions reductions, con
   if (outcome.cause == Cause::kStopped) outcome.cause = stopped_by;
   outcome.undecided_depth = found.undecided_depth;
   const bool goes_deeper = found.traces.empty() && found.cause == Cause::kStateLimit;
-  const ReferenceResult best = goes_deeper ? search_in_beams(*semantics, limits.max_depth) : found;
+  const ReferenceResult best = goes_deeper ? search_in_beams(*semantics, limits.depth_limit()) : found;
   if (!best.traces.empty()) {
     const auto depth = static_cast<uint32_t>(best.path.size());
     outcome.verdict = Verdict::kViolation;

@@ -122,7 +122,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     limits.max_states = std::min(limits.max_states, progress_.room.budget());
   if (phase == Phase::kShorten) {
     due_.aim = Search::Aim::kShorten;
-    limits.max_depth = std::min(limits.max_depth, progress_.kept.value().outcome.violation.value().depth);
+    limits.max_depth = std::min(limits.depth_limit(), progress_.kept.value().outcome.violation.value().depth);
   }
   if (progress_.states_for_hangs != 0) {
     limits.stop_points.clear();
@@ -168,8 +168,8 @@ std::shared_ptr<const Round> JobPlan::make_round() const {
 
 // A proof knows no depth, and is of no use to a job that cannot be safe.
 bool JobPlan::may_prove() const {
-  return !options_.exhaustive && options_.limits.max_depth == SearchLimits().max_depth &&
-         progress_.phase == Phase::kUsual && !progress_.kept && progress_.room.may_suffice(due_);
+  return !options_.exhaustive && !options_.limits.max_depth && progress_.phase == Phase::kUsual &&
+         !progress_.kept && progress_.room.may_suffice(due_);
 }
 
 bool JobPlan::is_hopeful() const {

@@ -21,7 +21,7 @@ struct JobSpec {
   std::string user;
   Variant variant;
   uint64_t max_states = 0;
-  uint32_t max_depth = 0;
+  uint32_t max_depth = 0;      // 0 if it was not stated.
   uint32_t workers = 0;        // The size of its group; 0 leaves that to the scheduler.
   bool exhaustive = false;     // Only the breadth-first search of all merged steps.
   std::vector<uint8_t> stage;  // Which of its searches is due, as a PlanNote of job/plan.h.

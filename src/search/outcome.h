@@ -13,17 +13,26 @@
 
 namespace ringcheck {
 
+inline constexpr uint32_t kUsualMaxDepth = 100'000;
+
 // Limits apply between levels, so a level that has a violation still reports it.
 struct SearchLimits {
   uint64_t max_states = 12'000'000'000;
-  uint32_t max_depth = 100'000;
+  std::optional<uint32_t> max_depth;  // If it was stated.
   bool traces = true;  // If not, nothing walks back from a violation, and its path means nothing.
   // Coverage points. The search ends, incomplete, after the first level whose expansion reaches one of them.
   std::vector<uint32_t> stop_points;
   bool stops_at_doubt = false;  // Likewise after one with a state that may or may not be stuck.
   // It is a proof, of which only `safe` is read. A long one then goes by stretches, and ignores `max_depth`.
   bool any_order = false;
+
+  uint32_t depth_limit() const { return max_depth.value_or(kUsualMaxDepth); }
 };
+
+// A `max_depth` of 0 was not stated.
+inline SearchLimits limits_of(uint64_t max_states, uint32_t max_depth) {
+  return {max_states, max_depth == 0 ? std::nullopt : std::optional(max_depth)};
+}
 
 enum class Verdict : uint8_t { kSafe, kViolation, kIncomplete };
 

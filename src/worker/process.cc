@@ -37,7 +37,7 @@ JobPlan plan_of(const JobSpec& job) {
   auto program = std::make_shared<const Program>(build_program(job.variant));
   require_goal(*program);
   return {std::move(program),
-          {.limits = {job.max_states, job.max_depth}, .exhaustive = job.exhaustive},
+          {.limits = limits_of(job.max_states, job.max_depth), .exhaustive = job.exhaustive},
           job.stage};
 }
 

@@ -76,7 +76,7 @@ class Task final : public MemberNetwork {
   bool hunt();
   void show(FoundViolation found);
   SearchLimits limits() const {
-    return compiled_.limits.value_or(SearchLimits{job_->max_states, job_->max_depth});
+    return compiled_.limits.value_or(limits_of(job_->max_states, job_->max_depth));
   }
   void describe(SearchOutcome outcome);
   int64_t elapsed_ms() const;

@@ -150,6 +150,16 @@ def test_a_running_job_gives_a_range_that_holds_its_size(cluster):
     assert "expected_states" not in cluster.jobs("cancel", job["job"])[0]
 
 
+def test_a_stated_depth_binds_though_it_is_the_default(cluster, tmp_path):
+    file = tmp_path / "long.ring"
+    file.write_text("""fabric { } host h { mem turn: bool; } stream s: 60000;
+        process giver on h { for (n in 1..60000) { await (!turn); turn = true; } }
+        process taker on h { for (n in 1..60000) { await (turn); deliver(s, n); turn = false; } }""")
+    for command in (["check", "--workers=1"], ["submit", "--wait"]):
+        assert cluster.jobs(*command, file)[0]["verdict"] == "safe"
+        assert cluster.jobs(*command, file, "--max-depth=100000")[0]["cause"] == "max_depth"
+
+
 def test_a_wide_job_grows_and_small_jobs_pass_it(cluster):
     [large] = cluster.jobs("submit", *lanes(6, 45))
     eventually(lambda: cluster.jobs("status", large["job"])[0]["workers"] == 16)

@@ -40,7 +40,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
     "submissions": [{"job": 2, "user": "ada", "key": "k", "file": "a.ring", "text": "t", "text_bytes": 3,
       "defines": {"N": "2"}, "params": "{}", "tags": {"a": "b"}, "max_states": 5, "max_depth": 6, "workers": 7,
       "exhaustive": true, "reuse": false, "identity": "i", "meaning": "m", "submitted_ms": 8, "night": "n",
-      "assumptions": true, "weakenings": {"c": "d"}, "weakens": 1, "build": "b",
+      "assumptions": true, "weakenings": {"c": "d"}, "weakens": 1, "build": "b", "states_usual_depth": true,
       "time": {"max_ms": 18, "finish_by_ms": 19, "first_trace": true},
       "rung": {"ladder": "l", "parameter": "N", "size": 2, "asked": 20}}],
     "endings": [{"job": 2, "verdict": "safe", "states": 9, "result": "r", "trace": "t", "build": "b",

@@ -140,7 +140,7 @@ Result add_only_search(Specimen& specimen, const Recipe& recipe) {
 
 void hold_against_reference(const Specimen& specimen, const SearchLimits& limits) {
   const auto too_deep = [&](const ReferenceResult& so_far) {
-    return std::string(so_far.levels.size() > limits.max_depth ? "too deep" : "");
+    return std::string(so_far.levels.size() > limits.depth_limit() ? "too deep" : "");
   };
   const ReferenceResult reference = check_reference(*merged_semantics(specimen.program),
                                                     {.max_states = limits.max_states, .why_stop = too_deep});
@@ -163,7 +163,7 @@ void prepare(Specimen& specimen, const Recipe& recipe) {
                   recipe.example == "lanes" ? "examples" : "bench/wide-night", recipe.example);
   specimen.spec = {.variant = load_variant(file, recipe.defines),
                    .max_states = recipe.limits.max_states,
-                   .max_depth = recipe.limits.max_depth};
+                   .max_depth = recipe.limits.max_depth.value_or(0)};
   specimen.program = build_program(specimen.spec.variant);
   // Without pulls, it has the reference's levels.
   const bool pulls = recipe.shelf >= Shelf::kDefault;

@@ -51,7 +51,7 @@ ExitStatus run_test(const TestCommand& command) {
     if (options.show.require_covers) text["require_covers"] = true;
     if (options.exhaustive) text["exhaustive"] = true;
     if (options.max_states != CheckOptions().max_states) text["max_states"] = options.max_states;
-    if (options.max_depth != CheckOptions().max_depth) text["max_depth"] = options.max_depth;
+    if (options.max_depth > 0) text["max_depth"] = options.max_depth;
     print_output(json_line(text) + '\n');
     return ExitStatus::kOk;
   }

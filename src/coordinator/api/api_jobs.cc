@@ -41,7 +41,7 @@ json options_of(const Submission& job) {
                   {"trace", job.time.first_trace ? "first" : "shortest"}};
   const SearchLimits defaults;
   if (job.max_states != defaults.max_states) options["max_states"] = job.max_states;
-  if (job.max_depth != defaults.max_depth) options["max_depth"] = job.max_depth;
+  if (stated_depth(job) != 0) options["max_depth"] = job.max_depth;
   if (job.workers > 0) options["workers"] = job.workers;
   if (job.time.max_ms > 0) options["max_time"] = api_time(job.time.max_ms);
   if (job.time.finish_by_ms > 0) options["finish_by"] = api_time(job.time.finish_by_ms);

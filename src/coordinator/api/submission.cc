@@ -129,14 +129,15 @@ JobStore::NewJob check_job(const json& object, const std::string& user) {
   }
 
   const SearchLimits defaults;
+  const std::optional<uint64_t> max_depth = fields.count("max_depth", 1, UINT32_MAX);
   Submission job{.user = user,
                  .key = fields.text("key", 256).value_or(to_hex(net::random_bytes(12))),
                  .file = file_of(object),
                  .params = params.dump(),
                  .tags = read_tags(fields.find("tags")),
                  .max_states = fields.count("max_states", 1, UINT64_MAX).value_or(defaults.max_states),
-                 .max_depth = static_cast<uint32_t>(
-                     fields.count("max_depth", 1, UINT32_MAX).value_or(defaults.max_depth)),
+                 .max_depth = static_cast<uint32_t>(max_depth.value_or(kUsualMaxDepth)),
+                 .states_usual_depth = max_depth == kUsualMaxDepth,
                  .workers = static_cast<uint32_t>(fields.count("workers", 0, kMaxGroupSize).value_or(0)),
                  .exhaustive = fields.flag("exhaustive").value_or(false),
                  .reuse = fields.flag("reuse").value_or(true),

@@ -151,7 +151,8 @@ std::string hash_of_question(const std::string& files, const Submission& job) {
   writer.write(files);
   writer.text += ',';
   writer.write(job.defines);
-  return content_hash(writer.text += fmt::format(",{},{}{}]", job.max_states, job.max_depth,
+  return content_hash(writer.text += fmt::format(",{},{}{}{}]", job.max_states, job.max_depth,
+                                                 job.states_usual_depth ? R"(,"stated")" : "",
                                                  job.exhaustive ? R"(,"exhaustive")" : ""));
 }
 
@@ -611,7 +612,7 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
                        job.user,
                        {{}, job.defines.pairs()},
                        job.max_states,
-                       job.max_depth,
+                       stated_depth(job),
                        job.workers,
                        job.exhaustive});
       specs.back().attempt = index.find(id)->attempt();

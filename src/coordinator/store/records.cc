@@ -12,6 +12,7 @@
 #include "coordinator/common/zone.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "coordinator/store/record_text.h"
+#include "search/outcome.h"
 
 namespace ringcheck {
 RINGCHECK_RECORD(WorkerIdentity, name, id)
@@ -23,7 +24,7 @@ namespace ringcheck::coordinator {
 
 RINGCHECK_RECORD(Submission, job, user, key, file, text, text_bytes, defines, params, tags, max_states,
                  max_depth, workers, exhaustive, reuse, identity, submitted_ms, night, assumptions,
-                 weakenings, weakens, meaning, build, time, rung)
+                 weakenings, weakens, meaning, build, time, rung, states_usual_depth)
 RINGCHECK_RECORD(SavedResult, job, verdict, states, result, trace, build, reused_from, finished_ms, weakened,
                  cut_short, other_text, weakenings, searched_by, attempt, elapsed_ms, not_reached)
 RINGCHECK_RECORD(WorkerRevocation, name, ids, undo, at_ms)
@@ -83,6 +84,10 @@ uint64_t memory_of(const Submission& job) {
   return kJobBytes + 2 * (job.user.size() + job.key.size()) + job.file.size() + job.params.size() +
          2 * job.rung.ladder.size() + job.rung.parameter.size() + job.defines.memory_bytes() +
          memory_of(job.tags) + memory_of(job.weakenings);
+}
+
+uint32_t stated_depth(const Submission& job) {
+  return job.max_depth != kUsualMaxDepth || job.states_usual_depth ? job.max_depth : 0;
 }
 
 SavedResult reused_by(JobId job, SavedResult ending) {

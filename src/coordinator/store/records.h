@@ -51,6 +51,7 @@ struct Submission {
   std::map<std::string, std::string> tags;
   uint64_t max_states = 0;
   uint32_t max_depth = 0;
+  bool states_usual_depth = false;  // Without this, a `max_depth` of kUsualMaxDepth was not stated.
   uint32_t workers = 0;
   bool exhaustive = false;
   bool reuse = true;
@@ -69,6 +70,9 @@ struct Submission {
 // The bytes that they take, roughly. A job's include its ending, and its places in the index.
 uint64_t memory_of(const std::map<std::string, std::string>& pairs);
 uint64_t memory_of(const Submission& job);
+
+// 0 if it states none.
+uint32_t stated_depth(const Submission& job);
 
 // How a job ended.
 struct SavedResult {

@@ -391,9 +391,9 @@ std::optional<Ending> Explorer::ending_after(const RoundReport& all) const {
                   {},
                   Cause::kStateLimit};
   }
-  if (level >= limits.max_depth) {
+  if (level >= limits.depth_limit()) {
     return Ending{level + 1,
-                  fmt::format("the search reached its limit of depth {}", limits.max_depth),
+                  fmt::format("the search reached its limit of depth {}", limits.depth_limit()),
                   {},
                   Cause::kDepthLimit};
   }
