@@ -718,7 +718,7 @@ JobVerdict JobPlan::violated(SearchOutcome outcome, Replayed replayed) const {
   outcome.violation.reset();
   JobVerdict verdict = cut_short(std::move(outcome));
   if (verdict.length) violation.length = verdict.length->searched;
-  violation.raised = raised_in(*due_.program, verdict.raised);
+  violation.raised = raised_in(*due_.program, verdict.length ? due_.raised : verdict.raised);
   verdict.violations = {std::move(violation)};
   verdict.trace = std::move(replayed.trace);
   return verdict;

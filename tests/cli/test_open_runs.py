@@ -147,7 +147,8 @@ def test_a_raise_for_one_length_gives_no_room_to_another(file_of, waits):
         qp q: a <-> b { frees = WAITS ? ack : poll; } stream s: N;
         process sender on a { for (n in 1..6) { write(q, b.x, true); } for (n in 1..N) { deliver(s, n); } }
         """ % waits)
-    assert check(file, "-DN=any", status=1)["violation"]["kind"] == "overflow"
+    found = check(file, "-DN=any", status=1)["violation"]
+    assert (found["kind"], found["with"]) == ("overflow", "N=1")
 
 
 def test_all_kinds_has_each_kind_though_all_need_more_room(file_of):

@@ -71,7 +71,8 @@ def test_a_trace_needs_numbers_that_fit(tmp_path, case, engine):
     result = check(tmp_path, case, *engine, status=3 if case in LEFT_OUT else 0)
     assert case not in LEFT_OUT or "in more ways than the model can try" in result["reason"]
     found = check(tmp_path, case, *engine, "-DREAL=true", status=1)["violation"]
-    assert found["minimal"] or (case in LEFT_OUT_IF_REAL and found["doubt"] == "left_out_runs")
+    assert found.get("doubt") == ("left_out_runs" if case in LEFT_OUT_IF_REAL else None)
+    assert found["minimal"] == (case not in LEFT_OUT_IF_REAL)
 
 
 def test_in_any_order_the_tail_of_a_stale_write_lands_behind_an_acknowledged_one(tmp_path):
