@@ -237,9 +237,6 @@ struct ArmedQueue {
 
   // The signal that says how many entries at the end mean an event. It is 0 unless the queue is armed.
   uint32_t due_at(EndId end) const { return event + 1 + (std::ranges::find(ends, end) - ends.begin()); }
-  // These say how many buffered stores an `arm` waits behind, and whose they are. Both are 0 if none does.
-  uint32_t stores_ahead() const { return event + 1 + ends.size(); }
-  uint32_t armer() const { return stores_ahead() + 1; }
   bool loses_entries_by(Code code, EndId end) const {
     return (code == Code::kReset || code == (of_notices ? Code::kRecv : Code::kPoll)) &&
            std::ranges::count(ends, end) != 0;
@@ -383,7 +380,7 @@ struct Thread {
   std::vector<Instruction> code;  // Starts at 0.
   uint32_t loops = 0;             // How many loops count their rounds: those with a round that takes no step.
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
-  bool buffers_arms = false;      // It arms a queue that is shared.
+  bool buffers_signals = false;   // It starts or stops a timer, or arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
   ErrorLog errors;
   std::vector<BufferedCall> buffered_calls;

@@ -51,7 +51,7 @@ inline bool outlasts(const Program& program, uint32_t longer, uint32_t shorter) 
 std::vector<uint32_t> lags_of(const Program& program, const auto& subject, uint32_t except = kNone) {
   std::vector<uint32_t> lags;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    if (thread != except && program.threads[thread].buffers_arms)
+    if (thread != except && program.threads[thread].buffers_signals)
       lags.push_back(lag_of(program, thread, subject));
   }
   return lags;
@@ -89,7 +89,7 @@ inline std::vector<SignalPlace> signals_of(const Program& program) {
   }
   for (const Thread& thread : program.threads) {
     const auto add_lag = [&](bool can_lag) {
-      signals.push_back({thread.host, thread.buffers_arms && can_lag ? program.stores : 0});
+      signals.push_back({thread.host, thread.buffers_signals && can_lag ? program.stores : 0});
     };
     for (const DeclaredTimer& timer : program.timers) add_lag(timer.host == thread.host);
     for (const ArmedQueue& queue : program.armed_queues)

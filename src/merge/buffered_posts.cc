@@ -175,7 +175,7 @@ bool buffered_posts_only_enable(const Plan& plan, uint32_t thread) {
 }
 
 bool buffered_calls_tell(const Program& program, uint32_t thread) {
-  if (program.threads[thread].buffers_arms) return true;
+  if (program.threads[thread].buffers_signals) return true;
   return std::ranges::any_of(program.threads[thread].buffered_calls, [&](const BufferedCall& call) {
     return call.is_shared || program.queue_pair_of(call.end).rnr_fails;
   });

@@ -24,8 +24,8 @@ void note_sharing(Program& program, ArmedQueue& queue) {
   queue.is_shared =
       !program.old.signals_fence_as_written && std::ranges::count_if(program.threads, uses_it) > 1;
   for (Thread& thread : program.threads) {
-    thread.buffers_arms |= queue.is_shared && uses_it(thread) &&
-                           std::ranges::count(thread.code, Code::kArm, &Instruction::code) != 0;
+    thread.buffers_signals |= queue.is_shared && uses_it(thread) &&
+                              std::ranges::count(thread.code, Code::kArm, &Instruction::code) != 0;
   }
 }
 
@@ -56,7 +56,7 @@ void connect_signals(Program& program) {
         refuse(at.where, "the model does not say what can pass '{}' under cpu = arm; use cpu = tso",
                kInstructions[at.code].name);
       }
-      thread.buffers_arms |=
+      thread.buffers_signals |=
           is_on_timer(at.code) && at.code != Code::kExpired && !program.old.signals_fence_as_written;
       for (const EndId end : at.pick.ids) {
         if (armed_queue_of(program, end, at.number != 0) != nullptr) continue;

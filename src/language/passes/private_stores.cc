@@ -68,7 +68,7 @@ void find_private_stores(Program& program) {
   const std::vector<std::vector<bool>> shared = find_shared_writes(program);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
-    thread.stores_privately = thread.buffered_calls.empty() && !thread.buffers_arms &&
+    thread.stores_privately = thread.buffered_calls.empty() && !thread.buffers_signals &&
                               std::ranges::count(shared[id], true) == 0 &&
                               std::ranges::count(thread.code, Code::kPost, &Instruction::code) == 0;
   }

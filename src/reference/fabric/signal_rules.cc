@@ -55,7 +55,7 @@ void note_new_entry(State& state, const ArmedQueue& queue) {
 
 void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer) {
   state.signals[timer] = 0;
-  if (program.threads[thread].buffers_arms)
+  if (program.threads[thread].buffers_signals)
     state.signals[lag_of(program, thread, timer)] = std::ssize(state.threads[thread].stores);
 }
 
