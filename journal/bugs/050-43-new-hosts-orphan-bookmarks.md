@@ -1,6 +1,6 @@
 # On new hosts, no command showed its bookmark
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the job store (a model). Old backups served in silence, and a revoked token worked.
 

@@ -1,6 +1,6 @@
 # A restore under a new key erased the revocations of workers
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the job store (a model). The void `safe` stood again.
 

@@ -1,6 +1,6 @@
 # Two running coordinators refuse jobs if the second crash came with the first
 
-State: open
+State: no fix possible
 
 Found by a tester who checked the clients' record (a model). Coordinators A and B are killed together, B returns, and C ran throughout.
 

@@ -1,5 +1,7 @@
 # A bound that was raised for one length hid an overflow of the others
 
+State: fixed
+
 **Found by** a tester of the fixes to the plan (a model).
 
 **How it showed.** Posts waited for room at `N=0`, and overflowed at every other length. `N=any` was safe.

@@ -1,6 +1,6 @@
 # A coordinator in another time zone hid a violation from `report`
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the operator's tools (a model). Two jobs of one second got different nights.
 

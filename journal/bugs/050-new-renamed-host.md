@@ -1,6 +1,6 @@
 # A new host name let a worker escape its revocation
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the operator's tools (a model).
 

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 146 bugs of 0.5.0 or later: 96 fixed, 15 partly fixed, 35 open.
+Of the 155 bugs of 0.5.0 or later: 105 fixed, 28 partly fixed, 21 open, 1 with no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -11,11 +11,11 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), 44 |
+| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
-| It needs the program of an earlier release, which CI lacks. | 43, [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [1](050-01-plain-abort-excuses-dead-standby.md), [16](050-16-lease-stops-time.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), time zones, a renamed container |
+| It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [1](050-01-plain-abort-excuses-dead-standby.md), [16](050-16-lease-stops-time.md), [27](050-27-crash-counts-as-finished.md), [45](050-45-new-key-discards-revocations.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -29,38 +29,38 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [6](050-06-probe-beside-a-test-of-failed.md) | A test of `failed` let another thread's probe hide a lost message | fixed | not yet |
 | [7](050-07-probe-before-a-last-drain.md) | A last drain let a probe hide a lost message | fixed | not yet |
 | [8](050-08-idle-standby-with-a-shared-goal.md) | An idle standby that shared a goal hid a dead lane | fixed | not yet |
-| [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | not yet |
-| [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | not yet |
-| [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | not yet |
-| 12 | A fresh connection stays behind the old one's unplaced writes | open |  |
-| [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | not yet |
-| [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | not yet |
+| [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | only its first form |
+| [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | yes |
+| [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | yes |
+| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | by its case |
+| [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
+| [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not yet |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | not yet |
-| [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | not yet |
-| [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | not yet |
-| [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | not yet |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | only its first form |
+| [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
+| [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
+| [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | not yet |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | not yet |
 | [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | not yet |
-| [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | not yet |
-| [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | not yet |
-| [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | not yet |
-| [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | not yet |
-| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | not yet |
-| [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | not yet |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | not yet |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | fixed | not yet |
-| [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | not yet |
-| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | not yet |
+| [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
+| [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
+| [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | only its first form |
+| [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
+| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed | yes, and found a gap |
+| [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed | yes, and found a gap |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
+| [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
+| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | partly fixed | yes, and found a gap |
 | 33 | `--max-depth 100000` is ignored, and 100001 loses the verdict. K4 | open |  |
-| [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | not yet |
-| [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | not yet |
-| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | fixed | not yet |
-| [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | open |  |
-| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | not yet |
-| [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | not yet |
-| [40](050-40-hidden-words-count.md) | Hidden words counted against the user's limit | fixed | not yet |
+| [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
+| [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
+| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
+| [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | not yet |
+| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | partly fixed | yes, and found a gap |
+| [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
+| [40](050-40-hidden-words-count.md) | Hidden words counted against the user's limit | fixed | by its case |
 
 ## Of 0.5.0: the job store and the operator's tools
 
@@ -68,20 +68,20 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|---|---|
 | [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | not yet |
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | not yet |
-| 43 | On new hosts, old backups serve in silence, and a revoked token works | open |  |
-| 44 | After a restore, a `safe` omits a worker that had a part, so revoking it voids nothing | open |  |
-| 45 | A restore under a new key erases revocations, and a void `safe` stands again | open |  |
-| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | not yet |
+| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | not yet |
+| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | not yet |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | only its first form |
+| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | only its first form |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | not yet |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | not yet |
-| 49 | A doubted `safe` is still reused after `--no-reuse`, whatever the new search found | open |  |
-| 50 | One stalled disk and a clean restart stop the cluster | open |  |
-| 51 | Two running coordinators refuse jobs until an operator acts. K16 | open |  |
-| 52 | One coordinator's slow name keeps workers from the other two | open |  |
-| 53 | A certificate that was made under a wrong clock is kept | open |  |
-| 54 | A voided job with a past `finish_by` is never searched again | open |  |
-| 55 | A revocation undoes a drain | open |  |
-| 56 | `cancel` misses a voided job's weakenings | open |  |
+| [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | not yet |
+| [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | not yet |
+| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
+| [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | not yet |
+| [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | not yet |
+| [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | not yet |
+| [55](050-55-revocation-ends-a-drain.md) | A revocation undid a drain | fixed | only its first form |
+| [56](050-56-cancel-misses-weakenings.md) | `cancel` missed the weakenings of a voided job | fixed | not yet |
 | [57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | not yet |
 | [58](050-58-interrupted-up.md) | Ctrl-C in `up` left nodes that `down` missed | fixed | not yet |
 
@@ -89,43 +89,43 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | not yet |
-| [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | not yet |
-| [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | not yet |
-| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | not yet |
-| [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | not yet |
-| [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | not yet |
-| [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | not yet |
-| 66 | A new scheduler ends a running rung as not reached | open |  |
-| [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | not yet |
-| [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | not yet |
-| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed | not yet |
-| [70](050-70-explaining-passes-memory.md) | Explaining a result passed `--memory` | fixed | not yet |
-| [71](050-71-lost-worker-restarts-a-proof.md) | One pause started a long proof again | fixed | not yet |
-| [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | not yet |
-| [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | not yet |
-| [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | not yet |
+| [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | yes |
+| [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | yes |
+| [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | yes |
+| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
+| [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
+| [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
+| [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
+| [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | not yet |
+| [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
+| [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
+| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed | by its case and by reading |
+| [70](050-70-explaining-passes-memory.md) | Explaining a result passed `--memory` | fixed | by its case and by reading |
+| [71](050-71-lost-worker-restarts-a-proof.md) | One pause started a long proof again | fixed | by its case and by reading |
+| [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
+| [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | by its case and by reading |
+| [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
 | [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | open |  |
-| [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | not yet |
-| 77 | Reused rungs multiply a ladder's `max_time` | open |  |
-| [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | not yet |
-| [79](050-79-own-files-pass-disk.md) | A worker's own files were outside `--disk` | fixed | not yet |
+| [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
+| [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | not yet |
+| [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
+| [79](050-79-own-files-pass-disk.md) | A worker's own files were outside `--disk` | fixed | by its case and by reading |
 
 ## Of 0.5.0: commands, reports and the dashboard
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | not yet |
-| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | not yet |
-| [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | not yet |
-| [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | not yet |
-| [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | not yet |
-| [85](050-85-replay-ignores-strays.md) | A replay passed though a stray follows | fixed | not yet |
+| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | only its first form |
+| [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
+| [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
+| [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
+| [85](050-85-replay-ignores-strays.md) | A replay passed though a stray follows | fixed | yes |
 | [86](050-86-ladder-drops-lower-rungs.md) | A ladder "stayed safe" on a fabric that broke its lower rungs | fixed | not yet |
 | [87](050-87-sweep-drops-hidden-violation.md) | A sweep dropped "a bound hides a violation" at random | fixed | not yet |
 | [88](050-88-proxys-503.md) | Behind a proxy, `submit` said "Nothing was saved" of a saved job | fixed | not yet |
 | [89](050-89-gateways-json-error.md) | A gateway's JSON error hid a saved job's key | fixed | not yet |
-| [90](050-90-starved-trace-is-harmless.md) | A `starved` trace was harmless on its own file | fixed | not yet |
+| [90](050-90-starved-trace-is-harmless.md) | A `starved` trace was harmless on its own file | fixed | yes |
 | [91](050-91-ladder-change-is-wrong.md) | "No verdict changed" was said of a ladder that did | fixed | not yet |
 | [92](050-92-used-key-gives-status-3.md) | A ladder with a used key exited as `incomplete` | fixed | not yet |
 | [93](050-93-untrue-opening-sentences.md) | Four opening sentences of traces were untrue | fixed | not yet |
@@ -150,20 +150,20 @@ A row that names a numbered bug is that bug, and is counted once.
 |---|---|---|---|
 | [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not yet |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | not yet |
-| [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | not yet |
+| [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | K4, which is 33 | `--max-depth 100000` is ignored, and 100001 loses the verdict. K4. | open |  |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
 | [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
-| [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | not yet |
-| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | not yet |
-| [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | not yet |
+| [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
+| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
+| [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
 | [K11](cluster-04-bad-machines-end-job.md) | Failures on several workers end a job long before 24 hours | open |  |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | not yet |
-| [K13](store-new-images-that-no-disk-has-outlived.md) | Disks that went back in time serve until a witness calls | open |  |
-| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | not yet |
+| [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
+| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | not yet |
-| K16, which is 51 | Two running coordinators refuse jobs until an operator acts. K16. | open |  |
+| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | not yet |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
@@ -190,19 +190,28 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [new](050-new-any-length-hides-a-short-assume.md) | A proof for every length hid what a short one assumes or misses | fixed | not yet |
-| [new](050-new-any-length-ignores-a-short-fair-goal.md) | A proof for every length ignored a fair goal of a short one | fixed | not yet |
-| [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | not yet |
+| [new](050-new-any-length-hides-a-short-assume.md) | A proof for every length hid what a short one assumes or misses | fixed | yes, and its gap was mended |
+| [new](050-new-any-length-ignores-a-short-fair-goal.md) | A proof for every length ignored a fair goal of a short one | fixed | yes, and its gap was mended |
+| [new](050-new-any-length-raise-hides-an-overflow.md) | A bound that was raised for one length hid an overflow of the others | fixed | yes, and its gap was mended |
+| [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | yes, and its gap was mended |
+| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | open |  |
+| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | not yet |
+| [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | not yet |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | not yet |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
+| [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | not yet |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
+| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | not yet |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | not yet |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | not yet |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | only its first form |
+| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | not yet |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not yet |
+| [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not yet |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
 

@@ -91,3 +91,10 @@ def test_rungs_that_fall_short_of_the_size_that_was_asked_for_do_not_pass(cluste
         jobs = cluster.run("submit", tmp_path / "a.ring", f"--grow=N=1..{top}").stdout.split()
         for command in ["wait"], ["wait", "--json"], ["status"]:
             assert cluster.run(*command, *jobs).returncode == status
+
+
+def test_it_climbs_no_further_than_a_violation_though_the_next_rung_is_known(cluster, tmp_path):
+    (tmp_path / "a.ring").write_text("param N = 1; fabric { } host h { } process p on h { assert(N > 1); }")
+    cluster.jobs("submit", tmp_path / "a.ring", "-DN=2", "--wait")
+    rungs = cluster.jobs("submit", tmp_path / "a.ring", "--grow=N=1..3", "--wait")
+    assert rungs[1]["reused_from"] and rungs[2]["cause"] == "not_reached"

@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import check, expect, known_bug, ringcheck
+from known_bugs import ROOT, check, expect, known_bug, ringcheck
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -85,3 +85,28 @@ def test_another_record_is_refused_as_the_result_of_an_atomic(tmp_path):
         host h { mem mine: Mine; mem other: Other; }
         process p on h { mine = cpu_compare_swap(other, Other(), Other()); }""")
     expect(ringcheck("check", tmp_path / "a.ring").returncode, right=2, known=0)
+
+
+@known_bug("050-12-fresh-connection-keeps-order")
+def test_an_ordered_atomic_of_a_fresh_connection_can_pass_the_old_ones_write(tmp_path):
+    text = (ROOT / "tests/litmus/fresh-connection-passes-the-old-one.ring").read_text()
+    result = check(tmp_path, text, "-DHOW=ATOMIC", "-Dfabric.atomics=ordered")
+    expect(result["verdict"], right="violation", known="safe")
+
+
+@known_bug("050-new-minimal-beside-an-unwatched-bound")
+def test_no_default_bound_makes_a_minimal_trace_longer(tmp_path):
+    text = """fabric { } host a { } host b { mem y: mod 2; mem x: 0..2; } qp q: a <-> b; qp side: a <-> b;
+        stream messages: 1;
+        process p on a {
+          for (i in 1..6) { write(q, b.y, i); poll(q); }
+          for (j in 0..1) { send(side, 0); poll(side); recv(side); }
+          deliver(messages, 2);
+        }
+        process r on b {
+          for (j in 0..1) { recv(side); if (j == 0) { reset(q); reset(q); } send(side, 0); poll(side); }
+        }
+        invariant b.x + b.y < 4;"""
+    found = check(tmp_path, text)["violation"]
+    roomy = check(tmp_path, text, "-Dfabric.unplaced=10")["violation"]
+    expect(found["minimal"] and roomy["depth"] < found["depth"], right=False, known=True)
