@@ -11,3 +11,5 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 **Cost.** Whoever has a copy of the store, and also a valid token or `worker.key`, can forge a list. That can revoke workers, but not let one in.
 
 **Test.** `Store.ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers`, and `test_nor_does_a_restore_under_a_new_key_and_at_new_addresses`.
+
+**Left.** A founding under a new key still forgets revocations. A tester of the fix (a model) found that `revoke` then refuses the worker until it has joined, and that a restart drops the trouble. `test_nor_does_a_founding_under_a_new_key` is expected to fail.

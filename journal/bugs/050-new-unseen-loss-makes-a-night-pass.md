@@ -1,5 +1,7 @@
 # Power cuts made a night with a violation pass
 
+State: partly fixed
+
 **Found by** the tester of the fixes to jobs (a model).
 
 **How it showed.** A job that was expected to be `incomplete` lost its worker and its scheduler together, several times. It ended at `max_time` with no recovery, and the night passed.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 155 bugs of 0.5.0 or later: 105 fixed, 28 partly fixed, 21 open, 1 with no fix possible.
+Of the 156 bugs of 0.5.0 or later: 105 fixed, 29 partly fixed, 21 open, 1 with no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -12,10 +12,10 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [1](050-01-plain-abort-excuses-dead-standby.md), [16](050-16-lease-stops-time.md), [27](050-27-crash-counts-as-finished.md), [45](050-45-new-key-discards-revocations.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [1](050-01-plain-abort-excuses-dead-standby.md), [16](050-16-lease-stops-time.md), [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -66,24 +66,24 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | not yet |
-| [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | not yet |
-| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | not yet |
-| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | not yet |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | only its first form |
+| [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | yes |
+| [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
+| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
+| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | only its first form |
-| [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | not yet |
-| [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | not yet |
-| [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | not yet |
-| [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | not yet |
+| [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
+| [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
+| [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | yes |
+| [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | yes |
 | [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
-| [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | not yet |
-| [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | not yet |
-| [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | not yet |
+| [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | by its case |
+| [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | by its case |
+| [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | yes |
 | [55](050-55-revocation-ends-a-drain.md) | A revocation undid a drain | fixed | only its first form |
-| [56](050-56-cancel-misses-weakenings.md) | `cancel` missed the weakenings of a voided job | fixed | not yet |
-| [57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | not yet |
-| [58](050-58-interrupted-up.md) | Ctrl-C in `up` left nodes that `down` missed | fixed | not yet |
+| [56](050-56-cancel-misses-weakenings.md) | `cancel` missed the weakenings of a voided job | fixed | by its case |
+| [57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | by its case |
+| [58](050-58-interrupted-up.md) | Ctrl-C in `up` left nodes that `down` missed | fixed | yes |
 
 ## Of 0.5.0: jobs
 
@@ -96,7 +96,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
 | [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
-| [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | not yet |
+| [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | by its case |
 | [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
 | [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
 | [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed | by its case and by reading |
@@ -107,7 +107,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
 | [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | open |  |
 | [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
-| [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | not yet |
+| [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | by its case |
 | [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [79](050-79-own-files-pass-disk.md) | A worker's own files were outside `--disk` | fixed | by its case and by reading |
 
@@ -159,12 +159,12 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
 | [K11](cluster-04-bad-machines-end-job.md) | Failures on several workers end a job long before 24 hours | open |  |
-| [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | not yet |
+| [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
-| [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | not yet |
+| [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
 | [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
-| [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | not yet |
+| [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
 | [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
@@ -180,7 +180,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
-| [K33, which is 57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | not yet |
+| [K33, which is 57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | by its case |
 | [K34](050-k34-exhaustive-has-shortcuts.md) | `--help` said that `--exhaustive` takes no shortcut | fixed | not yet |
 | [K35](050-k35-proof-holds-for-any-size.md) | The manual said that a proof holds for any size of the bounds that it does not name | fixed | not yet |
 | [K36](050-k36-order-of-an-upgrade.md) | The manual upgraded the commands too early | open |  |
@@ -195,7 +195,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-any-length-raise-hides-an-overflow.md) | A bound that was raised for one length hid an overflow of the others | fixed | yes, and its gap was mended |
 | [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | yes, and its gap was mended |
 | [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | open |  |
-| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | not yet |
+| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | by its case |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | not yet |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | not yet |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
@@ -207,10 +207,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | not yet |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | not yet |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | only its first form |
-| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | not yet |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
+| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not yet |
+| [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | not yet |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not yet |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |

@@ -4,8 +4,10 @@ import shutil
 import subprocess
 
 import pytest
+from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_bookmarks import await_workers_bookmark, back_up_all, bookmark_of, start_worker
+from test_founding import found, lose_all_disks
 from test_lost_entries import await_databases, lose
 from test_operator import folder, put_in, start
 from test_revoking import finished, job, revoke, ring_job, state_of
@@ -106,6 +108,22 @@ def test_nor_does_a_restore_under_a_new_key_and_at_new_addresses(start_cluster, 
     await_new_token(cluster)
     assert cluster.jobs("status", first["job"])[0]["verdict"] is None
     assert_still_void(cluster, first)
+
+
+@known_bug("050-45-new-key-discards-revocations")
+def test_nor_does_a_founding_under_a_new_key(start_cluster):
+    cluster = start_cluster(1)
+    revoke(cluster, "worker-0")
+    lose_all_disks(cluster)
+    for name in "coordinator.key", "token":
+        (cluster.dir / "credentials" / name).unlink()
+    hosts = ",".join(f"127.0.0.1:{cluster.port + 3 * index}" for index in COORDINATORS)
+    assert cluster.run("credentials", "--dir", cluster.dir, "--coordinators", hosts).returncode == 0
+    start(cluster, *COORDINATORS)
+    found(cluster, 0)
+    await_new_token(cluster)
+    assert cluster.run("status").returncode == 0  # It shows its list of revoked workers.
+    expect(cluster.call(0, "/workers")["revoked"]["names"], right=["worker-0"], known=[])
 
 
 def test_nor_does_the_loss_of_its_entry(start_cluster):
