@@ -66,3 +66,15 @@ We stopped the new search after 400 s. With `fair abort` it takes 9 s. Letting t
 
 The new rule for hangs only adds violations, so it seemed to need no switch. But under `arm` a thread has a further step beside an avoidable `abort`, and one trace of 0.5.0 that we aimed at this did not replay.
 Keeping the old passes for that one bit would take over 400 lines. The reader takes it from the trace's steps instead.
+
+## A second reading
+
+A tester (a model) agrees with both rules, but found that more passes than is listed above. Each of these is `safe`, as it was in 0.5.0:
+
+- A plain `abort` on a timer, after a post on a standby where nobody answers, if the standby is `reliable`.
+- A plain `abort` with both rails on one path, if the thread learns of the primary's error by `drained`.
+- `abort(standby)` with both rails on one path.
+- A lost message beside an optional probe, if the probe is in a process that must end. Without the probe, or in a service, it is `stuck`.
+
+The trial replay of old traces is sound. It only chooses between two programs, the trace must still replay on the one chosen, and the choice has no effect on a variant of today's fabric.
+It replays such an `arm` trace twice. We made 280 traces with 0.5.0 from its litmus tests that have an `abort`, as written and under `arm`, and all replay.

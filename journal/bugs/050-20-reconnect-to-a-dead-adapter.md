@@ -13,3 +13,5 @@ Found by a tester who wrote variants as a user would (a model). A sender that re
 **Test.** `tests/litmus/abort-after-a-reset-that-mends-nothing.ring`, which fails on 0.5.0.
 
 The proposal also counted any time-out on a failed path. That makes a time-out on a closed peer depend on whether another queue pair has failed the path yet, so pulled steps could not put it off.
+
+**A second reader** (a model) agrees with the narrower fix. It excuses fewer aborts than the proposal would, so the difference can make no false `safe`. The case's line with a failed link is `safe` as it is.

@@ -10,3 +10,9 @@
 | `test_a_proof_for_any_length_counts_no_work_that_one_length_switches_off` | Its four variants hung at one length, and now hang at all. One of them is left. |
 | `test_a_message_names_who_is_to_blame` | It expects the advice of `fair abort`, and its line. |
 | Three planted bugs in chores and owed streams | They went with that code. |
+
+A second reader (a model) compared each changed test with its old form, and finds the table true and the replacements as strict, but for one file.
+In `abort-after-a-close-that-answers-a-fault.ring`, two lines with `REFUSED=true` had become violations with or without the refusal. They now also run with `NAMES=true`, where only the refusal makes them so.
+
+That reader also changed `test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end`. Two of its variants took a `for` of two rounds as an endless loop, which was
+[the bug](../bugs/050-15-bounded-loop-excuses-deadlock.md). They now loop until an error, and expect the same length. Nobody else has checked this yet.

@@ -43,8 +43,8 @@ def test_a_proof_for_any_length_counts_no_work_that_a_service_could_have(tmp_pat
 
 @pytest.mark.parametrize("body, hangs_at", [
     # It need not end only while it has a loop.
-    ("if (N != 30) { for (i in 0..1) { mfence; } } await (failed(q)); abort;", "N=30"),
-    ("var loops: bool = N != 30; if (loops) { for (i in 0..1) { mfence; } } await (failed(q)); abort;",
+    ("if (N != 30) { while (!failed(q)) { mfence; } } await (failed(q)); abort;", "N=30"),
+    ("var loops: bool = N != 30; if (loops) { while (!failed(q)) { mfence; } } await (failed(q)); abort;",
      "N=30"),
     ("for (i in 1..N) { mfence; } loop { mfence; }", None),
     ("if (N != 7) { loop { mfence; } } else { loop { load_fence; mfence; } }", None)])

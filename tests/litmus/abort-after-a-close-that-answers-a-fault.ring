@@ -7,8 +7,8 @@
 // expect with BY=TELLS_THE_PEER: violation abort
 // expect with BY=TELLS_THE_PEER NAMES=true: safe
 // expect with REFUSED=true NAMES=false,true: violation abort
-// expect with REFUSED=true BY=RESETS: violation abort
-// expect with REFUSED=true BY=TELLS_THE_PEER: violation abort
+// expect with REFUSED=true BY=RESETS NAMES=false,true: violation abort
+// expect with REFUSED=true BY=TELLS_THE_PEER NAMES=false,true: violation abort
 enum By { CLOSES, RESETS, TELLS_THE_PEER }
 param BY: By = CLOSES;
 param REFUSED = false;  // The fault hits `probe`, and `data` lacks a receive.

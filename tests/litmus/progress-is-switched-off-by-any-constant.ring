@@ -2,8 +2,8 @@
 // no constant, even if that statement is switched off, and what follows an `await` is always on.
 // expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE: safe
 // expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE ON=true: violation stuck
-// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT: violation stuck
-enum By { AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT }
+// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN: violation stuck
+enum By { AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN }
 param BY: By = AN_ARGUMENT;
 param ON = false;
 
@@ -28,6 +28,7 @@ service worker on a {
     if (ON) { credit = true; }
     if (BY == A_CREDIT_THAT_NEVER_COMES && credit) { progress(spare); }
     if (BY == A_FORGOTTEN_FLAG && flag) { progress(spare); }
+    if (BY == A_SPIN) { while (!work || !wanted) { } progress(spare); }
     if (BY == A_WAIT) { await (has_work(ON)); progress(spare); }
   }
 }

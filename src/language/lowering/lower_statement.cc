@@ -226,6 +226,12 @@ void Lowering::loop(const Statement& statement) {
     out_.place(body);
   }
   rounds(arm.body, number, exit, statement.where);
+  if (arm.condition && arm.body.empty() && !builder_.program.old.code_counts_as_written) {
+    for (Pc pc = head; pc < thread_.code.size(); ++pc) {
+      if (Instruction& at = thread_.code[pc]; at.code == Code::kBranch && at.text.empty()) at.text = kSpins;
+    }
+    thread_.code.back().text = kPassing;
+  }
   out_.jump(head);
   out_.place(exit);
 }
@@ -259,6 +265,7 @@ void Lowering::counted_loop(const Statement& statement) {
   out_.emit({.code = Code::kEnterLoop, .where = where, .number = number});
   out_.place(body);
   rounds(statement.arms[0].body, number, exit, where);
+  if (!builder_.program.old.code_counts_as_written) thread_.code.back().text = kPassing;
   const ExprId current = out_.read(counter, where);
   out_.branch(out_.operation(Op::kLt, where, current, last), raise, exit, where);
   out_.place(raise);

@@ -42,8 +42,9 @@ class ConstantSettler {
       if (at.variable != kNone)
         set(at.variable, at.code == Code::kAssign ? known(at.value, pc) : std::nullopt);
       if (at.code == Code::kAwait) add_exit_of_guard(pc);
-      if (const std::optional<int64_t> holds = known(at.code == Code::kBranch ? at.value : kNone, pc)) {
-        decide(at, *holds != 0);
+      const std::optional<int64_t> holds = known(at.code == Code::kBranch ? at.value : kNone, pc);
+      if (holds) decide(at, *holds != 0);
+      if (holds && at.text != kSpins) {
         add(*holds != 0 ? at.next : at.other);
       } else {
         for_each_target(at, [&](Pc next) { add(next); });

@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "language/lowering/apart.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -133,6 +134,7 @@ void number_points(Program& program, const std::vector<Mark>& marks) {
 std::vector<bool> switched_on(const Program& program, const Thread& thread) {
   std::set<Pc> awaited;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (thread.code[pc].text == kSpins) awaited.insert(pc);
     if (thread.code[pc].code == Code::kAwait) {
       walk(thread, pc, [&](Pc part) { return thread.code[part].in_guard && awaited.insert(part).second; });
     }

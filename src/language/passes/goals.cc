@@ -6,6 +6,7 @@
 
 #include "language/crashes.h"
 #include "language/flow_graph.h"
+#include "language/lowering/apart.h"
 #include "language/passes/passes.h"
 #include "language/syntax/diagnostics.h"
 #include "language/traverse.h"
@@ -104,7 +105,7 @@ bool always_loops(const Program& program, const Thread& thread) {
   std::vector<Pc> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    if (at.code == Code::kRound && !deadlocks[pc]) {
+    if (at.code == Code::kRound && at.text != kPassing && !deadlocks[pc]) {
       work.push_back(pc);
     } else {
       targets_needed[pc] = at.code == Code::kBranch && length_decides(program, at.value, copies) ? 2 : 1;

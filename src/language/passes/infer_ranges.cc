@@ -25,7 +25,8 @@ using Range = std::optional<Type>;  // Nothing while no value is known.
 
 class Inference {
  public:
-  explicit Inference(Program& program) : program_(program), cells_(size_t{2} * program.ends()) {
+  Inference(Program& program, bool follows_posts)
+      : program_(program), follows_posts_(follows_posts), cells_(size_t{2} * program.ends()) {
     for (const Thread& thread : program.threads) {
       first_variable_.push_back(cells_.size());
       for (const Variable& variable : thread.variables) {
@@ -140,6 +141,7 @@ class Inference {
   }
 
   Range at_any_end(const Pick& pick, size_t (*cell_at)(EndId)) const {
+    if (!follows_posts_) return kEverything;
     Range all;
     for (const EndId end : pick.ids) {
       if (const Range& values = cells_[cell_at(end)].range) {
@@ -189,6 +191,7 @@ class Inference {
   }
 
   Program& program_;
+  bool follows_posts_;
   std::vector<Cell> cells_;  // Two for each end, then each thread's variables.
   std::vector<size_t> first_variable_;
   size_t base_ = 0;  // The first variable of the thread being swept.
@@ -196,6 +199,6 @@ class Inference {
 
 }  // namespace
 
-void infer_ranges(Program& program) { Inference(program).run(); }
+void infer_ranges(Program& program, bool follows_posts) { Inference(program, follows_posts).run(); }
 
 }  // namespace ringcheck::language

@@ -56,7 +56,8 @@ void let_stores_pass_loads(Program& program);
 Program build_loose_program(const Variant& variant);
 
 // Narrows each variable's type to the values that it can be given. The flow must be simplified.
-void infer_ranges(Program& program);
+// Unless it `follows_posts`, a notice or a completion's id can have any value.
+void infer_ranges(Program& program, bool follows_posts = true);
 
 // Rebuilds the expressions with their ranges, folding what those decide, and drops the checks, results and
 // variables that are not needed.
@@ -65,7 +66,8 @@ void tighten(Program& program);
 // Drops the ids that a pick's index cannot select, and renumbers the rest. It is part of tighten().
 void narrow_picks(Program& program, Thread& thread);
 
-// The same instructions at the same places, each with only the ids that its index can select.
+// The same instructions at the same places, each with only the ids that its index can select,
+// whatever is posted.
 Program with_narrow_picks(Program program);
 
 // Gives an ErrorLog to each thread that a plain `abort` is judged by. No pass may renumber variables after

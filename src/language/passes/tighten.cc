@@ -193,7 +193,7 @@ void drop_unused_variables(Program& program, Thread& thread, std::vector<bool>& 
 }  // namespace
 
 Program with_narrow_picks(Program program) {
-  infer_ranges(program);
+  infer_ranges(program, false);
   Folder folder(program);
   for (Thread& thread : program.threads) {
     folder.fold(thread);
