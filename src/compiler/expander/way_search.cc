@@ -137,6 +137,8 @@ Way WaySearch::resume(uint64_t stop_work) {
 
 // What it means that a search has ended so, or kUnfinished if another has begun.
 Way WaySearch::conclude(Way way) {
+  // A chain would forget that the way here needs an old value, and another try would overwrite the state.
+  if (way == Way::kHigher && raises_ != Raises::kPassed) return old_ == Old::kTaken ? Way::kUndecided : way;
   if (way == Way::kProgress && old_ == Old::kTaken && !is_all_cut_) {
     way = Way::kUndecided;
   }
