@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "language/flow_graph.h"
+#include "language/lowering/apart.h"
 #include "language/passes/passes.h"
 
 namespace ringcheck::language {
@@ -20,20 +21,20 @@ bool waits_for_its_adapter(const Program& program, const Instruction& at) {
          (at.code == Code::kPost && std::ranges::any_of(at.pick.ids, can_lack_room));
 }
 
-// Unmarks the instructions to which no cycle of marked ones leads.
-void keep_those_in_loops(const Thread& thread, std::vector<bool>& marked) {
+// Unmarks the instructions to which no cycle of marked ones leads, by the edges that `for_each_next` gives.
+void keep_those_behind_loops(std::vector<bool>& marked, const auto& for_each_next) {
   std::vector<uint32_t> ways_in(marked.size());
   std::vector<Pc> work;
   for (Pc pc = 0; pc < marked.size(); ++pc) {
-    if (marked[pc]) for_each_target(thread.code[pc], [&](Pc next) { ++ways_in[next]; });
+    if (marked[pc]) for_each_next(pc, [&](Pc next) { ++ways_in[next]; });
   }
   for (Pc pc = 0; pc < marked.size(); ++pc) {
     if (marked[pc] && ways_in[pc] == 0) work.push_back(pc);
   }
   for (size_t done = 0; done < work.size(); ++done) {
     marked[work[done]] = false;
-    for_each_target(thread.code[work[done]], [&](Pc next) {
-      if (--ways_in[next] == 0) work.push_back(next);
+    for_each_next(work[done], [&](Pc next) {
+      if (--ways_in[next] == 0 && marked[next]) work.push_back(next);
     });
   }
 }
@@ -62,10 +63,20 @@ bool mark_where_left(const Program& program, Thread& thread, uint32_t timer) {
   for (Pc pc = 0; pc < thread.code.size(); ++pc)
     has_forgotten[pc] = !can_change[pc] && !(can_look[pc] && can_end[pc]);
   std::vector<bool> loops_on = has_forgotten;
-  keep_those_in_loops(thread, loops_on);
+  const auto forwards = [&](Pc pc, const auto& visit) { for_each_target(thread.code[pc], visit); };
+  keep_those_behind_loops(loops_on, forwards);
+  // A loop that can go on for ever with no `start` is a wait. A `for` cannot.
+  std::vector<bool> spins(thread.code.size());
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    spins[pc] = !can_heed[pc] && !changes(at) && !(at.code == kAssign && at.text == kCounts);
+  }
+  const std::vector<std::vector<Pc>> before = predecessors(thread);
+  keep_those_behind_loops(spins, forwards);
+  keep_those_behind_loops(spins, [&](Pc pc, const auto& visit) { std::ranges::for_each(before[pc], visit); });
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
-    if (loops_on[pc] || (has_forgotten[pc] && waits_for_its_adapter(program, at)) ||
+    if (loops_on[pc] || spins[pc] || (has_forgotten[pc] && waits_for_its_adapter(program, at)) ||
         (can_rest_for_ever(at) && !can_heed[pc] && !heeds(at)))
       at.left_timers |= 1U << timer;
   }
