@@ -68,3 +68,14 @@ def test_a_late_notice_forgets_its_number_in_a_long_stream(tmp_path):
           } } }
         }""")
     assert states_of(tmp_path / "a.ring", "-DN=300") < 2.1 * states_of(tmp_path / "a.ring", "-DN=150")
+
+
+def test_an_abort_behind_a_false_assertion_costs_no_reduction(tmp_path):
+    (tmp_path / "a.ring").write_text("""param MAY_QUIT = 0; fabric { loss = 1; }
+        host a { mem quit: bool; } host b { mem y: 0..3; } qp q: a <-> b;
+        process p on a { for (n in 1..3) { write(q, b.y, n); } }
+        service s on a { await (quit); assert(MAY_QUIT > 0); abort; }""")
+    for may_quit in (0, 1):
+        [result] = run_json("check", tmp_path / "a.ring", f"-DMAY_QUIT={may_quit}",
+                            "--without", "dead-values", status=0)
+        assert any("`abort`" in off["why"] for off in result["reductions_off"]) == bool(may_quit)

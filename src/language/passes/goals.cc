@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "language/crashes.h"
+#include "language/evaluate.h"
 #include "language/flow_graph.h"
 #include "language/lowering/apart.h"
 #include "language/passes/passes.h"
@@ -119,20 +120,29 @@ bool always_loops(const Program& program, const Thread& thread) {
   return targets_needed[0] <= 0;
 }
 
-// Only declarations count here. What a thread can do before its `abort` is for the runs to show.
+bool always_fails(const Program& program, const Instruction& at) {
+  return at.code == Code::kAssert &&
+         known_value(program, at.value, [](uint32_t) { return std::nullopt; }) == 0;
+}
+
+// Only declarations count here. What a thread can do before its `abort` is for the runs to show. But no run
+// comes to one behind an assertion that always fails, so that one need cost no reduction.
 void find_avoidable_aborts(Program& program, uint32_t id) {
   Thread& thread = program.threads[id];
   const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
   if (!thread.is_service && goals.empty()) return;
-  for (Instruction& at : thread.code) {
-    if (at.code != Code::kAbort || at.is_fair) continue;
-    at.is_avoidable = true;
-    if (!at.text.empty()) {
-      at.own_goals = {at.number};
-    } else if (!thread.is_service) {
-      at.own_goals = goals;
+  walk(thread, 0, [&](Pc pc) {
+    Instruction& at = thread.code[pc];
+    if (at.code == Code::kAbort && !at.is_fair) {
+      at.is_avoidable = true;
+      if (!at.text.empty()) {
+        at.own_goals = {at.number};
+      } else if (!thread.is_service) {
+        at.own_goals = goals;
+      }
     }
-  }
+    return program.old.code_counts_as_written || !always_fails(program, at);
+  });
 }
 
 void number_goals_given_up(Program& program) {
