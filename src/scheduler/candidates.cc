@@ -202,16 +202,22 @@ bool is_too_large(const State& state, const JobEntry& job) {
   std::deque<WorkerEntry> regrown;
   for (const WorkerEntry*& worker : awaited) {
     if (!state.shrunk(*worker)) continue;
-    const uint64_t usual_bytes = worker->usual_memory_bytes;
-    worker = &regrown.emplace_back(
-        WorkerEntry{.name = worker->name,
-                    .memory_limit_bytes = usual_bytes,
-                    .room_bytes = worker->room_bytes - worker->memory_limit_bytes + usual_bytes});
+    WorkerEntry& usual = regrown.emplace_back(*worker);
+    usual.room_bytes += usual.usual_memory_bytes - usual.memory_limit_bytes;
+    usual.memory_limit_bytes = usual.usual_memory_bytes;
+    worker = &usual;
   }
   std::erase_if(awaited, [&](const auto* worker) {
     return worker->memory_limit_bytes < job.note.strikes.least_memory_bytes();
   });
-  return untried_group(job, awaited).empty();
+  if (!job.note.finding.empty()) return untried_group(job, awaited).empty();
+  // Where machines keep being replaced, one of them may always still return. So only a found violation waits
+  // for the fleet in which it ran out of room together with all that have come since.
+  Workers earlier = awaited;
+  std::erase_if(earlier,
+                [&](const auto* worker) { return worker->number > job.note.shortages.back().last_worker; });
+  std::erase_if(awaited, [](const auto* worker) { return worker->replaced && !worker->present; });
+  return untried_group(job, earlier).empty() && untried_group(job, awaited).empty();
 }
 
 }  // namespace ringcheck::fleet

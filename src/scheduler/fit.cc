@@ -8,6 +8,7 @@
 #include "scheduler/candidates.h"
 #include "scheduler/drains.h"
 #include "scheduler/failures.h"
+#include "scheduler/roster.h"
 #include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
@@ -85,10 +86,12 @@ void try_once_more(State& state, JobEntry& job) {
   }
 }
 
-Shortage shortage_of(const JobEntry& job) {
+Shortage shortage_of(const State& state, const JobEntry& job) {
   // By stretches a proof holds less, and a violation has been found in some room already.
   const bool may_need_less = job.note.had_stretches || !job.note.finding.empty();
-  Shortage shortage{.least_memory_bytes = UINT64_MAX, .held_bytes = may_need_less ? 0 : job.note.peak_bytes};
+  Shortage shortage{.least_memory_bytes = UINT64_MAX,
+                    .held_bytes = may_need_less ? 0 : job.note.peak_bytes,
+                    .last_worker = last_worker(state)};
   for (const MemberEntry& member : job.members) {
     if (member.leaving) continue;
     shortage.room_bytes += member.worker->room_bytes;
@@ -128,7 +131,7 @@ void take_shortage(State& state, JobEntry& job) {
   if (std::ranges::any_of(job.members, visits)) return;
   const auto size = static_cast<uint32_t>(std::ranges::count(job.members, false, &MemberEntry::leaving));
   job.note.too_few = std::max(job.note.too_few, size);
-  const Shortage shortage = shortage_of(job);
+  const Shortage shortage = shortage_of(state, job);
   job.note.cramped_bytes = std::max(job.note.cramped_bytes, shortage.room_bytes);
   find_candidates(state, job);
   if (call_back(job) || job.size() < std::min(job.wish(), job.usable)) return;

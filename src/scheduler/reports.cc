@@ -190,7 +190,10 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
     lose_worker(state, worker, Loss::kDied, "it restarted");
   }
   if (worker.link != 0 && worker.link != link) state.host.close(worker.link);
-  if (added) worker.served_ms = state.now_ms;
+  if (added) {
+    worker.served_ms = state.now_ms;
+    worker.number = last_worker(state) + 1;
+  }
   worker.name = hello.name;
   worker.lasting_id = identity.id;
   worker.address = hello.address;

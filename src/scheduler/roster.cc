@@ -27,18 +27,25 @@ bool may_owe_a_trace(const JobEntry& job, const WorkerEntry& worker) {
 
 }  // namespace
 
+uint64_t last_worker(const State& state) {
+  uint64_t last = 0;
+  for (const auto& [name, worker] : state.workers) last = std::max(last, worker.number);
+  return last;
+}
+
 int64_t grace_ms_of(const Hello& hello) { return hello.is_spot ? kRebootMs : INT64_MAX; }
 
 bool is_written_off(const State& state, const JobEntry& job, const WorkerEntry& worker) {
   return is_past_grace(state, worker) && !may_owe_a_trace(job, worker);
 }
 
-bool take_own_place(State& state, const WorkerEntry& newcomer) {
+bool take_own_place(State& state, WorkerEntry& newcomer) {
   bool found = false;
   for (auto& [name, worker] : state.workers) {
     if (&worker == &newcomer || worker.lasting_id != newcomer.lasting_id) continue;
     found = worker.replaced = true;
     worker.grace_ms = 0;
+    newcomer.number = worker.number;
   }
   return found;
 }

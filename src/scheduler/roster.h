@@ -13,12 +13,15 @@
 
 namespace ringcheck::fleet {
 
+// The highest WorkerEntry::number.
+uint64_t last_worker(const State& state);
+
 // For a worker that is new to the roster, or had been replaced.
 void take_a_place(State& state, WorkerEntry& newcomer);
 // For one that has just been lost. Its replacement may have come first.
 void give_up_place(State& state, WorkerEntry& lost);
 // For a new name. False unless that is a registered worker, whose old name is then given up.
-bool take_own_place(State& state, const WorkerEntry& newcomer);
+bool take_own_place(State& state, WorkerEntry& newcomer);
 
 // Its WorkerEntry::grace_ms, while it has not been told to stop.
 int64_t grace_ms_of(const Hello& hello);

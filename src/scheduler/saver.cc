@@ -11,7 +11,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fit, members, partitions)
 
 namespace ringcheck::fleet {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Shortage, room_bytes, least_memory_bytes, held_bytes,
+                                                last_worker)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Strike, cause, worker, why, times, serial, until_ms,
                                                 needed_bytes, process, in_a_row)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Strikes, list)
@@ -77,6 +78,7 @@ void Saver::load_roster(const std::string& roster) {
       worker.room_bytes = more.value("room", uint64_t{0});
       worker.usual_memory_bytes = more.value("usual", uint64_t{0});
       worker.shrunk_ms = state_.now_ms - more.value("shrunk_ms", int64_t{0});
+      worker.number = more.value("number", uint64_t{0});
       worker.replaced = more.value("replaced", false);
       worker.grace_ms = more.value("grace_ms", worker.replaced ? 0 : worker.grace_ms);
       worker.last_job = more.value("last_job", JobId{0});
@@ -139,6 +141,7 @@ void Saver::write(Record record) {
       nlohmann::json more = {{"id", worker.lasting_id},
                              {"memory", worker.memory_limit_bytes},
                              {"room", worker.room_bytes},
+                             {"number", worker.number},
                              {"replaced", worker.replaced},
                              {"grace_ms", std::min(worker.grace_ms, state_.options.roster_expiry_ms)},
                              {"last_job", worker.present ? UINT64_MAX : worker.last_job},

@@ -65,6 +65,7 @@ struct WorkerEntry {
   uint64_t usual_memory_bytes = 0;  // What it had before its last starts, as far as it may get that back,
   int64_t shrunk_ms = 0;            // and since when it has had much less.
   bool draining = false;
+  uint64_t number = 0;              // Those that were registered later have higher ones.
   bool replaced = false;            // One as large has been registered in its place. See roster.h.
   int64_t grace_ms = INT64_MAX;     // For so long an absence, jobs wait for it all the same.
   std::optional<int64_t> extra_ms;  // When it was registered, if that was in nobody's place.
@@ -148,8 +149,9 @@ struct Neighbour {
 // A group that was too small for a job. See fit.h.
 struct Shortage {
   uint64_t room_bytes = 0;
-  uint64_t least_memory_bytes = 0;  // Of its smallest member.
-  uint64_t held_bytes = 0;          // By the job, at most; 0 if another group may need less.
+  uint64_t least_memory_bytes = 0;    // Of its smallest member.
+  uint64_t held_bytes = 0;            // By the job, at most; 0 if another group may need less.
+  uint64_t last_worker = UINT64_MAX;  // The highest WorkerEntry::number at the time.
 };
 
 // What is saved about a job for the next scheduler.

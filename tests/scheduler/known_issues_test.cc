@@ -21,23 +21,5 @@ TEST(KnownIssue, AJobWaitsForAWorkerThatWasStoppedForAnHourThoughAnotherHasJoine
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result, "safe"), "does not fit");
 }
 
-// 050-new-churn-keeps-a-too-large-job-waiting.md
-TEST(KnownIssue, ATooLargeJobEndsThoughSpotMachinesKeepBeingReplaced) {
-  ModelFleet fleet(3);
-  fleet.submit({.states = 2e9});
-  bool ended = false;
-  for (size_t node = 0; node < 12 && !ended; ++node) {
-    fleet.nodes[node].is_spot = true;
-    fleet.reset_link(node);
-    fleet.run_for(10);
-    fleet.kill(node);
-    fleet.run_for(10);
-    fleet.add_node();
-    ended = fleet.finish(300);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(ended) << "it still waits", "it still waits");
-  EXPECT_TRUE(fleet.finish(1200)) << "once the churn has stopped";
-}
-
 }  // namespace
 }  // namespace ringcheck::fleet

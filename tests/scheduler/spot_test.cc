@@ -109,6 +109,41 @@ TEST(Spot, AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne) {
   }
 }
 
+TEST(Spot, ATooLargeJobEndsThoughSpotMachinesKeepBeingReplaced) {
+  ModelFleet fleet(3);
+  const JobId job = fleet.submit({.states = 2e9});
+  bool ended = false;
+  for (size_t node = 0; node < 12 && !ended; ++node) {
+    fleet.nodes[node].is_spot = true;
+    fleet.reset_link(node);
+    fleet.run_for(10);
+    fleet.kill(node);
+    fleet.run_for(10);
+    fleet.add_node();
+    ended = fleet.finish(300);
+    if (node == 1) fleet.start_scheduler();
+  }
+  ASSERT_TRUE(ended);
+  EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
+}
+
+TEST(Spot, AJobWaitsForAMemberThatLeftJustBeforeTheAbsentOneReturned) {
+  ModelFleet fleet(2);
+  fleet.run_for(100);
+  fleet.kill(0);
+  const JobId job = fleet.submit({.states = 5.5e8});
+  fleet.run_for(100);
+  add_rack(fleet, "", 1);
+  ASSERT_FALSE(fleet.finish(900));
+  fleet.kill(2);
+  fleet.run_for(20);
+  fleet.restart(0);
+  ASSERT_FALSE(fleet.finish(900));
+  fleet.restart(2);
+  ASSERT_TRUE(fleet.finish(900));
+  EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST(Spot, AJobStillWaitsForOneThatNobodyAsLargeHasReplaced) {
   ModelFleet fleet(3);
   fleet.run_for(10);
