@@ -409,10 +409,15 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
            (queue_pair.placement == Placement::kAny ||
             (queue_pair.placement == Placement::kMessage && !earlier.last));
   };
-  const uint32_t first = queue[0].kind == Pending::kUpdate ? 0 : first_of_connection(queue, item);
-  if (!std::all_of(queue.begin() + first, queue.begin() + item, can_pass) ||
-      (queue[item].kind == Pending::kNotice &&
-       (state.ends[end].delayed != 0 || waits_to_revoke(state.ends[end])))) {
+  const auto leads_connection = [&](uint32_t at) {
+    return at == 0 || (queue[at - 1].ends_connection && queue[0].kind != Pending::kUpdate);
+  };
+  // This is asked of each of thousands of items in each state, so it looks no further than the first
+  // obstacle.
+  uint32_t reached = item;
+  while (!leads_connection(reached) && can_pass(queue[reached - 1])) --reached;
+  if (!leads_connection(reached) || (queue[item].kind == Pending::kNotice &&
+                                     (state.ends[end].delayed != 0 || waits_to_revoke(state.ends[end])))) {
     return Wait::kForOthers;
   }
   const bool full = program.old.receives_are_endless && queue[item].kind == Pending::kNotice &&
