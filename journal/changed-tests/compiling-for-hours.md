@@ -1,0 +1,6 @@
+# The variant that would compile for hours
+
+`test_a_variant_that_would_compile_for_hours_is_refused` in tests/cli/test_limits.py has an invariant of 20,000 terms, which read an array at constant indexes.
+Since [such reads need no branch](../bugs/050-36-pairwise-invariant.md), that variant is within the limits on code. It ends `safe` after 69 s of processor time, so a refusal would be wrong.
+
+The test's terms now compute their indexes, and so need a branch each, as the old ones did. Their number, the expected refusal and the test's time limit are the same.
