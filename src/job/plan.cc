@@ -541,9 +541,10 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     return go_on(next, std::move(kept));
   }
   const std::vector<bool> reached = reached_by(due_, outcome);
-  if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
+  const bool is_chosen = next.phase == Phase::kChosen;
+  if ((is_chosen || (may_raise && needs.empty())) && has_seen_all && (shortens || outcome.violation) &&
       next.room.follow_strays(due_, *due_.program, reached)) {
-    next.phase = Phase::kShorten;
+    if (!is_chosen) next.phase = Phase::kShorten;
     next.states_for_hangs = 0;  // Smaller steps would make a stray's violation seem deeper.
     if (next.room.states_for_strays == 0)
       next.room.states_for_strays = std::max(kStatesForHangs, kGrowthByStrays * outcome.states);

@@ -77,7 +77,7 @@ def all_kinds(*arguments):
     return set(re.findall(r"^violation \((\w+)\)", text, re.M)), one_line(text)
 
 
-@pytest.mark.parametrize("steps", ["--exhaustive", "--reference"])
+@pytest.mark.parametrize("steps", ["--exhaustive", "--reference", "--small-steps"])
 def test_a_stray_gives_the_shortest_violation(file_of, steps):
     found = check(file_of(TWO_BUGS), steps, status=1)["violation"]
     assert (found["kind"], found["minimal"]) == ("invariant", True)
@@ -92,11 +92,6 @@ def test_a_search_for_hangs_does_not_deepen_a_strays_violation(file_of):
 def test_a_harmless_stray_leaves_the_trace_minimal(file_of):
     found = check(file_of(TWO_BUGS), "-DMOST=3", status=1)["violation"]
     assert (found["kind"], found["minimal"]) == ("assertion", True)
-
-
-def test_steps_that_follow_no_stray_call_no_trace_minimal(file_of):
-    found = check(file_of(TWO_BUGS), "--small-steps", status=1)["violation"]
-    assert (found["minimal"], found["doubt"]) == (False, "left_out_runs")
 
 
 def test_all_kinds_has_those_that_need_a_stray(file_of):

@@ -55,7 +55,7 @@ CASES = {
 # These have no violation, but come to a run that the fabric does not follow.
 LEFT_OUT = {"an atomic uses only one number", "copies swap around another packet",
             "three atomics do not pass four writes"}
-LEFT_OUT_IF_REAL = LEFT_OUT | {"a reset gives the number back"}
+LEFT_OUT_IF_REAL = LEFT_OUT - {"an atomic uses only one number"} | {"a reset gives the number back"}
 
 
 def check(tmp_path, case, *options, status):

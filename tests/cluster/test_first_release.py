@@ -80,7 +80,7 @@ def test_a_result_is_shown_with_its_fabric(cluster, key, status):
 def test_unfinished_jobs_are_searched_on_the_newest_fabric(cluster):
     ids = [cluster.ids[key] for key in ("running", "queued", "no goal")]
     running, queued, no_goal = cluster.jobs("wait", *ids)
-    assert {job["fabric_version"] for job in (running, queued, no_goal)} == {5}
+    assert {job["fabric_version"] for job in (running, queued, no_goal)} == {6}
     assert (running["verdict"], running["parts"], running["states"]) == ("safe", 4, 4 * 80)
     assert queued["verdict"] == cluster.jobs("check", cluster.dir / "silent-sends.ring")[0]["verdict"]
     assert no_goal["verdict"] == "incomplete" and "progress;" in no_goal["reason"]

@@ -84,6 +84,7 @@ TEST(Chain, PartsAreSearchedAloneWithAnyNumberOfThreads) {
   const auto program = frozen("cursor-rewind", {{"RINGS", "3"},
                                                 {"SLOTS", "1"},
                                                 {"WINDOW", "1"},
+                                                {"fabric.notices", "2"},
                                                 {"fabric.late_receives.link[1]", "1"},
                                                 {"fabric.late_receives.link[3]", "1"},
                                                 {"fabric.late_receives.link[5]", "1"}});

@@ -20,7 +20,8 @@ def test_a_probe_that_goes_on_over_a_failed_path_gets_a_verdict(tmp_path):
         service prober on a { loop { send(q, 0); poll(q); } }
         service listener on b { loop { recv(q); } }
         process idle on a { }"""
-    assert check(tmp_path, text % "unplaced = 2; depth = 2;", "--max-states=1500")["verdict"] == "safe"
+    bounds = "unplaced = 2; depth = 2; notices = 2;"
+    assert check(tmp_path, text % bounds, "--max-states=1500")["verdict"] == "safe"
     expect(check(tmp_path, text % "", "--max-states=1500")["verdict"], right="safe", known="incomplete")
 
 

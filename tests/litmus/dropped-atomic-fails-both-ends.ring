@@ -4,7 +4,7 @@
 fabric { }
 
 host a { mem old: 0..1; mem w: 0..2; }
-host b { mem go: 0..1; mem n: 0..1; }
+host b { mem go: 0..1; mem n: mod 2; }
 
 qp link: a <-> b;
 qp side: a <-> b;

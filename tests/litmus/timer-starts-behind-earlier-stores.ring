@@ -5,7 +5,7 @@
 param FORGETS = 0;
 param LOOKS = 0;
 
-fabric { }
+fabric { stores = 8; }
 host node { mem barred: bool; mem inside[2]: bool; mem missed[2]: bool; mem wants: bool; }
 timer lease on node;
 timer grace on node outlasts lease;

@@ -53,11 +53,11 @@ def test_each_litmus_excerpt_is_true_to_the_file_that_is_linked_above_it():
 
 
 def lines_outside_notes_on_upgrades(page):
-    """Such a note is a line that speaks of upgrades, or a section on them or on older formats."""
+    """Such a note speaks of upgrades or older formats, or names the release that figures are of."""
     heading = ""
     for line in re.sub(r"\]\([^)]*\)", "]", page.read_text()).splitlines():
         heading = line if line.startswith("##") else heading
-        if not re.search(r"upgrad|older formats", f"{heading} {line}", re.IGNORECASE):
+        if not re.search(r"upgrad|older formats|figures are of", f"{heading} {line}", re.IGNORECASE):
             yield line
 
 

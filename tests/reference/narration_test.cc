@@ -85,7 +85,7 @@ TEST(Narration, OpensWithTheHazard) {
       {"stuck-on-unpolled-completions", "room in the send queue of q (the bound depth = 2 blocks it)"},
       {"stuck-behind-heartbeat", "for `await (slot != 0)`; stream messages has delivered 0 of 1"},
       {"unsignaled-writes-fill-the-queue", "q at tx is full of unsignaled requests: with frees = poll"},
-      {"receives-run-out", "q at a has no receive left: it has depth = 1"},
+      {"receives-run-out", "q at a has no receive left: it has 1 of them"},
       {"shared-pool-runs-dry", "cannot reach p at rx, because pool has no receive left"},
       {"missing-receive-fails-the-send", "never ran (a notice on q found no receive, with rnr = fail)"},
       {"atomic-passes-atomic", "with atomics = any"},
