@@ -1,5 +1,7 @@
 # A stated `--max-depth 100000` was ignored
 
+State: fixed
+
 **Found by** a tester of the lists of promises and bugs (a model).
 
 **How it showed.** A ring of 120,000 levels was `safe` with that limit, and `incomplete` with one more or one less.

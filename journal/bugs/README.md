@@ -3,13 +3,14 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 156 bugs of 0.5.0 or later: 105 fixed, 29 partly fixed, 21 open, 1 with no fix possible.
+Of the 156 bugs of 0.5.0 or later: 104 fixed, 31 partly fixed, 20 open, 1 with no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
+| It is a trifle, and only a browser shows it. | [D4](050-d04-copy-drops-settings.md) |
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
@@ -53,7 +54,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | partly fixed | yes, and found a gap |
-| 33 | `--max-depth 100000` is ignored, and 100001 loses the verdict. K4 | open |  |
+| [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | not yet |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
 | [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
@@ -115,32 +116,32 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | not yet |
+| [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | by its case and by reading |
 | [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | only its first form |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
 | [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
 | [85](050-85-replay-ignores-strays.md) | A replay passed though a stray follows | fixed | yes |
-| [86](050-86-ladder-drops-lower-rungs.md) | A ladder "stayed safe" on a fabric that broke its lower rungs | fixed | not yet |
-| [87](050-87-sweep-drops-hidden-violation.md) | A sweep dropped "a bound hides a violation" at random | fixed | not yet |
-| [88](050-88-proxys-503.md) | Behind a proxy, `submit` said "Nothing was saved" of a saved job | fixed | not yet |
-| [89](050-89-gateways-json-error.md) | A gateway's JSON error hid a saved job's key | fixed | not yet |
+| [86](050-86-ladder-drops-lower-rungs.md) | A ladder "stayed safe" on a fabric that broke its lower rungs | fixed | by its case and by reading |
+| [87](050-87-sweep-drops-hidden-violation.md) | A sweep dropped "a bound hides a violation" at random | fixed | by its case and by reading |
+| [88](050-88-proxys-503.md) | Behind a proxy, `submit` said "Nothing was saved" of a saved job | fixed | by its case and by reading |
+| [89](050-89-gateways-json-error.md) | A gateway's JSON error hid a saved job's key | fixed | by its case and by reading |
 | [90](050-90-starved-trace-is-harmless.md) | A `starved` trace was harmless on its own file | fixed | yes |
-| [91](050-91-ladder-change-is-wrong.md) | "No verdict changed" was said of a ladder that did | fixed | not yet |
-| [92](050-92-used-key-gives-status-3.md) | A ladder with a used key exited as `incomplete` | fixed | not yet |
-| [93](050-93-untrue-opening-sentences.md) | Four opening sentences of traces were untrue | fixed | not yet |
-| [94](050-94-discarded-write-not-yet-visible.md) | A discarded write "was not yet visible" | fixed | not yet |
-| [95](050-95-metric-label.md) | A metric had the label `not reached`, with a space | fixed | not yet |
-| [D1](050-d01-troubles-not-shown.md) | The dashboard was green beside `troubles` | fixed | not yet |
-| [D2](050-d02-older-fabric-not-shown.md) | The dashboard did not warn of a `safe` on fabric 4 | fixed | not yet |
-| [D3](050-d03-weakening-says-safe.md) | A weakening called its first job safe, though that was void | fixed | not yet |
-| [D4](050-d04-copy-drops-settings.md) | "Edit and submit again" dropped limits and options | fixed | not yet |
+| [91](050-91-ladder-change-is-wrong.md) | "No verdict changed" was said of a ladder that did | fixed | by its case and by reading |
+| [92](050-92-used-key-gives-status-3.md) | A ladder with a used key exited as `incomplete` | fixed | by its case and by reading |
+| [93](050-93-untrue-opening-sentences.md) | Four opening sentences of traces were untrue | fixed | by its case and by reading |
+| [94](050-94-discarded-write-not-yet-visible.md) | A discarded write "was not yet visible" | fixed | yes, and its gap was mended |
+| [95](050-95-metric-label.md) | A metric had the label `not reached`, with a space | fixed | by its case and by reading |
+| [D1](050-d01-troubles-not-shown.md) | The dashboard was green beside `troubles` | fixed | yes |
+| [D2](050-d02-older-fabric-not-shown.md) | The dashboard did not warn of a `safe` on fabric 4 | fixed | yes, and its gap was mended |
+| [D3](050-d03-weakening-says-safe.md) | A weakening called its first job safe, though that was void | fixed | yes |
+| [D4](050-d04-copy-drops-settings.md) | "Edit and submit again" dropped limits and options | partly fixed | yes, and found a gap |
 | [D5](050-d05-draft-is-lost.md) | A removed file, or a change of only the limits, was lost | fixed | not yet |
-| [D6](050-d06-resubmit-runs-nothing.md) | A second Submit looked like a success, and ran nothing | fixed | not yet |
-| [D7](050-d07-standing-not-shown.md) | A `safe` that was expected to fail was plain green | fixed | not yet |
-| [D8](050-d08-no-advice-on-coordinator.md) | A stopped coordinator got no advice | fixed | not yet |
-| [D9](050-d09-backticks-vanish.md) | Backticks in a user's text vanished | fixed | not yet |
-| [D10](050-d10-small-untruths.md) | Three details of the pages were untrue or unreadable | fixed | not yet |
+| [D6](050-d06-resubmit-runs-nothing.md) | A second Submit looked like a success, and ran nothing | fixed | yes |
+| [D7](050-d07-standing-not-shown.md) | A `safe` that was expected to fail was plain green | fixed | yes |
+| [D8](050-d08-no-advice-on-coordinator.md) | A stopped coordinator got no advice | fixed | yes |
+| [D9](050-d09-backticks-vanish.md) | Backticks in a user's text vanished | fixed | yes |
+| [D10](050-d10-small-untruths.md) | Three details of the pages were untrue or unreadable | fixed | yes |
 
 ## Of 0.5.0: what its journal, documents and tests already showed
 
@@ -151,7 +152,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not yet |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | not yet |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| K4, which is 33 | `--max-depth 100000` is ignored, and 100001 loses the verdict. K4. | open |  |
+| [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | not yet |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
 | [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
@@ -203,17 +204,17 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
-| [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | not yet |
+| [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
-| [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | not yet |
+| [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | not yet |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
-| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not yet |
+| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | yes, and its gap was mended |
 | [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | not yet |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
-| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not yet |
+| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | partly fixed | yes, and found a gap |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
 
 # Earlier entries

@@ -3,6 +3,7 @@ import json
 
 import pytest
 from dashboard_page import Dashboard
+from known_bugs import expect, known_bug
 from local_cluster import ROOT, eventually
 
 PORT = 24000
@@ -98,3 +99,13 @@ def test_it_climbs_no_further_than_a_violation_though_the_next_rung_is_known(clu
     cluster.jobs("submit", tmp_path / "a.ring", "-DN=2", "--wait")
     rungs = cluster.jobs("submit", tmp_path / "a.ring", "--grow=N=1..3", "--wait")
     assert rungs[1]["reused_from"] and rungs[2]["cause"] == "not_reached"
+
+
+@known_bug("050-new-wait-passes-an-unproved-ladder")
+@pytest.mark.parametrize("is_broken", ["N == 2", "N >= 2"])
+def test_a_ladder_with_a_gap_does_not_pass(cluster, tmp_path, is_broken):
+    (tmp_path / "a.ring").write_text(
+        "param N = 1; fabric { } host h { mem x: 0..1 = %s ? 2 : 0; } process p on h { }" % is_broken)
+    submitted = cluster.run("submit", tmp_path / "a.ring", "--grow=N=1..3")
+    assert submitted.returncode == 3
+    expect(cluster.run("wait", *submitted.stdout.split()).returncode, right=3, known=0)
