@@ -13,3 +13,5 @@ Found by a reader of the project's lists (a model). The receiver closed the stan
 **Test.** `tests/litmus/abort-names-what-it-gives-up-for.ring` with `PLAIN`, and `abort-after-a-failover-between-threads.ring`.
 
 A failover that the aborting thread sees nothing of still needs names, since correct rings have the same runs.
+
+**Left.** A tester of the fix (a model) found that a `reliable` standby where nobody answers still passes, as does a primary whose error is seen only by `drained`. No fix was tried. A test in `tests/known_issues/test_false_safes.py` is expected to fail.

@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: fixed
+State: partly fixed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 
@@ -13,3 +13,5 @@ Found by a tester who wrote variants as a user would (a model). A standby with n
 **Test.** `tests/litmus/abort-needs-a-fault-for-each-rail.ring`, which fails on 0.5.0.
 
 The budgets cannot serve as the count, since dead values and the search for `stuck` both blank them.
+
+**Left.** A tester of the fix (a model) found that `abort(standby)` alone still passes with both rails on one path. No fix was tried. A test in `tests/known_issues/test_false_safes.py` is expected to fail.

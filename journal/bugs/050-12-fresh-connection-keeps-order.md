@@ -20,3 +20,5 @@ Found by a tester with protocols from the field (a model). A ring that reconnect
 **Test.** `tests/litmus/fresh-connection-passes-the-old-one.ring` and `flush-of-a-fresh-connection-leaves-old-writes.ring`, which both fail without the fix. `stale-write-passes-new-write.ring` expected `safe` of a fresh connection with no `settle`. It now has one, and expects the violation without it.
 
 **What is left.** An atomic's update still holds up every connection of its end, and the new connection's flush can make an old atomic's late update durable. Under `atomics = ordered`, a new atomic waits for the old words. The docs list these among what the model assumes.
+
+A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.

@@ -19,3 +19,5 @@ or if it waited in `while (!has_room(q) || BATCH > SLOTS) { }`. With the constan
 Now neither a `for` nor a `while` with an empty body makes a process endless, and such a `while` switches nothing off. The test has them as `WATCHES_TOO`, `SPINS` and `SPINS_IN_A_ROUTINE`.
 
 **Left**, by reading: a bounded `while` with a body still counts as a loop, ahead of a `choose` whose only open arm aborts. So does a wait that constants close, if it spins with a body.
+
+A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.

@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: fixed
+State: partly fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -15,3 +15,5 @@ Found by a tester with protocols from the field (a model). A leader that forgot 
 **What is left.** Whether a `stop` lies ahead is read from the code. A holder that waits for ever before one still holds the longer timer back, which is what `outlasts` claims and what each result assumes. So does one in a `poll` that never returns, if a `start` lies ahead. A `while` that always ends still counts as a wait, which can give a false violation if only a `start` follows.
 
 **Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.
+
+A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.

@@ -1,6 +1,6 @@
 # `test` skipped several misspelt `// expect` lines
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the operator's tools (a model). `// expect violaton`, `// Expect: assertion` and `// expect=violation` were among them.
 

@@ -1,5 +1,7 @@
 # An `abort` that no run can reach switched reductions off
 
+State: fixed
+
 **Found by** the simulator, whose night 140 of `--walks` ran out of time.
 
 **How it showed.** Without pulled steps, `cursor-rewind` with `NO_SKIP` had 95,367 states where it had had 19,790. The job kept closing levels, and no verdict was wrong.

@@ -15,3 +15,4 @@ State: partly fixed
 **Test.** `Deadlines.AMemberThatIsLostWithTheSchedulerCountsAsARecovery`, `Deadlines.AJobThatARevocationBeginsAgainHasAllItsTime`.
 
 **Left.** The open level of such a loss is not refunded, so the job can still end at `max_time`.
+By a second reader (a model), a job that is set aside and then loses its logs also repeats work on its own time, with no recovery counted. A night that expects `incomplete` can then still pass over a violation.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 156 bugs of 0.5.0 or later: 104 fixed, 31 partly fixed, 20 open, 1 with no fix possible.
+Of the 160 bugs of 0.5.0 or later: 103 fixed, 35 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -12,41 +12,41 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|
 | It is a trifle, and only a browser shows it. | [D4](050-d04-copy-drops-settings.md) |
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md) |
+| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [1](050-01-plain-abort-excuses-dead-standby.md), [16](050-16-lease-stops-time.md), [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not yet |
-| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not yet |
-| [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | not yet |
-| [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | not yet |
-| [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | not yet |
-| [6](050-06-probe-beside-a-test-of-failed.md) | A test of `failed` let another thread's probe hide a lost message | fixed | not yet |
-| [7](050-07-probe-before-a-last-drain.md) | A last drain let a probe hide a lost message | fixed | not yet |
-| [8](050-08-idle-standby-with-a-shared-goal.md) | An idle standby that shared a goal hid a dead lane | fixed | not yet |
-| [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | only its first form |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
+| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed | yes, and found a gap |
+| [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
+| [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
+| [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | yes |
+| [6](050-06-probe-beside-a-test-of-failed.md) | A test of `failed` let another thread's probe hide a lost message | fixed | yes |
+| [7](050-07-probe-before-a-last-drain.md) | A last drain let a probe hide a lost message | fixed | yes |
+| [8](050-08-idle-standby-with-a-shared-goal.md) | An idle standby that shared a goal hid a dead lane | fixed | yes |
+| [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | yes |
 | [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | yes |
 | [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | yes |
-| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | by its case |
+| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | yes, and found a gap |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
-| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not yet |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | only its first form |
+| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | partly fixed | yes, and found a gap |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | yes, and found a gap |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
-| [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | not yet |
-| [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | not yet |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | not yet |
+| [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
+| [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | yes, and its gap was mended |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
-| [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | only its first form |
+| [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed | yes, and found a gap |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
@@ -54,11 +54,11 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | partly fixed | yes, and found a gap |
-| [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | not yet |
+| [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and found a gap |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
 | [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
-| [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | not yet |
+| [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
 | [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | partly fixed | yes, and found a gap |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
 | [40](050-40-hidden-words-count.md) | Hidden words counted against the user's limit | fixed | by its case |
@@ -72,12 +72,12 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
 | [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
-| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | only its first form |
+| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and found a gap |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | yes |
 | [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | yes |
-| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
+| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | by its case |
 | [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | by its case |
 | [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | yes |
@@ -116,7 +116,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | by its case and by reading |
+| [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | yes |
 | [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | only its first form |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
@@ -149,10 +149,10 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not yet |
-| [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | not yet |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
+| [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | not yet |
+| [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and found a gap |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
 | [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
@@ -164,7 +164,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
-| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
+| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
@@ -195,24 +195,28 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-any-length-ignores-a-short-fair-goal.md) | A proof for every length ignored a fair goal of a short one | fixed | yes, and its gap was mended |
 | [new](050-new-any-length-raise-hides-an-overflow.md) | A bound that was raised for one length hid an overflow of the others | fixed | yes, and its gap was mended |
 | [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | yes, and its gap was mended |
-| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | open |  |
+| [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | not yet |
+| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | not yet |
 | [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | by its case |
-| [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | not yet |
-| [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | not yet |
+| [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
+| [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
+| [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | open |  |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
-| [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | not yet |
+| [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and found a gap |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
-| [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | not yet |
+| [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | open |  |
+| [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
-| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | yes, and its gap was mended |
-| [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | not yet |
+| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | yes, and found a gap |
+| [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | not yet |
+| [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | by reading, and found a gap |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | partly fixed | yes, and found a gap |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
