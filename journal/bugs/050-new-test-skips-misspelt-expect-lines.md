@@ -10,4 +10,6 @@ Found by a tester of the commands and the operator's tools (a model). `// expect
 
 The first fix refused sound files, as a tester of it (a model) found: the statement `expected = skipped;`, and prose such as `// except for the final slot, where head==tail`. It also missed `// expect saef` and `// expect asertion`. Now only comments are read, every verdict and kind has its near misses, and those count only where the rest of the line is no prose.
 
+The second fix refused `// expected state`, skipped `// Expect violation with N=4 and M=2`, and took a `/*` after `//` for a block. Now a remark may follow a verdict with defines, and "expected" may describe a variable.
+
 **Test.** `test_expect_lines`.

@@ -42,6 +42,15 @@ bool has_equals(const std::string& word) { return word.find('=') != std::string:
 
 bool is_prose(const std::string& word) { return word != ":" && !has_equals(word) && !is_like_verdict(word); }
 
+bool ends_in_block(std::string_view line, bool in_block) {
+  while (!line.empty() && (in_block || !line.starts_with("//"))) {
+    const bool is_mark = line.starts_with(in_block ? "*/" : "/*");
+    if (is_mark) in_block = !in_block;
+    line.remove_prefix(is_mark ? 2 : 1);
+  }
+  return in_block;
+}
+
 // Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
 // expectation would pass a test that never ran.
 bool resembles_expectation(std::string comment) {
@@ -61,10 +70,24 @@ bool resembles_expectation(std::string comment) {
   const auto exact = std::ranges::find_if(rest, is_verdict);
   if (exact != rest.begin() && exact != rest.end() && (exact[-1] == ":" || has_equals(exact[-1])))
     return true;
-  if (rest.size() > 1 && rest[0] == ":" && is_kind(rest[1])) return true;
-  // Kinds are everyday words, so a sentence that merely has one is prose. A define may have its "with".
   const auto verdict = std::ranges::find_if(rest, is_like_verdict);
-  return verdict != rest.end() && std::find(verdict, rest.end(), ":") == rest.end() &&
+  const bool gives_verdict = verdict != rest.end() && std::find(verdict, rest.end(), ":") == rest.end();
+  // A remark may follow what has the form of an expectation.
+  const auto remark = std::ranges::find_if(
+      rest, [](const std::string& word) { return is_prose(word) && word != "with" && word != "and"; });
+  const bool has_colon = rest[0] == ":";
+  const bool is_aside = remark != rest.end() && std::ispunct(remark->front()) != 0;
+  if (gives_verdict && verdict < remark &&
+      (std::any_of(rest.begin(), remark, has_equals) || (has_colon && is_aside)))
+    return true;
+  // "Expected" also describes variables, as in "expected state" and "expected: final value of x".
+  const bool may_describe = words[0] == "expected";
+  if (may_describe && rest.size() == 1)
+    return is_verdict(rest[0]) || is_kind(rest[0]) || rest[0] == "unsafe" ||
+           !language::suggestion(rest[0], {"violation"}).empty();
+  if (!may_describe && has_colon && rest.size() > 1 && is_kind(rest[1])) return true;
+  // Kinds are everyday words, so a sentence that merely has one is prose. A define may have its "with".
+  return gives_verdict &&
          std::ranges::count_if(rest, is_prose) <= (std::ranges::any_of(rest, has_equals) ? 1 : 0);
 }
 
@@ -117,9 +140,7 @@ std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::s
     const bool is_whole_line =
         start != line.npos && start == line.find_first_not_of(" \t") && line[start + 1] == '/';
     const std::string comment = start != line.npos ? line.substr(start + 2) : in_block ? line : "";
-    const size_t opening = line.rfind("/*");
-    in_block = opening == line.npos ? in_block && line.find("*/") == line.npos
-                                    : line.find("*/", opening + 2) == line.npos;
+    in_block = ends_in_block(line, in_block);
     try {
       if (std::optional<ExpectLine> expected = is_whole_line ? parse_expect_comment(comment) : std::nullopt) {
         all.push_back(std::move(*expected));
