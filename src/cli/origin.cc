@@ -5,6 +5,7 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -15,6 +16,17 @@
 #include "report/verdict_text.h"
 
 namespace ringcheck::cli {
+namespace {
+
+bool has_submodule(const std::filesystem::path& checkout, const std::filesystem::path& folder) {
+  const std::string entry = "path = " + folder.lexically_relative(checkout).string();
+  std::ifstream modules(checkout / ".gitmodules");
+  for (std::string line; std::getline(modules, line);)
+    if (line.ends_with(entry)) return true;
+  return false;
+}
+
+}  // namespace
 
 // Containers can share a host's name, but not the folder at their root.
 std::string own_origin(const Manifest& manifest) {
@@ -36,10 +48,12 @@ std::string stated_origin(const std::string& text, const std::filesystem::path& 
   if (names_a_machine || text.find(kBeforeFolder) != text.npos) return text;
   const fs::path folder = fs::absolute(manifest).lexically_normal().parent_path();
   fs::path top = fs::current_path();
-  // A submodule's .git is a file, and the checkout is the one around it.
+  // A submodule belongs to the checkout around it. Its .git is a file, unless it was added in place.
+  bool is_whole = false;
   for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
-    if (fs::exists(above / ".git")) top = above;
-    if (fs::is_directory(above / ".git")) break;
+    if (is_whole ? !has_submodule(above, top) : !fs::exists(above / ".git")) continue;
+    top = above;
+    is_whole = fs::is_directory(above / ".git");
   }
   const fs::path within = folder.lexically_relative(top);
   if (within == "." || *within.begin() == "..") return text;

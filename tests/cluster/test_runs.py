@@ -162,7 +162,8 @@ def test_another_checkout_mends_a_night_under_its_origin(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("user, origin", [("apart", "git.example/rings"), ("branch", "git.example/r#main"),
-                                          ("ssh", "db:/srv/rings"), ("submodules", "git.example/rings")])
+                                          ("ssh", "db:/srv/rings"), ("submodules", "git.example/rings"),
+                                          ("inplace", "git.example/rings")])
 def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_path, user, origin):
     def run(checkout, folder, text):
         (tmp_path / checkout / ".git").mkdir(parents=True, exist_ok=True)
@@ -170,6 +171,9 @@ def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_
         (manifest.parent / "a.ring").write_text(text)
         if user == "submodules":
             (manifest.parent / ".git").write_text(f"gitdir: ../.git/modules/{folder}")
+        if user == "inplace":
+            (manifest.parent / ".git").mkdir(exist_ok=True)
+            (tmp_path / checkout / ".gitmodules").write_text(f'[submodule "{folder}"]\n\tpath = {folder}\n')
         cluster.run(*nightly_of(user), manifest, "--origin", origin)
         return standings(cluster, user)
 
