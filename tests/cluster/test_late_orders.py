@@ -117,6 +117,22 @@ def test_orders_for_workers_go_by_the_last_one_and_not_by_a_clock(start_cluster)
             assert sent[-1] == last < cluster.call(0, "/workers")["last_order"]
 
 
+def test_an_order_whose_as_of_is_ahead_of_the_clock_is_saved_once(start_cluster):
+    cluster = start_cluster(1)
+    now = cluster.call(0, "/cluster")["time"]
+
+    def undo(ahead_s):
+        return cluster.exchange(0, "/api/v1/revoke", {"workers": ["worker-0"], "undo": True},
+                                headers={"As-Of": str(now + ahead_s)})[0].status
+
+    assert cluster.run("revoke", "worker-0").returncode == 0
+    assert undo(7 * 86400) == 400
+    assert undo(3600) == 200
+    assert cluster.run("revoke", "worker-0").returncode == 0
+    assert undo(3600) == 412
+    assert cluster.call(0, "/workers")["revoked"]["names"] == ["worker-0"]
+
+
 def test_a_wait_for_a_drain_ends_if_the_worker_is_revoked(start_cluster):
     cluster = start_cluster(1)
     order(cluster, 0, "/drain", {"workers": ["worker-0"]})

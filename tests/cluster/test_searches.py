@@ -160,6 +160,14 @@ def test_a_stated_depth_binds_though_it_is_the_default(cluster, tmp_path):
         assert cluster.jobs(*command, file, "--max-depth=100000")[0]["cause"] == "max_depth"
 
 
+def test_a_job_that_states_the_default_depth_reuses_only_its_like(cluster, tmp_path):
+    file = tmp_path / "short.ring"
+    file.write_text("fabric { } host h { mem stated: bool; } process p on h { stated = true; }")
+    _, first, second = (cluster.jobs("submit", "--wait", file, *flags)[0]
+                        for flags in ([], ["--max-depth=100000"], ["--max-depth=100000"]))
+    assert (first.get("reused_from"), second["reused_from"]) == (None, first["job"])
+
+
 def test_a_wide_job_grows_and_small_jobs_pass_it(cluster):
     [large] = cluster.jobs("submit", *lanes(6, 45))
     eventually(lambda: cluster.jobs("status", large["job"])[0]["workers"] == 16)

@@ -269,6 +269,21 @@ TEST_F(Store, SubmissionsInARushShareWritesAndAreRefusedOneByOne) {
   EXPECT_LT(replicas_[0]->log.length() - entries, 50);
 }
 
+TEST_F(Store, AJobThatAnOlderBuildSavedMayStateTheUsualDepthWhenSentAgain) {
+  JobStore::NewJob job{{.user = "ada", .key = "new", .max_depth = 100'000}, {{{"a.ring", "text"}}, {}}};
+  const JobId unstated = store(0).submit({job}).at(0);
+  replicas_[0]->log.append([&](const JobIndex& index) {
+    Submission old = index.find(unstated)->submission;
+    ++old.job;
+    old.key = old.build = "old";
+    return index.last_id() == unstated ? Change{.submissions = {old}} : Change();
+  });
+  job.submission.states_usual_depth = true;
+  EXPECT_THROW(store(0).submit({job}), Refusal);
+  job.submission.key = "old";
+  EXPECT_EQ(store(0).submit({job}).at(0), unstated + 1);
+}
+
 TEST_F(Store, TheFirstResultStandsWithATraceLargerThanARequest) {
   const JobId job = submit("k");
   ASSERT_TRUE(store(0).claim({1, 0, 11}));

@@ -24,6 +24,7 @@ using nlohmann::json;
 
 constexpr size_t kBatchBytes = kMaxTransactionBytes / 2;
 constexpr Duration kSyncLastsFor = 100ms;
+constexpr Duration kMostAsOfAhead = 24h;
 
 // A proposal made without a majority can commit much later, so a refusal is certain only if it comes first.
 // Each request has just been through a sync, unless it was slow to check or has waited for another write.
@@ -42,11 +43,14 @@ std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blo
   const SavedResult* same = index.reusable(job.identity, build_id());
   if (same != nullptr && same->verdict == "safe" && index.has_violation(job.meaning, build_id()))
     same = nullptr;
+  // Only their meanings tell such jobs apart.
+  if (same != nullptr && index.find(same->job)->submission.states_usual_depth != job.states_usual_depth)
+    same = nullptr;
   const SavedResult* known = same != nullptr ? same : index.reusable(job.meaning, build_id());
   if (known == nullptr || blobs.was_unreadable(known->result) || blobs.was_unreadable(known->trace))
     return std::nullopt;
   SavedResult ending = reused_by(job.job, *known);
-  ending.other_text = same == nullptr;
+  ending.other_text = index.find(known->job)->submission.identity != job.identity;
   ending.finished_ms = job.submitted_ms;
   return ending;
 }
@@ -107,7 +111,10 @@ bool has_same_content(const Submission& earlier, const Submission& job) {
   const bool ends_alike = earlier.time.max_ms == job.time.max_ms &&
                           earlier.time.first_trace == job.time.first_trace &&
                           (earlier.time.finish_by_ms == 0) == (job.time.finish_by_ms == 0);
-  return earlier.identity == job.identity && ends_alike && earlier.workers == job.workers &&
+  // Another build may not have noted that the usual depth was stated.
+  const bool states_alike =
+      earlier.build != job.build || earlier.states_usual_depth == job.states_usual_depth;
+  return earlier.identity == job.identity && states_alike && ends_alike && earlier.workers == job.workers &&
          earlier.reuse == job.reuse && earlier.assumptions == job.assumptions &&
          name_of_file(earlier) == name_of_file(job) && errs_alike && earlier.tags == job.tags &&
          earlier.rung.ladder == job.rung.ladder;
@@ -151,8 +158,7 @@ std::string hash_of_question(const std::string& files, const Submission& job) {
   writer.write(files);
   writer.text += ',';
   writer.write(job.defines);
-  return content_hash(writer.text += fmt::format(",{},{}{}{}]", job.max_states, job.max_depth,
-                                                 job.states_usual_depth ? R"(,"stated")" : "",
+  return content_hash(writer.text += fmt::format(",{},{}{}]", job.max_states, job.max_depth,
                                                  job.exhaustive ? R"(,"exhaustive")" : ""));
 }
 
@@ -245,7 +251,8 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     job.text_bytes = files.size();
     job.defines = SharedPairs(std::move(variant.defines));
     job.identity = hash_of_question(files, job);
-    if (!tokens.empty()) job.meaning = hash_of_question(tokens, job);
+    if (!tokens.empty())
+      job.meaning = hash_of_question(job.states_usual_depth ? tokens + "/stated" : tokens, job);
     job.submitted_ms = now_ms;
     job.night = night_of(now_ms);
     job.build = build_id();
@@ -420,7 +427,10 @@ void JobStore::revoke(const std::vector<WorkerRevocation>& revocations, std::opt
   const int64_t as_of_ms =
       given_ms.value_or(log_.read([&](const JobIndex& index) { return index.last_order_ms(); }));
   log_.append([&](const JobIndex& index) {
-    const int64_t at_ms = std::max(unix_time_ms(), index.last_order_ms() + 1);
+    const int64_t next_ms = std::max(unix_time_ms(), index.last_order_ms() + 1);
+    if (as_of_ms > next_ms + kMostAsOfAhead.count())
+      throw Refusal(kBadRequest, "`As-Of` is more than a day ahead; send the `last_order` of /workers");
+    const int64_t at_ms = std::max(next_ms, as_of_ms + 1);  // So that a copy sees that it was saved.
     const RevokedWorkers& revoked = index.revoked_workers();
     Change change;
     for (WorkerRevocation order : revocations) {
