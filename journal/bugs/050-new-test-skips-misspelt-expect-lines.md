@@ -13,3 +13,5 @@ The first fix refused sound files, as a tester of it (a model) found: the statem
 The second fix refused `// expected state`, skipped `// Expect violation with N=4 and M=2`, and took a `/*` after `//` for a block. Now a remark may follow a verdict with defines, and "expected" may describe a variable.
 
 **Test.** `test_expect_lines`.
+
+**Left.** A kind with prose behind it, and no define, is still skipped. `tests/known_issues/test_expect_lines.py` is expected to fail.

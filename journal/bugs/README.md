@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 160 bugs of 0.5.0 or later: 103 fixed, 35 partly fixed, 22 open.
+Of the 163 bugs of 0.5.0 or later: 105 fixed, 36 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -43,7 +43,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | yes, and its gap was mended |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | yes, and found a gap |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
@@ -54,7 +54,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | partly fixed | yes, and found a gap |
-| [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and found a gap |
+| [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
 | [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
@@ -72,7 +72,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
 | [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
-| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and found a gap |
+| [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | yes |
@@ -152,7 +152,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and found a gap |
+| [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
 | [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
@@ -195,27 +195,30 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-any-length-ignores-a-short-fair-goal.md) | A proof for every length ignored a fair goal of a short one | fixed | yes, and its gap was mended |
 | [new](050-new-any-length-raise-hides-an-overflow.md) | A bound that was raised for one length hid an overflow of the others | fixed | yes, and its gap was mended |
 | [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | yes, and its gap was mended |
-| [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | not yet |
-| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | not yet |
+| [new](050-new-as-of-ahead-repeats-an-order.md) | An `As-Of` ahead of the clock repeated an order | fixed | by reading |
+| [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | yes |
+| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | by reading |
 | [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | by its case |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
 | [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | open |  |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
-| [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and found a gap |
+| [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
+| [new](050-new-placing-walks-the-whole-queue.md) | Asking whether a queue is endless took minutes | fixed | by reading |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | open |  |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
+| [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | yes, and found a gap |
-| [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | not yet |
+| [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | yes |
 | [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | by reading, and found a gap |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | partly fixed | yes, and found a gap |
