@@ -13,3 +13,4 @@ Found by a tester who listed the known bugs (a model).
 **Left.** Old disks serve until some witness calls. Such a worker shows its list of revoked workers only once it is upgraded.
 
 **Test.** `test_a_worker_of_another_build_is_a_witness_too`.
+`test_a_revocation_outlasts_all_three_disks_and_every_witness` is expected to fail.

@@ -1,6 +1,6 @@
 # The manual upgraded the commands too early
 
-State: open
+State: fixed
 
 Found by a reader of the lists of promises and known issues (a model). It said to install the package everywhere first. The new `nightly` then failed against coordinators of 0.4.0.
 

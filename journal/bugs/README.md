@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 163 bugs of 0.5.0 or later: 105 fixed, 36 partly fixed, 22 open.
+Of the 163 bugs of 0.5.0 or later: 106 fixed, 36 partly fixed, 21 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -13,10 +13,10 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It is a trifle, and only a browser shows it. | [D4](050-d04-copy-drops-settings.md) |
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -184,7 +184,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K33, which is 57](050-57-expired-token-after-write.md) | A saved job got 504 if its token had just expired | fixed | by its case |
 | [K34](050-k34-exhaustive-has-shortcuts.md) | `--help` said that `--exhaustive` takes no shortcut | fixed | not yet |
 | [K35](050-k35-proof-holds-for-any-size.md) | The manual said that a proof holds for any size of the bounds that it does not name | fixed | not yet |
-| [K36](050-k36-order-of-an-upgrade.md) | The manual upgraded the commands too early | open |  |
+| [K36](050-k36-order-of-an-upgrade.md) | The manual upgraded the commands too early | fixed | not yet |
 | [K37](050-k37-lists-omit-open-bugs.md) | The lists of bugs omitted open ones | fixed | not yet |
 
 ## Found in 0.5.0 or since
