@@ -22,7 +22,11 @@ namespace {
 class ConstantSettler {
  public:
   ConstantSettler(Program& program, Thread& thread)
-      : program_(program), thread_(thread), cells_(thread.variables.size()), seen_(thread.code.size()) {
+      : program_(program),
+        thread_(thread),
+        cells_(thread.variables.size()),
+        seen_(thread.code.size()),
+        sources_(thread.code.size()) {
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const uint32_t variable = thread.code[pc].variable;
       if (variable == kNone) continue;
@@ -34,7 +38,7 @@ class ConstantSettler {
   }
 
   void run() {
-    for (add(0); !open_.empty();) {
+    for (open_.push(0), seen_[0] = true; !open_.empty();) {
       const Pc pc = open_.top();
       open_.pop();
       Instruction& at = thread_.code[pc];
@@ -43,13 +47,14 @@ class ConstantSettler {
         set(at.variable, at.code == Code::kAssign ? known(at.value, pc) : std::nullopt);
       if (at.code == Code::kAwait) add_exit_of_guard(pc);
       const std::optional<int64_t> holds = known(at.code == Code::kBranch ? at.value : kNone, pc);
-      if (holds) decide(at, *holds != 0);
+      if (holds) decide(pc, *holds != 0);
       if (holds && at.text != kSpins) {
-        add(*holds != 0 ? at.next : at.other);
+        add(pc, *holds != 0 ? at.next : at.other);
       } else {
-        for_each_target(at, [&](Pc next) { add(next); });
+        for_each_target(at, [&](Pc next) { add(pc, next); });
       }
     }
+    mark_closed_spins();
   }
 
  private:
@@ -60,13 +65,40 @@ class ConstantSettler {
     std::optional<int64_t> value;
   };
 
-  void add(Pc pc) {
+  void add(Pc source, Pc pc) {
+    sources_[pc].push_back(source);
     if (!seen_[pc]) open_.push(pc);
     seen_[pc] = true;
   }
 
   // What follows an `await` is on, even if it can never pass. Lowering makes the exit's label first.
-  void add_exit_of_guard(Pc await) { add(await + 1); }
+  void add_exit_of_guard(Pc await) { add(await, await + 1); }
+
+  // By pc: the settled code has a way from there to one of those instructions.
+  std::vector<bool> leading_to(std::initializer_list<Code> codes) const {
+    std::vector<bool> leads(seen_.size());
+    std::vector<Pc> work;
+    for (Pc pc = 0; pc < seen_.size(); ++pc) {
+      if (seen_[pc] && std::ranges::count(codes, thread_.code[pc].code) != 0) work.push_back(pc);
+    }
+    while (!work.empty()) {
+      const Pc pc = work.back();
+      work.pop_back();
+      if (!leads[pc]) work.insert(work.end(), sources_[pc].begin(), sources_[pc].end());
+      leads[pc] = true;
+    }
+    return leads;
+  }
+
+  // A constant that holds a thread in a loop which achieves nothing has closed a wait, and so switches
+  // nothing off.
+  void mark_closed_spins() {
+    const std::vector<bool> loops = leading_to({Code::kRound});
+    const std::vector<bool> achieves = leading_to({Code::kEnd, Code::kProgress});
+    for (const Pc pc : decided_) {
+      if (loops[pc] && !achieves[pc] && thread_.code[pc].text.empty()) thread_.code[pc].text = kSpins;
+    }
+  }
 
   std::optional<int64_t> known(ExprId id, Pc pc) {
     if (id == kNone) return std::nullopt;
@@ -95,8 +127,10 @@ class ConstantSettler {
   }
 
   // The condition stays, for the range violation that it may be.
-  void decide(Instruction& branch, bool holds) {
+  void decide(Pc pc, bool holds) {
+    Instruction& branch = thread_.code[pc];
     if (program_.exprs[branch.value].op == Op::kConst) return;
+    decided_.push_back(pc);
     branch.value = make({.op = holds ? Op::kOr : Op::kAnd,
                          .a = branch.value,
                          .b = constant(holds ? 1 : 0, branch.where),
@@ -131,6 +165,8 @@ class ConstantSettler {
   Thread& thread_;
   std::vector<Cell> cells_;
   std::vector<bool> seen_;
+  std::vector<std::vector<Pc>> sources_;
+  std::vector<Pc> decided_;  // The branches that were not constant as written.
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
 
