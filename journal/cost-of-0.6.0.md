@@ -18,5 +18,15 @@ The other four have an `abort`, whose [rule changed](when-a-protocol-may-give-up
 | `cursor-rewind`, a violation | 3,027,580 | 2,191,985 |
 | `nccl-port-failover`, a violation | 4,529,257 | 5,264,773 |
 
-That commit lacks the fixes for fresh connections and for long preludes, and the second fix of timers. These runs have one process a job, so they do not show what it costs that each worker now compiles its own code.
+That commit lacks the fixes for fresh connections and for long preludes, and the second fix of timers. A second set of runs has them, and again every verdict was right:
+
+| seconds of processor time | 0.5.0 | 9a52042b |
+|---|---|---|
+| wide | 291, 285, 334 | 311, 310, 317 |
+| coupled | 430, 426, 488 | 471, 459, 478 |
+
+The medians rose by 7% and 10%. The host was busy during the third run of 0.5.0. Fresh connections took the three safe jobs of `failback-arm` from 187,991, 185,684 and 761,406 states
+to 1,864,234, 459,487 and 1,067,512, and the first from 9 to 29 s.
+
+These runs have one process a job, so they do not show what it costs that each worker now compiles its own code.
 The [held-out jobs](closing-figures.md) were not timed again.

@@ -21,4 +21,4 @@ Now neither a `for` nor a `while` with an empty body makes a process endless, an
 **Left**, by reading: a bounded `while` with a body still counts as a loop, ahead of a `choose` whose only open arm aborts. So does a wait that constants close, if it spins with a body.
 
 A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.
-A later tester (a model) showed the spin with a body. If a routine's argument closes it, 0.5.0 says `stuck`, so that false `safe` is new.
+A later tester (a model) showed the spin with a body. If a routine's argument closes it, 0.5.0 says `stuck`, and [that case is mended](050-22-switched-off-lane-is-a-goal.md).

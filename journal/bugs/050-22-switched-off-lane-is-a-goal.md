@@ -18,4 +18,8 @@ We did not move the whole analysis of ranges forward. It would switch off a lane
 But a dead lane that spun in `while (!has_room(q) || credits == 0) { }`, with a constant 0 in `credits`, had lost its goal, and went from `stuck` to `safe`. Such a `while` now keeps what follows it on, as an `await` does. The test has it as `A_SPIN`.
 A lane behind `if (credits > 0)` does become `safe` if no statement sets `credits`. That is the documented rule, as for a parameter in its place.
 
-**Left.** A later tester (a model) found that the same spin with a body still loses its goal. 0.5.0 says `stuck`, so this false `safe` is new with the fix. A test in `tests/known_issues/test_false_safes.py` is expected to fail.
+A later tester (a model) found that the same spin with a body still lost its goal, where 0.5.0 says `stuck`. Now a constant that comes by an argument or a variable switches nothing off if it closes
+the exit of a loop, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again. The test is `tests/litmus/spin-that-an-argument-closes-is-stuck.ring`.
+The line `RUNS_ON OPEN=true` of `process-that-leaves-its-loop-must-end.ring` is such a loop, and now expects `stuck`.
+
+**Left.** The same constant, written in the loop's condition itself, still makes the loop an endless one, as in 0.5.0. That is the rest of [the bounded loop's bug](050-15-bounded-loop-excuses-deadlock.md), whose test is expected to fail.

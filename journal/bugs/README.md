@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 163 bugs of 0.5.0 or later: 106 fixed, 36 partly fixed, 21 open.
+Of the 164 bugs of 0.5.0 or later: 107 fixed, 36 partly fixed, 21 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -43,7 +43,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | yes, and found a gap |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | yes, and found gaps; not its last fix |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
@@ -211,6 +211,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
 | [new](050-new-placing-walks-the-whole-queue.md) | Asking whether a queue is endless took minutes | fixed | by reading |
+| [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | open |  |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |

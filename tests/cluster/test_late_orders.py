@@ -117,6 +117,15 @@ def test_orders_for_workers_go_by_the_last_one_and_not_by_a_clock(start_cluster)
             assert sent[-1] == last < cluster.call(0, "/workers")["last_order"]
 
 
+def test_a_worker_can_be_revoked_again_before_it_is_back(start_cluster):
+    cluster = start_cluster(1)
+    assert cluster.run("revoke", "worker-0").returncode == 0
+    cluster.kill("worker-0")
+    assert cluster.run("revoke", "worker-0", "--undo").returncode == 0
+    eventually(lambda: cluster.call(0, "/workers")["workers"] == [])
+    assert cluster.run("revoke", "worker-0").returncode == 0
+
+
 def test_an_order_whose_as_of_is_ahead_of_the_clock_is_saved_once(start_cluster):
     cluster = start_cluster(1)
     now = cluster.call(0, "/cluster")["time"]

@@ -4,7 +4,7 @@
 enum How { ENDS, SERVES, SPINS, POLLS, AWAITS_A_GRANT, MAY_RENEW, TAKES_A_NOTICE, STEPS_DOWN, WAITS_AND_STOPS, COUNTS, MAY_SPIN }
 param HOW = ENDS;
 
-fabric { }
+fabric { stores = 8; }
 host old { mem leads: bool; }
 host new { mem leads: bool; mem beat: bool; }
 qp q: old <-> new;

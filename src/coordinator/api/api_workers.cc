@@ -17,7 +17,7 @@ WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdent
   const RevokedWorkers& revoked = index.revoked_workers();
   WorkerRevocation order{.undo = undo};
   bool is_id = revoked.ids.contains(word);
-  if (revoked.names.contains(word)) order.name = word;
+  if (revoked.names.contains(word) || index.last_order_ms(word) > 0) order.name = word;
   for (const std::set<WorkerIdentity>* workers : {&known, &index.known_workers()}) {
     for (const WorkerIdentity& worker : *workers) {
       is_id |= worker.id == word;

@@ -8,9 +8,11 @@
 #include <functional>
 #include <optional>
 #include <queue>
+#include <set>
 
 #include "base/error.h"
 #include "language/evaluate.h"
+#include "language/flow_graph.h"
 #include "language/lowering/apart.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
@@ -90,13 +92,30 @@ class ConstantSettler {
     return leads;
   }
 
+  // Whether the arm that a constant closes has a way out of the innermost loop around the branch.
+  bool closes_an_exit(Pc branch, Pc closed) const {
+    Pc round = branch;
+    for (int depth = 0; depth >= 0;) {
+      if (++round == thread_.code.size()) return false;
+      const Code code = thread_.code[round].code;
+      depth += (code == Code::kEnterLoop ? 1 : 0) - (code == Code::kRound ? 1 : 0);
+    }
+    bool leaves = false;
+    std::set<Pc> met;
+    walk(thread_, closed, [&](Pc pc) {
+      leaves = leaves || pc > round;
+      return pc < round && met.insert(pc).second;
+    });
+    return leaves;
+  }
+
   // A constant that holds a thread in a loop which achieves nothing has closed a wait, and so switches
   // nothing off.
   void mark_closed_spins() {
-    const std::vector<bool> loops = leading_to({Code::kRound});
     const std::vector<bool> achieves = leading_to({Code::kEnd, Code::kProgress});
-    for (const Pc pc : decided_) {
-      if (loops[pc] && !achieves[pc] && thread_.code[pc].text.empty()) thread_.code[pc].text = kSpins;
+    for (const auto& [pc, closed] : decided_) {
+      if (!achieves[pc] && thread_.code[pc].text.empty() && closes_an_exit(pc, closed))
+        thread_.code[pc].text = kSpins;
     }
   }
 
@@ -130,7 +149,7 @@ class ConstantSettler {
   void decide(Pc pc, bool holds) {
     Instruction& branch = thread_.code[pc];
     if (program_.exprs[branch.value].op == Op::kConst) return;
-    decided_.push_back(pc);
+    decided_.emplace_back(pc, holds ? branch.other : branch.next);
     branch.value = make({.op = holds ? Op::kOr : Op::kAnd,
                          .a = branch.value,
                          .b = constant(holds ? 1 : 0, branch.where),
@@ -166,7 +185,8 @@ class ConstantSettler {
   std::vector<Cell> cells_;
   std::vector<bool> seen_;
   std::vector<std::vector<Pc>> sources_;
-  std::vector<Pc> decided_;  // The branches that were not constant as written.
+  // The branches that were not constant as written, each with its closed arm.
+  std::vector<std::pair<Pc, Pc>> decided_;
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
 
