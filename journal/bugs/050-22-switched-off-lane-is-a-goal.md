@@ -19,7 +19,7 @@ But a dead lane that spun in `while (!has_room(q) || credits == 0) { }`, with a 
 A lane behind `if (credits > 0)` does become `safe` if no statement sets `credits`. That is the documented rule, as for a parameter in its place.
 
 A later tester (a model) found that the same spin with a body still lost its goal, where 0.5.0 says `stuck`. Now a constant that comes by an argument or a variable switches nothing off if it closes
-the exit of a loop, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again. The test is `tests/litmus/spin-that-an-argument-closes-is-stuck.ring`.
-The line `RUNS_ON OPEN=true` of `process-that-leaves-its-loop-must-end.ring` is such a loop, and now expects `stuck`.
+the exit of a loop whose condition also tests state, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again. The test is `tests/litmus/spin-that-an-argument-closes-is-stuck.ring`.
+A second try did not ask for a test of state, and the rewriting test showed that `while (ENDLESS)` then depended on its spelling.
 
-**Left.** The same constant, written in the loop's condition itself, still makes the loop an endless one, as in 0.5.0. That is the rest of [the bounded loop's bug](050-15-bounded-loop-excuses-deadlock.md), whose test is expected to fail.
+**Left.** A loop with a body whose whole condition is constant counts as endless, now also by an argument, where 0.5.0 said `stuck`. The same constant, written in the loop's condition itself, still makes the loop an endless one, as in 0.5.0. That is the rest of [the bounded loop's bug](050-15-bounded-loop-excuses-deadlock.md), whose test is expected to fail.

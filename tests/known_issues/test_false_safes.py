@@ -87,3 +87,11 @@ def test_a_flush_of_a_fresh_connection_does_not_cover_an_old_atomic(expect_both_
         }
         process r on b { recv(side); reset(q[0]); send(side, 0); recv(side); assert(count == 1); }
         """, caught=1, missed=0)
+
+
+@known_bug("050-22-switched-off-lane-is-a-goal")
+def test_a_lane_that_spins_only_on_credits_that_never_come_is_stuck(expect_both_broken):
+    expect_both_broken("""fabric { cpu = sc; } host h { mem x: bool; }
+        service busy on h { loop { x = !x; progress; } }
+        service lane on h { var credits: 0..1 = 0; loop { while (%s credits == 0) { mfence; } progress; } }
+        """, caught="!x ||", missed="")

@@ -3,8 +3,7 @@
 // expect with THEN=AWAITS,CHOOSES,AWAITS_IN_A_LOOP,ASKS_A_ROUTINE OPEN=true: safe
 // expect with THEN=WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE: violation stuck
 // expect with THEN=WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE OPEN=true: safe
-// expect with THEN=RUNS_ON: safe
-// expect with THEN=RUNS_ON OPEN=true: violation stuck
+// expect with THEN=RUNS_ON OPEN=false,true: safe
 enum Then { AWAITS, CHOOSES, AWAITS_IN_A_LOOP, ASKS_A_ROUTINE, WATCHES_TOO, SPINS, SPINS_IN_A_ROUTINE, RUNS_ON }
 param THEN: Then = AWAITS;
 param OPEN = false;

@@ -109,12 +109,38 @@ class ConstantSettler {
     return leaves;
   }
 
+  Pc past_jumps(Pc pc) const {
+    while (thread_.code[pc].code == Code::kJump) pc = thread_.code[pc].next;
+    return pc;
+  }
+
+  bool has_unknown_part(ExprId id, Pc pc) {
+    const Expr& expr = program_.exprs[id];
+    if (expr.op != Op::kAnd && expr.op != Op::kOr) return !known(id, pc);
+    return has_unknown_part(expr.a, pc) || has_unknown_part(expr.b, pc);
+  }
+
+  // Whether the branch's condition also tests something that varies. Lowering makes a branch of each part
+  // that loads, and those share a target.
+  bool tests_state_too(Pc branch, Pc closed) {
+    const Instruction& own = thread_.code[branch];
+    const Pc open = past_jumps(own.next == closed ? own.other : own.next);
+    for (Pc pc = 0; pc < thread_.code.size(); ++pc) {
+      const Instruction& at = thread_.code[pc];
+      if (at.code == Code::kBranch && (past_jumps(at.next) == open || past_jumps(at.other) == open) &&
+          has_unknown_part(at.value, pc))
+        return true;
+    }
+    return false;
+  }
+
   // A constant that holds a thread in a loop which achieves nothing has closed a wait, and so switches
   // nothing off.
   void mark_closed_spins() {
     const std::vector<bool> achieves = leading_to({Code::kEnd, Code::kProgress});
     for (const auto& [pc, closed] : decided_) {
-      if (!achieves[pc] && thread_.code[pc].text.empty() && closes_an_exit(pc, closed))
+      if (!achieves[pc] && thread_.code[pc].text.empty() && closes_an_exit(pc, closed) &&
+          tests_state_too(pc, closed))
         thread_.code[pc].text = kSpins;
     }
   }
