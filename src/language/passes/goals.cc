@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "language/crashes.h"
-#include "language/evaluate.h"
 #include "language/flow_graph.h"
 #include "language/lowering/apart.h"
 #include "language/passes/passes.h"
@@ -17,26 +16,6 @@ namespace {
 
 bool thread_has(const Thread& thread, Code code) {
   return std::ranges::count(thread.code, code, &Instruction::code) != 0;
-}
-
-// Whether a thread can loop or wait there. One that does neither on its way to an end comes to it in every
-// fair run.
-bool may_stay(const Instruction& at) {
-  return at.code == Code::kRound || at.code == Code::kRetry ||
-         (is_step(at.code) && kInstructions[at.code].waits_for != 0);
-}
-
-void find_avoidable_assumptions(Thread& thread) {
-  std::vector<bool> reached(thread.code.size());
-  for (Pc source = 0; source < thread.code.size(); ++source) {
-    if (reached[source] || !may_stay(thread.code[source])) continue;
-    walk(thread, source, [&](Pc pc) {
-      thread.code[pc].is_avoidable |= thread.code[pc].code == Code::kCut;
-      const bool is_new = !reached[pc];
-      reached[pc] = true;
-      return is_new;
-    });
-  }
 }
 
 // Whether a fixed length may make a constant of an expression that holds a length of `any`, or decide its
@@ -120,31 +99,6 @@ bool always_loops(const Program& program, const Thread& thread) {
   return targets_needed[0] <= 0;
 }
 
-bool always_fails(const Program& program, const Instruction& at) {
-  return at.code == Code::kAssert &&
-         known_value(program, at.value, [](uint32_t) { return std::nullopt; }) == 0;
-}
-
-// Only declarations count here. What a thread can do before its `abort` is for the runs to show. But no run
-// comes to one behind an assertion that always fails, so that one need cost no reduction.
-void find_avoidable_aborts(Program& program, uint32_t id) {
-  Thread& thread = program.threads[id];
-  const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
-  if (!thread.is_service && goals.empty()) return;
-  walk(thread, 0, [&](Pc pc) {
-    Instruction& at = thread.code[pc];
-    if (at.code == Code::kAbort && !at.is_fair) {
-      at.is_avoidable = true;
-      if (!at.text.empty()) {
-        at.own_goals = {at.number};
-      } else if (!thread.is_service) {
-        at.own_goals = goals;
-      }
-    }
-    return program.old.code_counts_as_written || !always_fails(program, at);
-  });
-}
-
 void number_goals_given_up(Program& program) {
   for (Thread& thread : program.threads) {
     if (!thread_has(thread, Code::kAbort)) continue;
@@ -192,16 +146,6 @@ void exempt_endless_processes(Program& program) {
     Thread simplified = thread;
     simplify_flow(program, simplified);
     thread.is_service = !thread_has(simplified, Code::kEnd) && always_loops(program, simplified);
-  }
-}
-
-void find_avoidable_ends(Program& program) {
-  const bool excuses_aborts =
-      can_excuse_aborts(program) && !(program.old.code_counts_as_written && program.variant.aborts_are_sure);
-  for (uint32_t id = 0; id < program.threads.size(); ++id) {
-    Thread& thread = program.threads[id];
-    if (thread_has(thread, Code::kCut)) find_avoidable_assumptions(thread);
-    if (excuses_aborts && thread_has(thread, Code::kAbort)) find_avoidable_aborts(program, id);
   }
 }
 
