@@ -1,6 +1,6 @@
 # A worker that was added while another rebooted ended a job
 
-State: partly fixed
+State: fixed
 
 **Found by** the reader of the lists of promises and known issues (a model).
 
@@ -8,10 +8,10 @@ State: partly fixed
 
 **Cause.** Any newcomer was taken for the replacement of an absent worker, which was then struck off.
 
-**Fix.** That guess still takes the worker off the list that users see, but jobs wait for it: 24 hours, or 15 minutes if it had SIGTERM or a `--lifetime`, or not at all if it had both. A worker that returns under another name is known by its id.
+**Fix.** That guess still takes the worker off the list that users see, but jobs wait for it: 24 hours, or 15 minutes if it has a `--lifetime`, or not at all if it also had SIGTERM. A worker that returns under another name is known by its id.
 
-**Cost.** Where machines are lost for good with no SIGTERM and no `--lifetime`, a job that is too large for the fleet waits 24 hours, or until they are drained. That was so in 0.4.0.
+**Cost.** Where machines are lost or stopped for good with no `--lifetime`, a job that is too large for the fleet waits 24 hours, or until they are drained. That was so in 0.4.0.
 
 **Test.** `Spot.AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne`.
 
-**Left.** A machine that is stopped in order, stays away for over 15 minutes, and seems replaced, is not awaited. The `KnownIssue` test in `tests/scheduler` is expected to fail for that.
+**What failed.** The first fix also took SIGTERM alone for a sign that a machine will not return, and waited 15 minutes for it. An hour of maintenance then ended the job. Only the operator's `--lifetime` now shortens the wait.

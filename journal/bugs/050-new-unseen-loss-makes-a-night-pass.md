@@ -1,6 +1,6 @@
 # Power cuts made a night with a violation pass
 
-State: partly fixed
+State: fixed
 
 **Found by** the tester of the fixes to jobs (a model).
 
@@ -9,10 +9,10 @@ State: partly fixed
 **Cause.** Only a scheduler that saw a member go counted the loss. By reading, a job that a revocation began again also kept the time of its void work as spent.
 
 **Fix.** The note of a job with a `max_time` says whether it has a group. A new scheduler that finds members missing counts a recovery, so the night is undecided. A job that begins again has all its time.
+A second reader (a model) saw that a job which is set aside can lose its logs unseen too. So whenever a job has had no group, its way back to its best level is free.
 
 **Cost.** One more note for such a job whenever it gains or loses its group.
 
-**Test.** `Deadlines.AMemberThatIsLostWithTheSchedulerCountsAsARecovery`, `Deadlines.AJobThatARevocationBeginsAgainHasAllItsTime`.
+**Test.** `Deadlines.AMemberThatIsLostWithTheSchedulerCountsAsARecovery`, `Deadlines.AJobThatARevocationBeginsAgainHasAllItsTime`, `Deadlines.WorkThatIsLostWhileTheJobHasNoGroupCountsOnce`.
 
-**Left.** The open level of such a loss is not refunded, so the job can still end at `max_time`.
-By a second reader (a model), a job that is set aside and then loses its logs also repeats work on its own time, with no recovery counted. A night that expects `incomplete` can then still pass over a violation.
+The open level of a loss that nobody saw is not refunded, so such a job can still end at `max_time`. Its night is then undecided.

@@ -43,9 +43,9 @@ bool gathered(const State& state, const JobEntry& job, const std::optional<TaskR
           !sits_out(state, job));
 }
 
-// Nobody saw the loss of members that went with the last scheduler, and the time of their work stays spent.
+// Nobody saw the loss of members that went with the last scheduler.
 void count_unseen_loss(State& state, JobEntry& job) {
-  if (!std::exchange(job.note.is_spending, false)) return;
+  if (!std::exchange(job.note.has_group, false)) return;
   ++job.note.recoveries;
   state.unsaved.insert({Record::kNote, job.id()});
 }

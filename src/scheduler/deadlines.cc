@@ -38,9 +38,6 @@ void keep_time(const State& state, JobEntry& job) {
 
 void note_spent_time(State& state, JobEntry& job) {
   const int64_t max_ms = job.spec->time.max_ms;
-  const bool is_spending = max_ms > 0 && !job.members.empty();
-  if (job.phase != Phase::kGathering && std::exchange(job.note.is_spending, is_spending) != is_spending)
-    state.unsaved.insert({Record::kNote, job.id()});
   const int64_t unnoted_ms = job.note.spent_ms - job.noted_spent_ms;
   if (max_ms == 0 || unnoted_ms < std::max(kLeastUnnotedMs, max_ms / kNotesPerMaxTime)) return;
   job.noted_spent_ms += unnoted_ms;
@@ -59,6 +56,8 @@ void refund_lost_work(JobEntry& job) {
 void check_deadlines(State& state, JobEntry& job) {
   if (job.result) return;
   if (job.spec->not_reached) return state.give_up(job, reason_at(Cause::kNotReached, {}), Cause::kNotReached);
+  // Nobody watches the logs of a job that has no group.
+  if (job.members.empty()) refund_lost_work(job);
   keep_time(state, job);
   note_spent_time(state, job);
   const Cause limit = job.spec->time.reached(job.note.spent_ms, state.unix_ms, job.has_trace());

@@ -13,7 +13,8 @@ namespace {
 constexpr uint32_t kJobsToRest = 3;
 constexpr uint32_t kLongestStallS = 10;
 constexpr int64_t kRestMs = 60'000;
-constexpr uint32_t kMostWorkersToTry = 8;  // A job with a bug may crash each, or search for hours on each.
+constexpr uint32_t kMostQuickTries = 8;  // A job with a bug may crash each, or search for hours on each.
+constexpr int64_t kLeastPauseMs = 10'000;
 
 // A worker from an old roster may be of any size.
 bool may_suit(const State& state, const JobEntry& job, const WorkerEntry& worker) {
@@ -21,19 +22,17 @@ bool may_suit(const State& state, const JobEntry& job, const WorkerEntry& worker
   return bytes == 0 || bytes >= job.note.strikes.least_memory_bytes();
 }
 
-// On how many a job must fail. Bad machines end their jobs early, and so are the ones that are free. But a
-// job that has run out of room cannot spare many.
-uint32_t workers_to_try(const State& state, const JobEntry& job) {
-  const uint32_t most =
-      job.note.shortages.empty() ? std::min(state.in_service / 2 + 1, kMostWorkersToTry) : 0;
-  return std::max(state.options.crash_limit, most);
+// Bad machines end their jobs early, and so are the ones that are free.
+uint32_t quick_tries(const State& state) {
+  return std::max(state.options.crash_limit, std::min(state.in_service / 2 + 1, kMostQuickTries));
 }
 
 void charge(State& state, JobEntry& job, const WorkerEntry& worker, std::string why) {
-  ++job.note.crashes;
-  job.note.strikes.add(Strike::kCharge, worker.name, std::move(why), state.now_ms);
+  note_trouble(state, job, Strike::kCharge, worker, std::move(why));
   job.unsound = {};
-  state.unsaved.insert({Record::kNote, job.id()});
+  if (++job.note.crashes < quick_tries(state)) return;
+  job.note.next_try_ms =
+      std::min(2 * job.note.troubled_ms + kLeastPauseMs, state.options.roster_expiry_ms + 1);
 }
 
 // Nothing that the group made is kept. The members that met a failed check share the blame with the leader.
@@ -105,7 +104,16 @@ void acquit(State& state, JobEntry& job) {
   job.note.strikes.pass(Milestone::kNewLevel);
   job.unsound = {};
   job.last_straw.clear();
+  job.note.next_try_ms = 0;
   if (std::exchange(job.note.crashes, 0) > 0) state.unsaved.insert({Record::kNote, job.id()});
+}
+
+void check_pause(State& state, JobEntry& job) {
+  const JobNote& note = job.note;
+  if (note.troubled_ms >= note.next_try_ms) return;
+  state.remove_members(job);
+  job.stalled = fmt::format("its next try, having failed {} times; the last time, {}", note.crashes,
+                            note.strikes.last_reason({Strike::kCharge}));
 }
 
 void check_stall(State& state, JobEntry& job) {
@@ -137,35 +145,39 @@ void check_health(State& state, WorkerEntry& worker) {
 }
 
 void check_failures(State& state, JobEntry& job) {
+  const Strikes& strikes = job.note.strikes;
+  const size_t tried = strikes.of(Strike::kCharge).size();
+  job.has_untried = false;
+  if (tried == 0 && strikes.least_memory_bytes() == 0 && job.last_straw.empty()) return;
+  bool room = false;
+  std::vector<const WorkerEntry*> untried;
+  for (const auto& [name, worker] : state.workers) {
+    if (!is_awaited(state, job, worker) || !may_suit(state, job, worker)) continue;
+    room = true;
+    if (strikes.find(Strike::kCharge, name) == nullptr) untried.push_back(&worker);
+  }
+  const bool failed_often = job.note.crashes >= state.options.crash_limit;
+  if (failed_often && (untried.empty() || !job.last_straw.empty())) {
+    if (!job.unsound.json.empty()) return state.end(job, job.unsound);
+    return state.give_up(
+        job, fmt::format("It failed {} times, on {} worker(s), without closing a new level; the last "
+                         "time, {}. This is a fault in ringcheck or in all of those machines.",
+                         job.note.crashes, tried, strikes.last_reason({Strike::kCharge})));
+  }
   if (!job.last_straw.empty()) {
     return state.give_up(
         job, fmt::format(
                  "Machines kept failing it for {} hours, in which it closed no new level; the last time, {}.",
                  job.note.troubled_ms / 3'600'000, job.last_straw));
   }
-  const Strikes& strikes = job.note.strikes;
-  const size_t tried = strikes.of(Strike::kCharge).size();
-  job.has_untried = false;
-  if (tried == 0 && strikes.least_memory_bytes() == 0) return;
-  const uint32_t limit = state.options.crash_limit;
-  bool room = false;
-  for (const auto& [name, worker] : state.workers) {
-    if (!is_awaited(state, job, worker) || !may_suit(state, job, worker)) continue;
-    room = true;
-    // While it has tries left, it takes them here rather than wait for a worker that is away, or do without
-    // room that it needs.
-    job.has_untried |= strikes.find(Strike::kCharge, name) == nullptr &&
-                       ((worker.in_service() && job.note.shortages.empty()) || job.note.crashes >= limit);
-  }
-  if (strikes.least_memory_bytes() > 0 && !room && state.in_service > 0 && job.members.empty()) {
-    state.give_up(job, fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})));
-  } else if (job.note.crashes >= limit && (tried >= workers_to_try(state, job) || !job.has_untried)) {
-    if (!job.unsound.json.empty()) return state.end(job, job.unsound);
-    state.give_up(job,
-                  fmt::format("It failed {} times, on {} worker(s), without closing a new level; the last "
-                              "time, {}. This is a fault in ringcheck or in all of those machines.",
-                              job.note.crashes, tried, strikes.last_reason({Strike::kCharge})));
-  }
+  if (strikes.least_memory_bytes() > 0 && !room && state.in_service > 0 && job.members.empty())
+    return state.give_up(job,
+                         fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})));
+  // It takes its first tries here rather than wait for a worker that is away, and never does without room
+  // that it needs.
+  const bool may_wait = failed_often && job.note.shortages.empty();
+  std::erase_if(untried, [](const WorkerEntry* worker) { return !worker->in_service(); });
+  job.has_untried = may_wait || has_untried_room(job, untried);
 }
 
 }  // namespace ringcheck::fleet

@@ -1,5 +1,6 @@
 // Decides whether a failure is the job's or the machine's. A job that fails on a worker is tried on others,
-// and ends only if it fails there too. A worker on which jobs fail that then go well elsewhere is rested.
+// and ends only once it has failed on all, or for a day. A worker on which jobs fail that then go well
+// elsewhere is rested.
 #pragma once
 
 #include "scheduler/state.h"
@@ -19,6 +20,9 @@ void charge_crash(State& state, JobEntry& job, const WorkerEntry& worker);
 // The job has closed a new level or reached a result, so its failures were those of the workers.
 void acquit(State& state, JobEntry& job);
 
+// After its first few tries, a job that keeps failing pauses for as long as it has been failing. So it harms
+// few workers, and outlasts bad ones that are mended or drained within the day.
+void check_pause(State& state, JobEntry& job);
 // For a job that no worker in service will do for. Each such wait has an end of its own, but they may follow
 // each other for ever, so this ends the job after two of them.
 void check_stall(State& state, JobEntry& job);

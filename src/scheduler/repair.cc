@@ -148,8 +148,7 @@ void lose_member(State& state, JobEntry& job, WorkerEntry& worker, const std::st
   if (state.recoveries.size() > kRecoveriesKept) state.recoveries.pop_back();
   ++state.recoveries_total;
   refund_lost_work(job);
-  job.note.is_spending = false;  // Or adopt() would count this loss again.
-  if (!job.changed()) {
+  if (job.change != GroupChange::kLoss) {
     ++job.note.recoveries;
     ++job.setbacks;
     job.setback_ms = state.now_ms;

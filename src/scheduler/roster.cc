@@ -67,7 +67,7 @@ void take_a_place(State& state, WorkerEntry& newcomer) {
 }
 
 void give_up_place(State& state, WorkerEntry& lost) {
-  if (lost.stopping) lost.grace_ms = lost.grace_ms > kRebootMs ? kRebootMs : 0;
+  if (lost.stopping && lost.grace_ms == kRebootMs) lost.grace_ms = 0;
   const int64_t since_ms = std::max(std::min(lost.heard_ms, lost.arrived_ms.value() + kOneWaveMs),
                                     state.now_ms - kLongestOverlapMs);
   for (auto& [name, worker] : state.workers) {

@@ -5,8 +5,8 @@
 // that is no larger. If that one returns after all, it is a newcomer itself.
 //
 // That is only a guess, and no job may end by it while the machine reboots. So jobs still wait for a worker
-// that seems replaced: to the roster's expiry, or as long as a reboot takes if it is a spot machine or was
-// told to stop, and not at all only if both hold.
+// that seems replaced, to the roster's expiry. Only one that has said that it is a spot machine gets less: as
+// long as a reboot takes, or nothing once it was told to stop.
 #pragma once
 
 #include "scheduler/state.h"

@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 cramped_bytes, shortages, troubled_ms, finding, found,
                                                 of_part, had_stretches, spent_ms, earlier_bytes, whole,
                                                 attempt, searched_by, fit, walk, turn_ms, searches, purpose,
-                                                is_spending)
+                                                has_group, next_try_ms)
 
 namespace {
 
@@ -96,8 +96,9 @@ SchedulerStore::Done Saver::track(Record record) {
   const JobEntry* written = state_.find(record.job);
   const uint32_t attempt = written == nullptr ? 0 : written->note.attempt;
   const size_t names = written == nullptr ? 0 : written->note.searched_by.size();
-  return [this, alive = std::weak_ptr(alive_), record, drain_changes = state_.drain_changes, attempt,
-          names](WriteFate fate) {
+  const uint32_t recoveries = written == nullptr ? 0 : written->note.recoveries;
+  return [this, alive = std::weak_ptr(alive_), record, drain_changes = state_.drain_changes, attempt, names,
+          recoveries](WriteFate fate) {
     if (alive.expired()) return;
     in_flight_.erase(record);
     deposed_ |= fate == WriteFate::kDeposed;
@@ -114,6 +115,7 @@ SchedulerStore::Done Saver::track(Record record) {
     } else if (JobEntry* job = state_.find(record.job);
                record.kind == Record::kNote && job != nullptr && job->note.attempt == attempt) {
       job->saved_names = names;
+      job->saved_recoveries = recoveries;
       state_.urgent |= job->unsent != nullptr;
     }
   };
@@ -187,7 +189,7 @@ void Saver::save_awaited_notes() {
     if (in_flight_.contains(record)) continue;
     state_.awaited_notes.erase(record.job);
     const JobEntry* job = state_.find(record.job);
-    if (job == nullptr || job->saved_names == job->note.searched_by.size()) continue;
+    if (job == nullptr || !job->awaits_note()) continue;
     state_.unsaved.erase(record);
     write(record);
   }

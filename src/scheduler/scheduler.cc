@@ -44,6 +44,7 @@ Scheduler::Scheduler(StoredFleet stored, SchedulerStore& store, SchedulerHost& h
     job.note = note.identity == identity ? std::move(note) : lasting_part(std::move(note));
     job.note.identity = identity;
     job.saved_names = job.note.searched_by.size();
+    job.saved_recoveries = job.note.recoveries;
     if (!job.note.found.empty())
       job.found = wire::decode<SearchOutcome>(std::string(job.note.found.begin(), job.note.found.end()));
     refund_lost_work(job);
@@ -127,6 +128,7 @@ void Scheduler::plan() {
     find_candidates(state_, job);
     check_fit(state_, job);
     if (job.result) continue;
+    check_pause(state_, job);
     if (!job.stalled.empty()) {
       check_stall(state_, job);
       continue;

@@ -44,7 +44,7 @@ JobNote lasting_part(JobNote note) {
           .served_ms = note.served_ms,
           .elapsed_ms = note.elapsed_ms,
           .spent_ms = note.spent_ms,
-          .is_spending = note.is_spending,
+          .has_group = note.has_group,
           .earlier_bytes = std::max(note.earlier_bytes, note.peak_bytes),
           .attempt = note.attempt,
           .searched_by = std::move(note.searched_by),

@@ -41,6 +41,11 @@ MemberEntry* JobEntry::member(MemberId id) {
   return found == members.end() ? nullptr : &*found;
 }
 
+bool JobEntry::awaits_note() const {
+  const bool shares_work = members.size() > 1 || only_describes();
+  return (shares_work && saved_names < note.searched_by.size()) || saved_recoveries < note.recoveries;
+}
+
 // A search that has ended has closed one level more than its outcome counts.
 Reach JobEntry::search_reach() const {
   if (found) return {found->states, found->depth};
@@ -261,6 +266,7 @@ void State::admit(JobEntry& job) {
 void State::remove_member(JobEntry& job, WorkerEntry& worker) {
   if (job.members.size() == 1) {
     job.note.elapsed_ms = elapsed_ms(job);
+    job.note.has_group = false;
     enter(job, Phase::kQueued);
     dismiss_recruits(job);
     unsaved.insert({Record::kNote, job.id()});
@@ -357,8 +363,9 @@ std::shared_ptr<Group> State::next_group(JobEntry& job, double losses) {
   }
   job.peak_workers = std::max<uint32_t>(job.peak_workers, assignment.members.size());
   job.note.group_size = job.members.size();
+  job.note.has_group = true;
+  if (job.is_large() || job.spec->time.max_ms > 0) unsaved.insert({Record::kNote, job.id()});
   if (!job.is_large()) return group;
-  unsaved.insert({Record::kNote, job.id()});
   host.log(fmt::format("job {}: {} members, {} leaving, at {} states and {:.2f} s a level, led by {}",
                        job.id(), assignment.members.size(), assignment.leaving.size(), job.progress.states,
                        job.progress.level_work_s, job.member(job.leader)->worker->name));
@@ -372,8 +379,7 @@ void State::publish(JobEntry& job) {
   if (std::exchange(job.change, GroupChange::kNone) != GroupChange::kNone)
     job.unsent = job.members.empty() ? nullptr : next_group(job, losses);
   if (job.unsent == nullptr) return;
-  const bool shares_work = job.members.size() > 1 || job.only_describes();
-  const bool waits = shares_work && job.saved_names < job.note.searched_by.size();
+  const bool waits = job.awaits_note();
   job.unsent->saved_names = job.saved_names;
   for (MemberEntry& member : job.members) {
     if (!member.started) {

@@ -162,10 +162,10 @@ struct JobNote {
   uint32_t group_size = 0;
   uint32_t peak_need = 1;  // The most workers that it has asked for.
   uint32_t recoveries = 0;
-  int64_t served_ms = 0;                 // The time that it has run, times its members.
-  int64_t elapsed_ms = 0;                // Before its present group formed.
-  int64_t spent_ms = 0;                  // Of its `max_time`. See deadlines.h.
-  bool is_spending = false;              // It has a `max_time` and a group.
+  int64_t served_ms = 0;   // The time that it has run, times its members.
+  int64_t elapsed_ms = 0;  // Before its present group formed.
+  int64_t spent_ms = 0;    // Of its `max_time`. See deadlines.h.
+  bool has_group = false;
   uint64_t earlier_bytes = 0;            // The peak of its earlier searches.
   uint32_t attempt = 0;                  // As in JobSpec.
   std::set<WorkerIdentity> searched_by;  // In this attempt. See State::publish().
@@ -186,6 +186,7 @@ struct JobNote {
   uint64_t cramped_bytes = 0;  // The most room that it has run out of, even once.
   std::vector<Shortage> shortages;
   int64_t troubled_ms = 0;     // Since the first fault after it last closed a new level; 0 if there was none.
+  int64_t next_try_ms = 0;     // It pauses until `troubled_ms` is that. See failures.h.
   std::string finding;         // As in MemberStatus. It outlasts the group that reported it.
   Fit fit;                     // Likewise.
   std::vector<uint8_t> walk;   // Likewise.
@@ -229,7 +230,8 @@ struct SearchEntry {
 struct JobEntry : SearchEntry {
   std::shared_ptr<const JobSpec> spec;
   JobNote note;
-  size_t saved_names = 0;  // How many of the note's `searched_by` the store is known to have.
+  size_t saved_names = 0;         // How many of the note's `searched_by` the store is known to have,
+  uint32_t saved_recoveries = 0;  // and of its `recoveries`.
   Phase phase = Phase::kQueued;
   int64_t entered_ms = 0;
   std::optional<JobResult> result;  // Set while it is being saved.
@@ -266,6 +268,8 @@ struct JobEntry : SearchEntry {
   std::optional<int64_t> gathering_ms;  // When it was first seen with holders, since it last had a group.
 
   JobId id() const { return spec->id; }
+  // Whether its group may not be told of a change until the note is saved. See State::publish().
+  bool awaits_note() const;
   bool has_trace() const { return spec->has_trace || !early_trace.trace.empty(); }
   // How far its present search has got, and how far the job has.
   Reach search_reach() const;
@@ -424,7 +428,8 @@ struct State {
   void forget_holders(JobEntry& job);
 
   // Tells a group that has changed what it is now. No worker gets another's work before the store has the
-  // names of both, so a result names all that had a part in it, whichever scheduler saves it.
+  // names of both, so a result names all that had a part in it, whichever scheduler saves it. Nor does a
+  // recovery begin before the store has counted it.
   void publish(JobEntry& job);
 
   // Keeps what a worker has found, for whoever goes on with the job. An empty `finding` says nothing.

@@ -38,6 +38,7 @@ TEST_F(Deadlines, TheTimeOutlastsTheSchedulerAndAllWorkers) {
     run_for(16'000);
     reports[1] = {};
     change_scheduler();
+    run_for(200);  // For the note that counts the loss.
   }
   run_for(10'000);
   EXPECT_EQ(explained(), Cause::kNone);
@@ -104,6 +105,19 @@ TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   EXPECT_EQ(explained(), Cause::kNone);
   run_for(3000);
   EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, WorkThatIsLostWhileTheJobHasNoGroupCountsOnce) {
+  ModelFleet fleet(1);
+  const JobId first = fleet.submit({.states = 1.5e10, .live_share = 0.001, .max_ms = 3'600'000});
+  fleet.run_for(10);
+  fleet.submit({.states = 1e9, .user = "bo", .live_share = 0.001});
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.group_of(first).empty(); }, 3000));
+  fleet.nodes[0].logs.clear();
+  fleet.restart(0);
+  ASSERT_TRUE(fleet.finish(9000));
+  EXPECT_GT(fleet.searches[first].searched, 2e10);
+  EXPECT_EQ(fleet.searches[first].result, "safe");
 }
 
 TEST_F(Deadlines, AJobThatARevocationBeginsAgainHasAllItsTime) {

@@ -10,7 +10,19 @@ namespace {
 
 using testing::HasSubstr;
 
-using Blame = Scripted;
+class Blame : public Scripted {
+ protected:
+  // Gives the length of the job's pause.
+  int64_t fail_and_await_next_try() {
+    const size_t tries = placed.size();
+    fail(Failed::kUnknown);
+    const int64_t since_ms = clock_ms;
+    while (placed.size() == tries && !saved.contains(job)) run_for(100);
+    const int64_t paused_ms = clock_ms - since_ms;
+    run_for(200);
+    return paused_ms;
+  }
+};
 
 TEST_F(Blame, AJobOutlastsAnyNumberOfSickWorkers) {
   add_workers({4, 4, 4, 4, 4});
@@ -26,28 +38,41 @@ TEST_F(Blame, AJobOutlastsAnyNumberOfSickWorkers) {
   EXPECT_EQ(placed.back().worker, 3);
 }
 
-TEST_F(Blame, AJobEndsOnlyAfterItFailedOnThreeWorkers) {
+TEST_F(Blame, AJobEndsOnceItHasFailedOnEveryWorker) {
   add_workers({4, 4, 4, 4});
   submit();
   std::set<LinkId> tried;
   while (saved.empty()) {
     ASSERT_TRUE(tried.insert(placed.back().worker).second);
-    fail(Failed::kUnknown);
+    fail_and_await_next_try();
   }
-  EXPECT_THAT(saved[job], HasSubstr("It failed 3 times, on 3 worker(s)"));
+  EXPECT_THAT(saved[job], HasSubstr("It failed 4 times, on 4 worker(s)"));
   for (const LinkId link : tried) EXPECT_EQ(worker(link).state, "idle");
 }
 
-TEST_F(Blame, AJobMustFailOnMostWorkersOrOnEight) {
-  for (const auto& [more, tries] : {std::pair(9, 5), {31, 8}}) {
+TEST_F(Blame, InALargeFleetAJobThatAlwaysFailsEndsAtTheExpiryAndSparesMostWorkers) {
+  constexpr int64_t kExpiryMs = 600'000;
+  scheduler.emplace(StoredFleet{.token = 1}, *this, *this, SchedulerOptions{.roster_expiry_ms = kExpiryMs});
+  add_workers(std::vector<uint64_t>(40, 4));
+  submit();
+  const int64_t since_ms = clock_ms;
+  while (saved.empty()) fail_and_await_next_try();
+  EXPECT_NEAR(clock_ms - since_ms, kExpiryMs + 1000, 1000);
+  EXPECT_THAT(saved[job], HasSubstr("It failed 14 times, on 14 worker(s)"));
+}
+
+TEST_F(Blame, AJobThatFailedOnMostWorkersOrOnEightPausesAndThenFindsTheLastGoodOne) {
+  for (const auto& [more, quick_tries] : {std::pair(9, 5), {7, 8}}) {
     add_workers(std::vector<uint64_t>(more, 4));
     submit();
     std::set<LinkId> tried;
-    while (!saved.contains(job)) {
+    while (tried.size() + 1 < reports.size()) {
       ASSERT_TRUE(tried.insert(placed.back().worker).second);
-      fail(Failed::kUnknown);
+      EXPECT_EQ(fail_and_await_next_try() == 0, std::ssize(tried) < quick_tries);
+      ASSERT_FALSE(saved.contains(job));
     }
-    EXPECT_EQ(tried.size(), tries);
+    finish();
+    EXPECT_EQ(saved[job], "done");
   }
 }
 

@@ -328,6 +328,23 @@ TEST_F(Faults, ANewerTokenDeposesTheScheduler) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.scheduler->deposed(); }, 2));
 }
 
+TEST(Budget, APowerCutIsCountedAndSoIsTheRecoveryJustBeforeIt) {
+  ModelFleet fleet(3);
+  const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01, .workers = 3});
+  const auto& search = fleet.searches[job];
+  for (uint32_t round = 1; round <= 3; ++round) {
+    fleet.run_for(20 + 0.3 * round);
+    const uint32_t rewinds = search.rewinds;
+    fleet.kill(0);
+    ASSERT_TRUE(fleet.run_until([&] { return search.rewinds > rewinds; }, 20));
+    fleet.stop_scheduler();
+    for (size_t node = 0; node < 3; ++node) fleet.restart(node);
+    fleet.start_scheduler();
+    fleet.run_for(10);
+    EXPECT_EQ(fleet.scheduler->status(job)->recoveries, 2 * round);
+  }
+}
+
 TEST(Budget, AJobThatCrashesItsWorkersEndsAndHarmsNoOther) {
   ModelFleet fleet(2);
   const JobId good = fleet.submit({.states = 1e8});
@@ -336,6 +353,13 @@ TEST(Budget, AJobThatCrashesItsWorkersEndsAndHarmsNoOther) {
   ASSERT_TRUE(fleet.finish(100));
   EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("It failed 3 times, on 2 worker(s)"));
   EXPECT_EQ(fleet.searches[good].result, "safe");
+}
+
+TEST(Budget, AJobThatCrashesEveryWorkerOfALargeFleetEndsAndSparesMost) {
+  ModelFleet fleet(30);
+  const JobId bad = fleet.submit({.states = 1e9, .poison = true});
+  ASSERT_TRUE(fleet.finish(7200));
+  EXPECT_THAT(*fleet.searches[bad].result, testing::HasSubstr("13 workers in a row died"));
 }
 
 TEST(Budget, AJobThatKillsItsWorkersEndsBeforeTheFleetDoes) {

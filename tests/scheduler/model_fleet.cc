@@ -76,7 +76,8 @@ JobId ModelFleet::submit(const ModelJob& job) {
   const JobSpec spec{.id = searches.size() + 1,
                      .user = job.user,
                      .variant = {{{"model.ring", ""}}, {}},
-                     .workers = job.workers};
+                     .workers = job.workers,
+                     .time = {.max_ms = job.max_ms}};
   searches[spec.id] = {.job = job, .spec = spec, .identity = identity_of(spec), .submitted_ms = now_ms_};
   if (scheduler) scheduler->add(spec);
   return spec.id;

@@ -31,6 +31,7 @@ struct ModelJob {
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
   double messages = 0;               // If it has any, it goes by stretches,
   double most_cores = 1e9;           // and keeps so many busy.
+  int64_t max_ms = 0;                // As in TimeLimits.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {

@@ -93,7 +93,7 @@ TEST(Spot, ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes) {
 }
 
 TEST(Spot, AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne) {
-  for (const auto& [was_told, away_s] : {std::pair(false, 7200), {true, 600}}) {
+  for (const bool was_told : {false, true}) {
     ModelFleet fleet(2);
     fleet.run_for(100);
     was_told ? fleet.stop(0) : fleet.kill(0);
@@ -101,7 +101,7 @@ TEST(Spot, AnAddedWorkerEndsNoJobThatWaitsForAnAbsentOne) {
     fleet.run_for(100);
     add_rack(fleet, "", 1);
     fleet.start_scheduler();
-    ASSERT_FALSE(fleet.finish(away_s));
+    ASSERT_FALSE(fleet.finish(7200));
     EXPECT_THAT(fleet.scheduler->status(job)->waiting, HasSubstr("w0"));
     fleet.restart(0);
     ASSERT_TRUE(fleet.finish(900));
