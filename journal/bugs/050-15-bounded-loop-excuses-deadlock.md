@@ -1,6 +1,6 @@
 # A bounded `for` made a deadlocked process count as endless
 
-State: partly fixed
+State: fixed
 
 Found by a reviewer of the code (a model). Beside a heartbeat, a process behind an `await` that parameters made false was `safe`.
 
@@ -16,9 +16,9 @@ The proposed fix had only the first condition. That misses a `choose` with no ar
 
 **A second reader** (a model) agrees that the proposal was too little, and found that the fix was too. The same process was still `safe` if its `choose` also had an arm that aborts on `failed`,
 or if it waited in `while (!has_room(q) || BATCH > SLOTS) { }`. With the constant passed to a routine, 0.5.0 had said `stuck` of both, so following constants had made new false `safe`s.
-Now neither a `for` nor a `while` with an empty body makes a process endless, and such a `while` switches nothing off. The test has them as `WATCHES_TOO`, `SPINS` and `SPINS_IN_A_ROUTINE`.
+The second fix set apart a `for`, and a `while` with an empty body. The test has them as `WATCHES_TOO`, `SPINS` and `SPINS_IN_A_ROUTINE`.
 
-**Left**, by reading: a bounded `while` with a body still counts as a loop, ahead of a `choose` whose only open arm aborts. So does a wait that constants close, if it spins with a body.
+That left a bounded `while` with a body ahead of a closed wait, and a closed wait that spins with a body, which a later tester (a model) showed.
 
-A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.
-A later tester (a model) showed the spin with a body. If a routine's argument closes it, 0.5.0 says `stuck`, and [that case is mended](050-22-switched-off-lane-is-a-goal.md).
+**The last fix** replaces all those rules by [one for every wait](050-22-switched-off-lane-is-a-goal.md). A loop makes a process endless only if no run can leave it, and it either has no way out in its text, or leads to a `progress`.
+The test now has a bounded `while` too, and fails without this fix. Two of its loops were `while (THEN == ...)` with no `progress`, and expected `safe`. That is the very shape of a closed spin, so they are now a `loop` and a `while (true)`. `RUNS_ON` is `safe` only with a `progress`.

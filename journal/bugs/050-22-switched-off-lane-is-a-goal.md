@@ -1,6 +1,6 @@
 # A lane that a routine switched off was still a goal
 
-State: partly fixed
+State: fixed
 
 Found by a reviewer of the code (a model). The same guard was `safe` in place, and `stuck` in a routine or a `?:`.
 
@@ -18,8 +18,17 @@ We did not move the whole analysis of ranges forward. It would switch off a lane
 But a dead lane that spun in `while (!has_room(q) || credits == 0) { }`, with a constant 0 in `credits`, had lost its goal, and went from `stuck` to `safe`. Such a `while` now keeps what follows it on, as an `await` does. The test has it as `A_SPIN`.
 A lane behind `if (credits > 0)` does become `safe` if no statement sets `credits`. That is the documented rule, as for a parameter in its place.
 
-A later tester (a model) found that the same spin with a body still lost its goal, where 0.5.0 says `stuck`. Now a constant that comes by an argument or a variable switches nothing off if it closes
-the exit of a loop whose condition also tests state, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again. The test is `tests/litmus/spin-that-an-argument-closes-is-stuck.ring`.
+A later tester (a model) found that the same spin with a body still lost its goal, where 0.5.0 says `stuck`. In the next fix, a constant that came by an argument or a variable switched nothing off if it closed
+the exit of a loop whose condition also tests state, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again.
 A second try did not ask for a test of state, and the rewriting test showed that `while (ENDLESS)` then depended on its spelling.
 
-**Left.** A loop with a body whose whole condition is constant counts as endless, now also by an argument, where 0.5.0 said `stuck`. The same constant, written in the loop's condition itself, still makes the loop an endless one, as in 0.5.0. That is the rest of [the bounded loop's bug](050-15-bounded-loop-excuses-deadlock.md), whose test is expected to fail.
+That left `while (credits == 0) { mfence; }` as a false `safe`. So were a `choose` whose one useful arm a variable closed, and a routine that could only return false from its loop.
+
+**One rule** now replaces the three for spins: constants never switch off what follows an `await`, a `choose`, a `while` or a `loop`. `passes/waits.cc` finds each one's ways out, for the constants, the goals and the endless processes alike.
+No run can decide this instead: `while (FOR_EVER) { write... }` and a closed spin that rings a doorbell have the same runs. Only the text can say which is meant, so the rule errs towards `stuck`.
+
+**Its cost.** A process that a parameter keeps in a loop with no `progress` must now be a `service`, as the violation says. No example or benchmark has one. Time was not measured.
+
+**Its test.** `tests/litmus/spin-that-constants-close-is-stuck.ring`, of which six rows fail without it.
+
+A `progress` *within* an `if` or an arm that constants close is still switched off, as is one behind `if (!ON) { continue; }`. If the constant is a variable that nothing sets, 0.5.0 said `stuck` of it. That cannot be told from this bug itself.

@@ -46,14 +46,6 @@ def test_an_optional_probe_of_a_process_hides_no_lost_message(expect_both_broken
         service r on b { deliver(messages, recv(q)); send(side, 0); }""", caught="service", missed="process")
 
 
-@known_bug("050-15-bounded-loop-excuses-deadlock")
-def test_a_process_that_spins_with_a_body_on_a_closed_wait_is_stuck(expect_both_broken):
-    expect_both_broken("""const BATCH = 3; fabric { cpu = sc; } host h { mem x: bool; }
-        service busy on h { loop { x = !x; progress; } }
-        process p on h { %s }
-        """, caught="await (BATCH < 3 && x);", missed="while (BATCH > 2 || !x) { mfence; }")
-
-
 @known_bug("050-16-lease-stops-time")
 def test_a_holder_that_polls_for_ever_before_it_renews_holds_no_heir_back(expect_both_broken):
     expect_both_broken("""fabric { } host a { mem owns: bool; } host b { mem owns: bool; } qp q: a <-> b;
@@ -87,11 +79,3 @@ def test_a_flush_of_a_fresh_connection_does_not_cover_an_old_atomic(expect_both_
         }
         process r on b { recv(side); reset(q[0]); send(side, 0); recv(side); assert(count == 1); }
         """, caught=1, missed=0)
-
-
-@known_bug("050-22-switched-off-lane-is-a-goal")
-def test_a_lane_that_spins_only_on_credits_that_never_come_is_stuck(expect_both_broken):
-    expect_both_broken("""fabric { cpu = sc; } host h { mem x: bool; }
-        service busy on h { loop { x = !x; progress; } }
-        service lane on h { var credits: 0..1 = 0; loop { while (%s credits == 0) { mfence; } progress; } }
-        """, caught="!x ||", missed="")

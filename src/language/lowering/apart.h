@@ -18,10 +18,6 @@ inline constexpr std::string_view kSelects = "selects";
 inline constexpr std::string_view kPacks = "packs";
 // The text of the assignment that raises the counter of a `for`. Its `min` always gives the first operand.
 inline constexpr std::string_view kCounts = "counts";
-// The text of each branch that decides a `while` with an empty body, which only spells out an `await`.
-inline constexpr std::string_view kSpins = "spins";
-// The text of the kRound of such a `while`, or of a `for`. No thread is meant to stay in either.
-inline constexpr std::string_view kPassing = "passing";
 // The Instruction::number of a kAssign for a `var` that is declared with no value.
 inline constexpr uint32_t kOnlyDeclares = 1;
 

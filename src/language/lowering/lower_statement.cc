@@ -211,8 +211,8 @@ void Lowering::conditional(const Statement& statement) {
   out_.place(after);
 }
 
-// Every loop counts its rounds here. drop_needless_counters() relies on the layout: kEnterLoop, then the
-// condition and the body, then kRound.
+// Every loop counts its rounds here. drop_needless_counters() and waits_of() rely on the layout: kEnterLoop,
+// then the condition and the body, then kRound.
 void Lowering::loop(const Statement& statement) {
   const Arm& arm = statement.arms[0];
   const uint32_t number = thread_.loops++;
@@ -220,18 +220,14 @@ void Lowering::loop(const Statement& statement) {
   const Pc exit = out_.label(statement.where);
   out_.emit({.code = Code::kEnterLoop, .where = statement.where, .number = number});
   out_.place(head);
-  if (arm.condition) {
+  const bool spells_loop =
+      arm.condition && arm.condition->kind == Node::kNumber && arm.condition->number != 0;
+  if (arm.condition && (!spells_loop || builder_.program.old.code_counts_as_written)) {
     const Pc body = out_.label(statement.where);
     branch_on(*arm.condition, body, exit);
     out_.place(body);
   }
   rounds(arm.body, number, exit, statement.where);
-  if (arm.condition && arm.body.empty() && !builder_.program.old.code_counts_as_written) {
-    for (Pc pc = head; pc < thread_.code.size(); ++pc) {
-      if (Instruction& at = thread_.code[pc]; at.code == Code::kBranch && at.text.empty()) at.text = kSpins;
-    }
-    thread_.code.back().text = kPassing;
-  }
   out_.jump(head);
   out_.place(exit);
 }
@@ -265,7 +261,6 @@ void Lowering::counted_loop(const Statement& statement) {
   out_.emit({.code = Code::kEnterLoop, .where = where, .number = number});
   out_.place(body);
   rounds(statement.arms[0].body, number, exit, where);
-  if (!builder_.program.old.code_counts_as_written) thread_.code.back().text = kPassing;
   const ExprId current = out_.read(counter, where);
   out_.branch(out_.operation(Op::kLt, where, current, last), raise, exit, where);
   out_.place(raise);

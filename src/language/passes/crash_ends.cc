@@ -8,7 +8,7 @@
 namespace ringcheck::language {
 
 void find_excused_streams(Program& program) {
-  if (program.crashes == 0) return;
+  if (program.crashes == 0 || program.streams.empty()) return;
   std::vector<std::set<uint32_t>> hosts(program.streams.size());
   const Program narrowed = program.old.code_counts_as_written ? program : with_narrow_picks(program);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {

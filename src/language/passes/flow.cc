@@ -1,11 +1,12 @@
 // The passes that look only at the flow of control.
+#include "language/passes/flow.h"
+
 #include <algorithm>
-#include <set>
 #include <tuple>
 #include <utility>
 
-#include "language/lowering/apart.h"
 #include "language/passes/passes.h"
+#include "language/passes/waits.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
@@ -29,39 +30,12 @@ std::optional<bool> known_truth(const Program& program, ExprId id) {
   return std::nullopt;
 }
 
-// With `use_constants`, a branch that its constants decide goes only its one way, unless it is `exempt`.
-std::vector<bool> reachable(const Program& program, const Thread& thread, bool use_constants,
-                            const std::set<Pc>& exempt = {}) {
-  std::vector<bool> seen(thread.code.size());
-  std::vector<Pc> open;
-  const auto visit = [&](Pc pc) {
-    if (!seen[pc]) {
-      seen[pc] = true;
-      open.push_back(pc);
-    }
-  };
-  visit(0);
-  while (!open.empty()) {
-    const Instruction& instruction = thread.code[open.back()];
-    const bool is_decided = use_constants && !exempt.contains(open.back());
-    open.pop_back();
-    const std::optional<bool> truth = is_decided && instruction.code == Code::kBranch
-                                          ? known_truth(program, instruction.value)
-                                          : std::nullopt;
-    if (truth) {
-      visit(*truth ? instruction.next : instruction.other);
-    } else {
-      for_each_target(instruction, visit);
-    }
-  }
-  return seen;
-}
-
 // Which marks some thread can reach.
 std::vector<bool> reachable_marks(const Program& program, size_t marks, bool use_constants) {
   std::vector<bool> found(marks);
-  for (const Thread& thread : program.threads) {
-    const std::vector<bool> seen = reachable(program, thread, use_constants);
+  for (Thread thread : program.threads) {
+    if (use_constants) take_constant_branches(program, thread);
+    const std::vector<bool> seen = reachable(thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       if (seen[pc] && thread.code[pc].code == Code::kReach) {
         found[thread.code[pc].number] = true;
@@ -132,19 +106,23 @@ void number_points(Program& program, const std::vector<Mark>& marks) {
 }
 
 std::vector<bool> switched_on(const Program& program, const Thread& thread) {
-  std::set<Pc> awaited;
-  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    if (thread.code[pc].text == kSpins) awaited.insert(pc);
-    if (thread.code[pc].code == Code::kAwait) {
-      walk(thread, pc, [&](Pc part) { return thread.code[part].in_guard && awaited.insert(part).second; });
-    }
-  }
-  return reachable(program, thread, true, awaited);
+  Thread opened = thread;
+  for (const WaitInCode& wait : waits_of(program, thread)) open_ways_out(wait, opened);
+  take_constant_branches(program, opened);
+  return reachable(opened);
 }
 
-void simplify_flow(const Program& program, Thread& thread) {
-  std::vector<Instruction>& code = thread.code;
-  for (Instruction& instruction : code) {
+std::vector<bool> reachable(const Thread& thread) {
+  std::vector<bool> seen(thread.code.size());
+  walk(thread, 0, [&](Pc pc) {
+    seen[pc] = true;
+    return true;
+  });
+  return seen;
+}
+
+void take_constant_branches(const Program& program, Thread& thread) {
+  for (Instruction& instruction : thread.code) {
     if (instruction.code != Code::kBranch) {
       continue;
     }
@@ -154,7 +132,12 @@ void simplify_flow(const Program& program, Thread& thread) {
       instruction.other = kNone;
     }
   }
-  const std::vector<bool> seen = reachable(program, thread, false);
+}
+
+void simplify_flow(const Program& program, Thread& thread) {
+  take_constant_branches(program, thread);
+  std::vector<Instruction>& code = thread.code;
+  const std::vector<bool> seen = reachable(thread);
   const Pc start = past_jumps(code, 0);
   std::vector<Pc> kept = {start};
   std::vector<Pc> moved_to(code.size(), kNone);

@@ -6,8 +6,9 @@
 
 #include "language/crashes.h"
 #include "language/flow_graph.h"
-#include "language/lowering/apart.h"
+#include "language/passes/flow.h"
 #include "language/passes/passes.h"
+#include "language/passes/waits.h"
 #include "language/syntax/diagnostics.h"
 #include "language/traverse.h"
 
@@ -51,41 +52,15 @@ std::set<int64_t> copies_of_the_length(const Program& program, const Thread& thr
   return copies;
 }
 
-// By pc: it can lead to a later `await` or `choose` that constants never let it pass. So a loop that ends
-// there can be left for a deadlock.
-std::vector<bool> find_ways_to_dead_waits(const Thread& thread) {
-  const std::vector<bool> passes = goal_follows(
-      thread, [](const Instruction& at) { return !at.in_guard && at.code != Code::kChoose; },
-      [](const Instruction&) { return true; });
-  const std::vector<std::vector<Pc>> before = predecessors(thread);
-  std::vector<bool> seen(thread.code.size());
-  std::vector<bool> leads(thread.code.size());
-  for (Pc wait = thread.code.size(); wait-- > 0;) {
-    if (thread.code[wait].code != Code::kRetry || passes[wait]) continue;
-    for (std::vector<Pc> work = {wait}; !work.empty();) {
-      const Pc pc = work.back();
-      work.pop_back();
-      if (seen[pc]) continue;
-      seen[pc] = true;
-      leads[pc] = pc < wait;
-      work.insert(work.end(), before[pc].begin(), before[pc].end());
-    }
-  }
-  return leads;
-}
-
-// Whether the thread's code has a way to a loop at every length, other than one ahead of a deadlock.
-bool always_loops(const Program& program, const Thread& thread) {
+// Whether the thread's code has a way to one of those `rounds` at every length.
+bool always_loops(const Program& program, const Thread& thread, const std::set<Pc>& rounds) {
   const std::set<int64_t> copies = copies_of_the_length(program, thread);
   const std::vector<std::vector<Pc>> sources = predecessors(thread);
-  const std::vector<bool> deadlocks = program.old.code_counts_as_written
-                                          ? std::vector<bool>(thread.code.size())
-                                          : find_ways_to_dead_waits(thread);
   std::vector<int> targets_needed(thread.code.size());
   std::vector<Pc> work;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    if (at.code == Code::kRound && at.text != kPassing && !deadlocks[pc]) {
+    if (rounds.contains(pc)) {
       work.push_back(pc);
     } else {
       targets_needed[pc] = at.code == Code::kBranch && length_decides(program, at.value, copies) ? 2 : 1;
@@ -97,6 +72,34 @@ bool always_loops(const Program& program, const Thread& thread) {
     }
   }
   return targets_needed[0] <= 0;
+}
+
+// Its text must say that it is meant to stay in a loop: by giving it no way out, or by a `progress`.
+bool is_endless(const Program& program, Thread thread) {
+  const std::vector<WaitInCode> waits = waits_of(program, thread);
+  take_constant_branches(program, thread);
+  const std::vector<bool> runs = reachable(thread);
+  const std::vector<bool> works = goal_follows(
+      thread, [](const Instruction& at) { return at.code == Code::kProgress; },
+      [](const Instruction&) { return true; });
+  Thread opened = thread;
+  std::set<Pc> rounds;
+  if (program.old.code_counts_as_written) {
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      if (thread.code[pc].code == Code::kRound) rounds.insert(pc);
+    }
+  } else {
+    for (const WaitInCode& wait : waits) {
+      const Pc repeat = wait.repeats[0];
+      if (!works[repeat] && !wait.ways_out.empty()) {
+        open_ways_out(wait, opened);
+      } else if (thread.code[repeat].code == Code::kRound &&
+                 std::ranges::none_of(wait.ways_out, [&](Pc way) { return runs[way]; })) {
+        rounds.insert(repeat);
+      }
+    }
+  }
+  return !reachable(opened)[end_of(thread)] && always_loops(program, thread, rounds);
 }
 
 void number_goals_given_up(Program& program) {
@@ -141,11 +144,7 @@ void find_progress_goals(Program& program) {
 
 void exempt_endless_processes(Program& program) {
   for (Thread& thread : program.threads) {
-    if (thread.is_service || !program.has_progress) continue;
-    if (!program.old.code_counts_as_written && switched_on(program, thread)[end_of(thread)]) continue;
-    Thread simplified = thread;
-    simplify_flow(program, simplified);
-    thread.is_service = !thread_has(simplified, Code::kEnd) && always_loops(program, simplified);
+    if (!thread.is_service && program.has_progress) thread.is_service = is_endless(program, thread);
   }
 }
 

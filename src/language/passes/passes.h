@@ -16,7 +16,7 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // must not be simplified yet.
 void settle_constants(Program& program);
 
-// By pc: constants do not switch it off. What follows an `await` that can never pass is on, and so is a hang.
+// By pc: constants do not switch it off. What follows a wait is on. See waits.h.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
 // Fills Program::goals, and gives each a point. The flow must not be simplified yet.

@@ -117,6 +117,17 @@ std::string HangMessage::how_to_share_goal() const {
       program.threads[program.goals[goal_].threads[0]].name);
 }
 
+std::string HangMessage::how_to_run_for_ever(const State& rest) const {
+  const Program& program = fabric_.program();
+  if (goal_ != kAnyGoal || !program.has_progress || program.old.code_counts_as_written) return "";
+  for (uint32_t id = 0; id < threads_.size(); ++id) {
+    if (!program.threads[id].is_service && fabric_.instruction(rest, id).code != Code::kEnd)
+      return fmt::format(". If {} is meant to run for ever, declare it a `service`",
+                         program.threads[id].name);
+  }
+  return "";
+}
+
 std::string HangMessage::how_to_give_up() const {
   if (shunned_.line == 0 || fabric_.program().variant.fabric != kFabricVersion) return "";
   return fmt::format(
@@ -172,8 +183,8 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  violation.message = fmt::format("{}: {}{}{}", lost_progress(rest), fmt::join(clauses, "; "),
-                                  how_to_share_goal(), how_to_give_up());
+  violation.message = fmt::format("{}: {}{}{}{}", lost_progress(rest), fmt::join(clauses, "; "),
+                                  how_to_share_goal(), how_to_run_for_ever(rest), how_to_give_up());
   return violation;
 }
 
