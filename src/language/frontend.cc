@@ -122,7 +122,8 @@ Program build_program(const Variant& variant) {
 }
 
 void require_goal(const Program& program) {
-  if (!program.has_progress && std::ranges::all_of(program.threads, &Thread::is_service) &&
+  const auto owes_no_work = [](const Thread& thread) { return thread.is_service || thread.is_clock; };
+  if (!program.has_progress && std::ranges::all_of(program.threads, owes_no_work) &&
       std::ranges::all_of(program.streams, [](const Stream& stream) { return stream.messages == 0; })) {
     const Location where = program.threads.empty() ? Location{0, 1, 1} : program.threads[0].code[0].where;
     throw InputError(language::render(

@@ -271,6 +271,7 @@ struct Variable {
   std::string name;  // Empty for a temporary, which holds a step's result or an operand saved across one.
   Type type;         // It starts at type.low, and only ever holds values of this type.
   uint32_t size = 1;
+  bool lacks_value = false;  // It is declared with none, and so is no constant.
 };
 
 // One of `ids`: ends, or streams. `index` is kNone when there is only one.
@@ -374,6 +375,7 @@ struct Thread {
   uint32_t host = 0;
   bool is_service = false;
   bool recovers = false;  // It counts as ended until its host crashes, and each crash starts it anew.
+  bool is_clock = false;  // No text declares it. See lowering/clock.cc.
   std::vector<Variable> variables;
   std::vector<uint32_t> dates;    // The size of each.
   uint32_t answer_dates = 0;      // So many of the first are those of old answers.

@@ -18,7 +18,5 @@ inline constexpr std::string_view kSelects = "selects";
 inline constexpr std::string_view kPacks = "packs";
 // The text of the assignment that raises the counter of a `for`. Its `min` always gives the first operand.
 inline constexpr std::string_view kCounts = "counts";
-// The Instruction::number of a kAssign for a `var` that is declared with no value.
-inline constexpr uint32_t kOnlyDeclares = 1;
 
 }  // namespace ringcheck::language

@@ -142,14 +142,13 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   }
   symbol.type = builder_.stored_type(*binding.type, *scope_, binding.name.text);
   add_variable(symbol, binding.name.text);
+  for (uint32_t id = symbol.id; id < thread_.variables.size(); ++id)
+    thread_.variables[id].lacks_value = !binding.value;
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {
     check_record(symbol.type, *binding.value);
   }
-  const Pc first = thread_.code.size();
   store({&symbol}, initial, binding.name, where);
-  for (Pc pc = first; !binding.value && pc < thread_.code.size(); ++pc)
-    thread_.code[pc].number = kOnlyDeclares;
   scope_->declare(binding.name, std::move(symbol));
 }
 

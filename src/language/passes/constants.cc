@@ -11,7 +11,6 @@
 
 #include "base/error.h"
 #include "language/evaluate.h"
-#include "language/lowering/apart.h"
 #include "language/passes/passes.h"
 #include "language/passes/waits.h"
 #include "language/traverse.h"
@@ -32,7 +31,7 @@ class ConstantSettler {
       const uint32_t variable = thread.code[pc].variable;
       if (variable == kNone) continue;
       Cell& cell = cells_[variable];
-      cell.varies = (cell.last_set != kNone || thread.code[pc].number == kOnlyDeclares) &&
+      cell.varies = (cell.last_set != kNone || thread.variables[variable].lacks_value) &&
                     !thread.variables[variable].name.empty();
       cell.last_set = pc;
     }
