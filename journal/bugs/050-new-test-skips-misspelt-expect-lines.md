@@ -1,6 +1,6 @@
 # `test` skipped several misspelt `// expect` lines
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the commands and the operator's tools (a model). `// expect violaton`, `// Expect: assertion` and `// expect=violation` were among them.
 
@@ -12,6 +12,9 @@ The first fix refused sound files, as a tester of it (a model) found: the statem
 
 The second fix refused `// expected state`, skipped `// Expect violation with N=4 and M=2`, and took a `/*` after `//` for a block. Now a remark may follow a verdict with defines, and "expected" may describe a variable.
 
-**Test.** `test_expect_lines`.
+The third skipped `// expected: stuck because no credit comes`. All three had counted the words of prose, so any reason behind a verdict hid it. The rule now asks what part the verdict plays.
+After a colon or a define it is an expectation, whatever follows. Straight after "expect" it is one unless it describes the next word, as in "expects safe reuse". That is a sentence, which variants of 0.5.0 may have.
 
-**Left.** A kind with prose behind it, and no define, is still skipped. `tests/known_issues/test_expect_lines.py` is expected to fail.
+**Cost.** A few more comments must be reworded.
+
+**Test.** `test_expect_lines`.

@@ -6,7 +6,6 @@
 #include <cctype>
 #include <iterator>
 #include <optional>
-#include <span>
 #include <sstream>
 
 #include "base/error.h"
@@ -40,7 +39,33 @@ bool is_like_verdict(const std::string& word) {
 
 bool has_equals(const std::string& word) { return word.find('=') != std::string::npos; }
 
-bool is_prose(const std::string& word) { return word != ":" && !has_equals(word) && !is_like_verdict(word); }
+// It can follow a verdict, and is no noun that the verdict describes, as "reuse" is in "safe reuse".
+bool is_link(const std::string& word) {
+  static const std::vector<std::string> kLinks = words_of_line(
+      "a after an and as at be because before but by due even for forever from here if in on once only or "
+      "since "
+      "so though to under unless until via when where while with without");
+  return std::isalpha(word[0]) == 0 || has_equals(word) || std::ranges::count(kLinks, word) > 0;
+}
+
+bool is_prose(const std::string& word) { return !is_link(word) && !is_like_verdict(word); }
+
+// In lower case and without stops. An `=`, a dash or an arrow after the first becomes a colon.
+std::vector<std::string> words_of_comment(std::string comment) {
+  // Text that was pasted from a page can have spaces that are not ASCII.
+  std::ranges::transform(comment, comment.begin(), [](unsigned char letter) {
+    return letter < 0x80 && letter != '`' && letter != '"' ? std::tolower(letter) : ' ';
+  });
+  comment.erase(0, comment.find_first_not_of("/*!@# \t"));
+  if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos) {
+    const size_t end = comment.find_first_not_of(" =->", gap);
+    comment.replace(gap, end - gap, comment.find_first_not_of(' ', gap) == end ? " " : ":");
+  }
+  std::vector<std::string> words = words_of_line(comment);
+  for (std::string& word : words) word.erase(word.find_last_not_of(".,;!*/") + 1);
+  std::erase(words, "");
+  return words;
+}
 
 bool ends_in_block(std::string_view line, bool in_block) {
   while (!line.empty() && (in_block || !line.starts_with("//"))) {
@@ -53,42 +78,30 @@ bool ends_in_block(std::string_view line, bool in_block) {
 
 // Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
 // expectation would pass a test that never ran.
-bool resembles_expectation(std::string comment) {
-  // Text that was pasted from a page can have spaces that are not ASCII.
-  std::ranges::transform(comment, comment.begin(),
-                         [](unsigned char letter) { return letter < 0x80 ? std::tolower(letter) : ' '; });
-  comment.erase(0, comment.find_first_not_of("/*! \t"));
-  if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos)
-    comment.erase(gap, comment.find_first_not_of(" =->", gap) - gap).insert(gap, 1, ' ');
-  std::vector<std::string> words = words_of_line(comment);
-  for (std::string& word : words) word.erase(word.find_last_not_of(".,;*/") + 1);
-  std::erase(words, "");
+bool resembles_expectation(const std::string& comment) {
+  const std::vector<std::string> words = words_of_comment(comment);
   if (words.size() < 2 ||
       (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
     return false;
-  const auto rest = std::span(words).subspan(1);
-  const auto exact = std::ranges::find_if(rest, is_verdict);
-  if (exact != rest.begin() && exact != rest.end() && (exact[-1] == ":" || has_equals(exact[-1])))
-    return true;
-  const auto verdict = std::ranges::find_if(rest, is_like_verdict);
-  const bool gives_verdict = verdict != rest.end() && std::find(verdict, rest.end(), ":") == rest.end();
-  // A remark may follow what has the form of an expectation.
-  const auto remark = std::ranges::find_if(
-      rest, [](const std::string& word) { return is_prose(word) && word != "with" && word != "and"; });
-  const bool has_colon = rest[0] == ":";
-  const bool is_aside = remark != rest.end() && std::ispunct(remark->front()) != 0;
-  if (gives_verdict && verdict < remark &&
-      (std::any_of(rest.begin(), remark, has_equals) || (has_colon && is_aside)))
-    return true;
+  const bool has_prose = std::any_of(words.begin() + 1, words.end(), is_prose);
+  const bool has_define = std::ranges::any_of(words, has_equals);
   // "Expected" also describes variables, as in "expected state" and "expected: final value of x".
   const bool may_describe = words[0] == "expected";
-  if (may_describe && rest.size() == 1)
-    return is_verdict(rest[0]) || is_kind(rest[0]) || rest[0] == "unsafe" ||
-           !language::suggestion(rest[0], {"violation"}).empty();
-  if (!may_describe && has_colon && rest.size() > 1 && is_kind(rest[1])) return true;
-  // Kinds are everyday words, so a sentence that merely has one is prose. A define may have its "with".
-  return gives_verdict &&
-         std::ranges::count_if(rest, is_prose) <= (std::ranges::any_of(rest, has_equals) ? 1 : 0);
+  for (auto word = words.begin() + 1; word != words.end(); ++word) {
+    const bool is_first = word == words.begin() + 1;
+    const bool is_last = word + 1 == words.end();
+    if (!is_like_verdict(*word) || (is_first && !is_last && word[1] == ":")) continue;
+    const bool is_meant = is_verdict(*word) || is_kind(*word) || *word == "unsafe" ||
+                          !language::suggestion(*word, {"violation"}).empty();
+    const bool describes_next = !is_last && is_prose(word[1]);
+    const bool follows_colon = word[-1] == ":";
+    if (!has_prose && (is_meant || has_define || (is_last && !(may_describe && is_first)))) return true;
+    if (is_meant && (is_first || follows_colon || has_equals(word[-1])) && !describes_next) return true;
+    if (is_meant && (follows_colon || has_equals(word[-1])) && *word != "final" && *word != "range")
+      return true;
+    if (follows_colon && (has_equals(word[-2]) || (word == words.begin() + 2 && !may_describe))) return true;
+  }
+  return false;
 }
 
 // Nothing if the comment is prose that happens to start with "expect".

@@ -101,6 +101,10 @@ def test_a_manifest_is_held_to_its_expectations(counter, tmp_path):
         "// expect saef", "// expect asertion", "// Expect with N=3: saef", "// expect -> unsafe",
         "// Expect stuck with N=3 and K=1", "// Expect with N=3: range as it wraps",
         "// expected: stuck (no credit)", "/* a */ /* // b\n expect: safe */",
+        "// expected: stuck because no credit comes", "// expected: stuck no credit comes",
+        "// expect stuck because no credit comes", "// Expects overrun when the ring wraps",
+        "// Expect: saef since it is fenced", "// expected result: duplicate delivery", "// @expect `safe`",
+        "// expected violation: stuck", "// expected -> starved under load", "// expect a violation with N=3",
         "// expect=safe", "// expect - violation", "/*\n * expect with N=3: safe\n */")),
     ("// expect: safe\n// A note.\r// expect with N=3: safe", 1, "expected safe, but it is violation"),
     ("\ufeff// expect: safe\r\n// Without the fence: violation\r\n// Expect this: it is slow", 0,
@@ -108,6 +112,7 @@ def test_a_manifest_is_held_to_its_expectations(counter, tmp_path):
     *((f"// expect: safe\n{line}", 0, "1 as expected") for line in (
         "// Expect a duplicate if the ack is lost and N=1.", "// except for the final slot, where head==tail",
         "// expected state", "// expected stack", "// expected: final count of slots",
+        "// expected state after a reset", "// expects same as before", "// expected range of the index",
         "// As in old/*.ring\nconst skipped = 1; const\nexpected = skipped;",
         "/* A\nnote. */\nconst skipped = 1; const\nexpected = skipped;")),
     ("// expect with N: safe", 2, "write `N` as NAME=VALUE"),
