@@ -1,6 +1,6 @@
 # A coordinator in another time zone hid a violation from `report`
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the operator's tools (a model). Two jobs of one second got different nights.
 
@@ -8,8 +8,8 @@ Found by a tester of the operator's tools (a model). Two jobs of one second got 
 
 **Fix.** They tell each other their offsets, and all count by the middle one. A zone in the log or in `cluster.json` would need a name, which a machine need not know, and a command to change it.
 
-**Cost.** None.
+That left one that restarts while a peer is away, and so hears of only two zones. So each entry of the log now records the middle offset, if its writer is sure of it. That stands in for the absent one: the middle of any two and the old middle is the old middle.
 
-**Left.** One that restarts while a peer is away knows only two zones. If those differ, it can choose the odd one until that peer is back.
+**Cost.** About 20 bytes an entry. If summer time begins while one is away and the other two differ, noon can be an hour off until it is back.
 
 **Test.** `test_a_new_one_in_another_time_zone_counts_nights_as_the_others_do`.

@@ -11,14 +11,23 @@ from test_operator import folder
 PORT = 23140
 
 
-def test_a_new_one_in_another_time_zone_counts_nights_as_the_others_do(start_cluster, monkeypatch):
-    monkeypatch.setenv("TZ", "WEST+12")
+@pytest.mark.parametrize("zones", [("WEST+12", "EAST-12"), ("EAST-12", "WEST+12")])
+def test_a_new_one_in_another_time_zone_counts_nights_as_the_others_do(start_cluster, monkeypatch, zones):
+    monkeypatch.setenv("TZ", zones[0])
     cluster = start_cluster(0)
     cluster.stop(0)
-    monkeypatch.setenv("TZ", "EAST-12")
+    monkeypatch.setenv("TZ", zones[1])
     cluster.start_coordinator(0)
     cluster.await_ready()
     before, odd, after = (cluster.submit(index, litmus_job())[0]["night"] for index in (1, 0, 2))
+    assert odd in (before, after)
+
+    # Now it hears of only two zones.
+    for index in 2, 0:
+        cluster.stop(index)
+    cluster.start_coordinator(0)
+    cluster.await_ready(0, 1)
+    before, odd, after = (cluster.submit(index, litmus_job())[0]["night"] for index in (1, 0, 1))
     assert odd in (before, after)
 
 

@@ -54,7 +54,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
     "early_traces": [{"job": 2, "depth": 15, "violation": "v", "trace": "t"}],
     "runs": [{"id": 16, "user": "ada", "run": "r/n", "origin": "o", "keys": {"e": "k"}, "at_ms": 17,
       "night": "n"}],
-    "revoked_workers": [{"name": "w", "ids": ["1"], "undo": true, "at_ms": 18}]})");
+    "revoked_workers": [{"name": "w", "ids": ["1"], "undo": true, "at_ms": 18}], "utc_offset_s": -3600})");
   const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
   const LogEntry entry = decode_entry(compress(saved.dump()));
   EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())).at("change"), change);

@@ -3,12 +3,28 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
-#include <atomic>
+#include <mutex>
 
 namespace ringcheck::coordinator {
 namespace {
 
-std::atomic<int> ahead_of_own_zone_s = 0;
+std::mutex mutex;
+std::vector<int> known_offsets_s;
+int recorded_offset_s = kNoUtcOffset;
+
+// Of two, the lower. There must be one.
+int middle_of(std::vector<int> offsets_s) {
+  std::ranges::sort(offsets_s);
+  return offsets_s.at((offsets_s.size() - 1) / 2);
+}
+
+int ahead_of_own_zone_s() {
+  const std::lock_guard lock(mutex);
+  std::vector<int> offsets_s = known_offsets_s;
+  if (offsets_s.empty()) return 0;
+  if (recorded_offset_s != kNoUtcOffset) offsets_s.resize(3, recorded_offset_s);
+  return middle_of(offsets_s) - own_utc_offset_s();
+}
 
 }  // namespace
 
@@ -16,12 +32,24 @@ int own_utc_offset_s() { return static_cast<int>(fmt::localtime(std::time(nullpt
 
 void agree_on_zone(std::vector<int> utc_offsets_s) {
   std::erase(utc_offsets_s, kNoUtcOffset);
-  if (utc_offsets_s.size() > 2) std::ranges::sort(utc_offsets_s);
-  ahead_of_own_zone_s = utc_offsets_s.at((utc_offsets_s.size() - 1) / 2) - own_utc_offset_s();
+  const std::lock_guard lock(mutex);
+  known_offsets_s = std::move(utc_offsets_s);
+}
+
+int agreed_utc_offset_s() {
+  const std::lock_guard lock(mutex);
+  const size_t known = known_offsets_s.size();
+  const bool is_certain = known > 2 || (known == 2 && known_offsets_s[0] == known_offsets_s[1]);
+  return is_certain ? middle_of(known_offsets_s) : kNoUtcOffset;
+}
+
+void note_recorded_zone(int utc_offset_s) {
+  const std::lock_guard lock(mutex);
+  if (utc_offset_s != kNoUtcOffset) recorded_offset_s = utc_offset_s;
 }
 
 std::tm time_in_zone(int64_t unix_ms) {
-  return fmt::localtime(static_cast<std::time_t>(unix_ms / 1000 + ahead_of_own_zone_s));
+  return fmt::localtime(static_cast<std::time_t>(unix_ms / 1000 + ahead_of_own_zone_s()));
 }
 
 }  // namespace ringcheck::coordinator

@@ -206,6 +206,7 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
     const std::unique_lock lock(index_mutex_);
     if (from.length++ != length_) continue;  // Another thread was first.
     note_losses(entry);
+    note_recorded_zone(entry.change.utc_offset_s);
     const bool is_routine = entry.change.is_routine();
     index_.apply(std::move(entry.change));
     ids_.push_back(entry.id);
@@ -379,6 +380,7 @@ void JobLog::append(const std::function<Change(const JobIndex&)>& plan) {
       return length_.load();
     });
     if (entry.change.empty()) return;
+    entry.change.utc_offset_s = agreed_utc_offset_s();
     if (Clock::now() > deadline) throw Refusal(kUnavailable, "the job log is too busy");
     const Transaction transaction = appending_after(length, entry);
     unspaced_bytes_ += std::ssize(transaction.puts[0].value);

@@ -35,7 +35,7 @@ RINGCHECK_RECORD(Tenure, token, coordinator, process, list_key)
 RINGCHECK_RECORD(Revocation, user, before_ms)
 RINGCHECK_RECORD(Restore, at_ms, asked_ms, gives_up)
 RINGCHECK_RECORD(Change, submissions, endings, cancellations, tenures, revocations, restores, early_traces,
-                 runs, revoked_workers)
+                 runs, revoked_workers, utc_offset_s)
 RINGCHECK_RECORD(LogEntry, change)
 
 // The keys of an entry that follow `change`, in every format.

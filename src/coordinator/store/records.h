@@ -11,6 +11,7 @@
 
 #include "base/rung.h"
 #include "coordinator/common/release.h"
+#include "coordinator/common/zone.h"
 #include "scheduler/job.h"
 
 namespace ringcheck::coordinator {
@@ -170,6 +171,7 @@ struct Change {
   std::vector<EarlyTrace> early_traces;
   std::vector<RunRecord> runs;
   std::vector<WorkerRevocation> revoked_workers;
+  int utc_offset_s = kNoUtcOffset;  // Of the zone in which nights are counted.
 
   // Whether it holds nothing but what the coordinators note of themselves.
   bool is_routine() const {
