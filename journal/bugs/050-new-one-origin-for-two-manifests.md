@@ -1,13 +1,16 @@
 # Under one `--origin`, one manifest's job replaced another's violation
 
-State: partly fixed
+State: partly fixed; no fix possible for the rest
 
 Found by a tester of the commands and the operator's tools (a model). Two folders of a repository each had a `night.json` and a `ring.ring`. After both had run, every report passed.
 
 **Cause.** A stated origin took the place of the manifest's path too, so the second looked like an edit of the first.
 
-**Fix.** The manifest's folder is added: within its Git checkout, or else below the current folder. A printed origin is taken as it is. Outside Git, two manifests that are each run from their own folder still cannot be told from two checkouts of one, and need origins of their own. So do two that lie outside both Git and the current folder.
+**Fix.** The manifest's folder is added: within its Git checkout, or else from the current folder, even if the path starts with `..`. So is its file, if the manifest has another `name`. A printed origin is taken as it is.
 
 A tester of the first fix (a model) found three more ways to the same pass. An address such as `r.git#main` or `db:/srv/r.git` was taken for a printed origin, and each submodule for a checkout. Now a printed origin has `#folder=` or a whole machine's hash, and a submodule belongs to the checkout around it. One that was added in place keeps a `.git` folder, and is known by `.gitmodules`.
 
-**Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart`. What is left has none, since there is no answer to demand.
+**Left.** Outside Git, the command may not show where a checkout begins: each manifest is run from its own folder, or by an absolute path outside the current one.
+Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that was mended in a new checkout, with the very same files and commands. The manual promises that the second replaces the first, which is what `--origin` is for. No rule can serve both.
+
+**Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart` and `test_one_stated_origin_tells_manifests_apart_outside_git`. What is left has none, since there is no answer to demand.

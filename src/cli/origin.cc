@@ -39,14 +39,15 @@ std::string own_origin(const Manifest& manifest) {
   return can_be_saved ? origin : origin_of(machine, content_hash(manifest.path));
 }
 
-std::string stated_origin(const std::string& text, const std::filesystem::path& manifest) {
+std::string stated_origin(const std::string& text, const Manifest& manifest) {
   namespace fs = std::filesystem;
   constexpr std::string_view kBeforeFolder = "#folder=";
   const size_t machine_bytes = origin_of(content_hash(""), "").find(':');
   const bool names_a_machine =
       text.find_first_not_of("0123456789abcdef") == machine_bytes && text[machine_bytes] == ':';
   if (names_a_machine || text.find(kBeforeFolder) != text.npos) return text;
-  const fs::path folder = fs::absolute(manifest).lexically_normal().parent_path();
+  const fs::path file = fs::path(manifest.path).filename();
+  const fs::path folder = fs::absolute(manifest.folder / file).lexically_normal().parent_path();
   fs::path top = fs::current_path();
   // A submodule belongs to the checkout around it. Its .git is a file, unless it was added in place.
   bool is_whole = false;
@@ -55,9 +56,11 @@ std::string stated_origin(const std::string& text, const std::filesystem::path& 
     top = above;
     is_whole = fs::is_directory(above / ".git");
   }
-  const fs::path within = folder.lexically_relative(top);
-  if (within == "." || *within.begin() == "..") return text;
-  return fmt::format("{}{}{}", text, kBeforeFolder, within.string());
+  fs::path within = folder.lexically_relative(top);
+  // An absolute path does not tell which of its parts change from one checkout to the next.
+  if (manifest.folder.is_absolute() && *within.begin() == "..") within = ".";
+  if (file != manifest.name + ".json") within = (within / file).lexically_normal();
+  return within == "." ? text : fmt::format("{}{}{}", text, kBeforeFolder, within.string());
 }
 
 void note_namesakes(const std::vector<RunState>& runs) {

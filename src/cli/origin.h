@@ -13,9 +13,10 @@ namespace ringcheck::cli {
 // This machine, and the manifest's path.
 std::string own_origin(const Manifest& manifest);
 
-// A checkout can have several manifests of one name. So this adds the manifest's folder: within its Git
-// checkout, or else below the current folder. It leaves an origin as it is that a command has printed.
-std::string stated_origin(const std::string& text, const std::filesystem::path& manifest);
+// A checkout can have several manifests of one name. So this adds the manifest's folder, within its Git
+// checkout or else from the current folder, and its file if that has another name. It leaves an origin as it
+// is that a command has printed.
+std::string stated_origin(const std::string& text, const Manifest& manifest);
 
 // Says on standard error which of the runs has several origins, and how one replaces another.
 void note_namesakes(const std::vector<RunState>& runs);

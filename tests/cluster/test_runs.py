@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
@@ -180,6 +181,23 @@ def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_
     run("first", "one", BROKEN)
     assert run("first", "two", VARIANT) == ["as_expected", "unexpected"]
     assert run("second", "one", VARIANT) == ["as_expected"]
+
+
+@pytest.mark.parametrize("user, paths", [("beside", ["../one/beside.json", "../two/beside.json"]),
+                                         ("named", ["one.json", "two.json"])])
+def test_one_stated_origin_tells_manifests_apart_outside_git(cluster, tmp_path, monkeypatch, user, paths):
+    def run(checkout, path, text):
+        (tmp_path / checkout / "build").mkdir(parents=True, exist_ok=True)
+        monkeypatch.chdir(tmp_path / checkout / "build")
+        Path(path).parent.mkdir(exist_ok=True)
+        Path(path).write_text(json.dumps({"name": user, "jobs": [{"file": "a.ring"}]}))
+        Path(path).with_name("a.ring").write_text(text)
+        cluster.run(*nightly_of(user), path, "--origin=rings")
+        return standings(cluster, user)
+
+    run("first", paths[0], BROKEN)
+    assert run("first", paths[1], VARIANT) == ["as_expected", "unexpected"]
+    assert run("second", paths[0], VARIANT) == ["as_expected"]
 
 
 def test_covers_that_nightly_requires_are_required_by_the_report(cluster, tmp_path):

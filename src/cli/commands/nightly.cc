@@ -76,7 +76,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
     return status(entries);
   }
   const std::string origin =
-      options.origin.empty() ? own_origin(manifest) : stated_origin(options.origin, options.manifest);
+      options.origin.empty() ? own_origin(manifest) : stated_origin(options.origin, manifest);
   Client client(options.client);
   Jobs jobs = submit_night(client, {.manifest = manifest.name,
                                     .night = date,
