@@ -1,6 +1,6 @@
 # "Edit and submit again" dropped limits and options
 
-State: partly fixed
+State: fixed
 
 Found by a tester of the dashboard (a model). They went in silence.
 
@@ -8,6 +8,6 @@ Found by a tester of the dashboard (a model). They went in silence.
 
 **Fix.** `/jobs/ID/options` does, and the form has fields for `max_time` and `trace`. An hour to finish by has usually passed, so it is not copied, and the form says so.
 
-**Left.** A tester of the fix (a model) found that a `max_states` of 2^64 - 1 is rounded, and then refused.
+A tester of the fix (a model) found that a `max_states` of 2^64 - 1 was rounded, and then refused. The form now sends a whole number with all its digits.
 
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

@@ -398,7 +398,7 @@ def test_a_weakening_shows_its_first_job_as_that_stands_now(page, cluster):
 
 
 def test_a_copy_has_its_jobs_settings_and_a_change_to_one_is_a_draft(page, cluster):
-    options = {"max_states": 5000, "max_depth": 70, "workers": 1, "max_time": 90.5, "trace": "first",
+    options = {"max_states": 2**64 - 1, "max_depth": 70, "workers": 1, "max_time": 90.5, "trace": "first",
                "reuse": False, "exhaustive": True, "assumptions": True}
     page.go("submit?from=" + finished(cluster, {"variant": variant_of(), "finish_by": 4e9, **options}))
     page.expect("#outcome", "The new one has no such hour")

@@ -73,7 +73,7 @@ async function call(route, { body, headers, token = savedToken(), silenceMs = RE
     heard();
     const response = await fetch(`api/v1/${route}`, {
       method: body ? "POST" : "GET",
-      body: body && JSON.stringify(body),
+      body: body && stringify(body),
       headers: { ...headers, ...bookmark && { Bookmark: bookmark }, Authorization: `Bearer ${token}` },
       signal: silence.signal,
     });
@@ -94,6 +94,12 @@ async function call(route, { body, headers, token = savedToken(), silenceMs = RE
 function parse(text) {
   return JSON.parse(text.replace(STRING_OR_NUMBER, (token) =>
     /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token));
+}
+
+// A BigInt becomes a number with all its digits.
+export function stringify(value) {
+  return JSON.stringify(value, (_, part) => typeof part === "bigint" ? { "": [`${part}`] } : part)
+    .replace(/\{"":\["(\d+)"\]\}/g, "$1");
 }
 
 export function getText(route) {

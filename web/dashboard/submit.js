@@ -1,6 +1,6 @@
 // The form that submits jobs. It outlives its view, and holds a draft of the user who is signed in.
 import { html } from "../trace/dom.js";
-import { ApiError, get, post } from "./api.js";
+import { ApiError, get, post, stringify } from "./api.js";
 import { Drafts } from "./drafts.js";
 import { Editor } from "./editor.js";
 import { field } from "./parts.js";
@@ -148,14 +148,15 @@ function forgetSettledAttempts() {
 
 function request() {
   const { elements } = form;
+  const exactly = (text) => /^\d+$/.test(text) ? BigInt(text) : Number(text);
   const limits = Object.fromEntries(["max_states", "max_depth", "workers", "max_time"]
-    .filter((name) => elements[name].value).map((name) => [name, elements[name].valueAsNumber]));
+    .filter((name) => elements[name].value).map((name) => [name, exactly(elements[name].value)]));
   const flags = Object.fromEntries(["reuse", "assumptions", "exhaustive"]
     .map((name) => [name, elements[name].checked]));
   const trace = elements.first_trace.checked ? "first" : undefined;
   const jobs = variants().map((variant) => ({ variant, ...flags, ...limits, trace }));
   const owner = userField.hidden ? undefined : elements.user.value.trim() || undefined;
-  const text = JSON.stringify([owner, jobs]);
+  const text = stringify([owner, jobs]);
   if (!attempts.has(text)) {
     forgetSettledAttempts();
     attempts.set(text, { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), inDoubt: false });
