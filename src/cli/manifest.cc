@@ -100,6 +100,7 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
   } else if (key == "trace") {
     demand(value == "first" || value == "shortest", place, R"(must be "first" or "shortest")");
     entry.limits.time.first_trace = value == "first";
+    entry.states_trace = true;
   } else if (key == "max_depth") {
     entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);
   } else {

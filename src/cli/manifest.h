@@ -18,6 +18,7 @@ struct ManifestEntry {
   std::string expect = "safe";
   JobLimits limits;
   std::string finish_by;  // As written. `limits` has the time that it means now.
+  bool states_trace = false;
   bool require_covers = false;
   size_t sweep = 0;        // The same for the combinations of one sweep, which stand together.
   Rung rung;               // Each ladder is a sweep of its own.

@@ -33,6 +33,13 @@ def test_the_first_trace_ends_the_search(tmp_path):
     run("replay", tmp_path / "t", status=1)
 
 
+def test_a_manifests_trace_overrides_the_option(tmp_path):
+    job = {"file": str(RING), "params": {"SLOTS": 64, "DEPTH": 64, "MESSAGES": 200, "SETTLE": 0}}
+    manifest = manifest_of(tmp_path, jobs=[job], trace="shortest", max_states=20_000)
+    done = run("check", manifest, "--trace=first", "--json", status=1)
+    assert json.loads(done.stdout)["cause"] == "max_states"
+
+
 def test_a_manifest_ends_by_the_clock(tmp_path):
     [result] = run_json("check", manifest_of(tmp_path, finish_by="2020-01-01 07:00"), status=3)
     assert (result["cause"], result["standing"]) == ("finish_by", "undecided")
