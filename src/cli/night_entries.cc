@@ -52,9 +52,10 @@ json error_entry(const std::string& file, const Defines& defines, const json& ma
                  const std::filesystem::path& folder) {
   print_not_submitted(file, defines, why);
   json entry = job_entry(file, {{{"unread", ""}}, defines}, {}, false);
-  if (marks.contains("rung")) entry["rung"] = marks.at("rung");
-  entry.update(
-      {{"tags", marks.at("tags")}, {"error", without_folder(why, folder).substr(0, kMostErrorBytes)}});
+  for (const char* mark : {"rung", "tags"}) {
+    if (marks.contains(mark)) entry[mark] = marks.at(mark);
+  }
+  entry["error"] = without_folder(why, folder).substr(0, kMostErrorBytes);
   return with_key(entry);
 }
 

@@ -3,8 +3,8 @@ import json
 
 import pytest
 from dashboard_page import Dashboard
-from known_bugs import expect, known_bug
 from local_cluster import ROOT, eventually
+from night_support import TOO_WIDE
 
 PORT = 24000
 RING = ROOT / "tests/cli/narrow-tail.ring"
@@ -101,11 +101,27 @@ def test_it_climbs_no_further_than_a_violation_though_the_next_rung_is_known(clu
     assert rungs[1]["reused_from"] and rungs[2]["cause"] == "not_reached"
 
 
-@known_bug("050-new-wait-passes-an-unproved-ladder")
-@pytest.mark.parametrize("is_broken", ["N == 2", "N >= 2"])
-def test_a_ladder_with_a_gap_does_not_pass(cluster, tmp_path, is_broken):
-    (tmp_path / "a.ring").write_text(
-        "param N = 1; fabric { } host h { mem x: 0..1 = %s ? 2 : 0; } process p on h { }" % is_broken)
-    submitted = cluster.run("submit", tmp_path / "a.ring", "--grow=N=1..3")
-    assert submitted.returncode == 3
-    expect(cluster.run("wait", *submitted.stdout.split()).returncode, right=3, known=0)
+GAPS = {"middle": "fabric { } host h { mem x: 0..1 = N == 2 ? 2 : 0; } process p on h { }",
+        "upper": "fabric { } host h { mem x: 0..1 = N; } process p on h { }",
+        "excluded": 'require N < 2, "small"; fabric { } host h { } process p on h { }',
+        "refused": "const W = N == 2 ? 1 << 14 : 1;" +
+                   TOO_WIDE.replace("16384", "W").replace("16383", "(W - 1)")}
+
+
+@pytest.mark.parametrize("gap", GAPS)
+def test_a_ladder_with_a_gap_does_not_pass(cluster, tmp_path, gap):
+    (tmp_path / "a.ring").write_text("param N = 1;" + GAPS[gap])
+    first, again = (cluster.run("submit", tmp_path / "a.ring", "--grow=N=1..3", "--user", gap, "--key=k")
+                    for _ in range(2))
+    assert (first.returncode, again.returncode, again.stdout) == (3, 3, first.stdout)
+    for command in ["wait", *first.stdout.split()], ["report", "--user", gap]:
+        done = cluster.run(*command)
+        assert done.returncode == 3 and "proved for N=1" in " ".join(done.stdout.split())
+
+
+def test_a_ladder_saves_nothing_if_no_rung_compiles_or_its_key_is_taken(cluster, tmp_path):
+    sound = "param N = 1; fabric { } host h { } process %s on h { }"
+    for text, status, total in ("nonsense", 2, 0), (sound % "p", 0, 2), (sound % "q", 2, 2):
+        (tmp_path / "a.ring").write_text(text)
+        done = cluster.run("submit", tmp_path / "a.ring", "--grow=N=1..2", "--user=none", "--key=k", "--wait")
+        assert (done.returncode, cluster.call(0, "/jobs?user=none")["total"]) == (status, total)

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 #include <random>
+#include <set>
 
 #include "base/printable.h"
 #include "cli/jobs.h"
@@ -39,9 +40,13 @@ std::string random_key() {
   return fmt::format("{:08x}{:08x}{:08x}", random(), random(), random());
 }
 
-// A ladder may well reach past the sizes that compile.
-ExitStatus status_of_refusal(bool is_rung) {
-  return is_rung ? ExitStatus::kIncomplete : ExitStatus::kBadInput;
+// A rung that cannot be searched is saved as an error, or its ladder would pass without it. The key of that
+// is a hash, so a retry may yet save the rung itself.
+json failed_rung(const ManifestEntry& listed, const Rung& rung, const std::string& key,
+                 const std::string& why) {
+  json marks;
+  add_rung(marks, rung, key);
+  return error_entry(listed.file, listed.defines, marks, why);
 }
 
 // A job's key holds its place among the variants, counting those that are left out, so the same command
@@ -51,24 +56,58 @@ std::vector<json> submission_entries(const SubmitOptions& options, const std::st
   const Manifest manifest = sweep_manifest(options.files, options.defines, options.limits, options.growth);
   const std::vector<LoadedEntry> loaded = load_entries(manifest);
   std::vector<json> entries;
-  for (const auto& [listed, variant, error, rung] : loaded) {
-    if (!error.empty()) {
-      status = worse(status, status_of_refusal(static_cast<bool>(rung)));
+  for (size_t i = 0; i < loaded.size(); ++i) {
+    const auto& [listed, variant, error, rung] = loaded[i];
+    if (error.empty()) {
+      const auto place = listed - manifest.entries.data() + 1;
+      entries.push_back(job_entry(listed->file, variant, options.limits, !options.no_reuse));
+      add_rung(entries.back(), rung, key);
+      entries.back()["key"] = place == 1 ? key : fmt::format("{}#{}", key, place);
+    } else if (rung) {
+      status = worse(status, ExitStatus::kIncomplete);
+      entries.push_back(failed_rung(*listed, rung, key, error));
+    } else {
+      status = worse(status, ExitStatus::kBadInput);
       print_not_submitted(listed->file, listed->defines, error);
-      continue;
     }
-    const auto place = listed - manifest.entries.data() + 1;
-    entries.push_back(job_entry(listed->file, variant, options.limits, !options.no_reuse));
-    add_rung(entries.back(), rung, key);
-    entries.back()["key"] = place == 1 ? key : fmt::format("{}#{}", key, place);
-  }
-  std::map<size_t, Rung> tops;  // By sweep. A `require` may exclude the size that was asked for.
-  for (const LoadedEntry& entry : loaded) tops[entry.listed->sweep] = entry.rung;
-  for (const auto& [sweep, top] : tops) {
-    if (top.size < top.asked) status = worse(status, ExitStatus::kIncomplete);
+    if (rung.size < rung.asked && (i + 1 == loaded.size() || loaded[i + 1].listed->sweep != listed->sweep)) {
+      const ManifestEntry* top = listed;
+      while (top->rung.size < rung.asked) ++top;
+      status = worse(status, ExitStatus::kIncomplete);
+      entries.push_back(
+          failed_rung(*top, {rung.ladder, rung.parameter, rung.asked, rung.asked}, key,
+                      listed->file + ": error: a `require` excludes the size that was asked for"));
+    }
   }
   if (const size_t skipped = manifest.entries.size() - loaded.size()) print_note(skipped_sentence(skipped));
   return entries;
+}
+
+// A ladder of nothing but errors is left out, as any variant is that does not compile.
+void drop_failed_ladders(std::vector<json>& unsaved, const Jobs& saved) {
+  std::set<json> begun;
+  const auto note = [&](const json& job) {
+    if (job.contains("rung") && !job.contains("error")) begun.insert(job.at("rung").at("ladder"));
+  };
+  std::ranges::for_each(saved, note);
+  std::ranges::for_each(unsaved, note);
+  std::erase_if(unsaved, [&](const json& entry) {
+    return entry.contains("rung") && !begun.contains(entry.at("rung").at("ladder"));
+  });
+}
+
+// Returns the status that it leads to. A ladder may well reach past the sizes that compile.
+ExitStatus withdraw(const RefusedEntry& refused, std::vector<json>& unsaved) {
+  const auto& [entry, code, why] = refused;
+  const Defines defines = entry.at("variant").at("defines");
+  if (entry.contains("rung") && !entry.contains("error")) {
+    std::ranges::replace(unsaved, entry, error_entry(entry.at("file"), defines, entry, why));
+  } else {
+    print_not_submitted(entry.at("file"), defines, why);
+    std::erase(unsaved, entry);
+  }
+  const bool is_of_its_size = code == "bad_variant" || code == "too_large";
+  return is_of_its_size && entry.contains("rung") ? ExitStatus::kIncomplete : ExitStatus::kBadInput;
 }
 
 void announce(const json& job, const SubmitOptions& options) {
@@ -93,6 +132,7 @@ ExitStatus run_submit(const SubmitOptions& options) {
   ExitStatus status = ExitStatus::kOk;
   const std::string key = options.key.empty() ? random_key() : options.key;
   std::vector<json> unsaved = submission_entries(options, key, status);
+  drop_failed_ladders(unsaved, {});
   if (unsaved.empty()) return ExitStatus::kBadInput;
   outlive_standard_output();
   Client client(options.client);
@@ -107,12 +147,9 @@ ExitStatus run_submit(const SubmitOptions& options) {
       fmt::format("Run the same command with --key {} to retry it without making any job twice.", key);
   try {
     for (size_t dropped = 0; const auto refused = submitter.submit(unsaved, saved); dropped = jobs.size()) {
-      const bool is_of_its_size = refused->code == "bad_variant" || refused->code == "too_large";
-      status = worse(status, status_of_refusal(is_of_its_size && refused->entry.contains("rung")));
-      print_not_submitted(refused->entry.at("file"), refused->entry.at("variant").at("defines"),
-                          refused->why);
       unsaved.erase(unsaved.begin(), unsaved.begin() + static_cast<ptrdiff_t>(jobs.size() - dropped));
-      std::erase(unsaved, refused->entry);
+      status = worse(status, withdraw(*refused, unsaved));
+      drop_failed_ladders(unsaved, jobs);
     }
   } catch (const ApiError& error) {
     if (output_is_results || output_failure()) announce_together(jobs);
