@@ -81,7 +81,15 @@ std::string waiting_progress(const Jobs& jobs) {
                      purpose.is_null() ? "" : ". " + printable(purpose.get<std::string>()));
 }
 
-void see_each_finish(Client& client, Jobs jobs) {
+void bring_up_to_date(Jobs& jobs, const Jobs& newer) {
+  std::map<json, const json*> news;
+  for (const json& job : newer) news[job.at("job")] = &job;
+  for (json& job : jobs) {
+    if (const auto found = news.find(job.at("job")); found != news.end()) job = *found->second;
+  }
+}
+
+void see_each_finish(Client& client, Jobs& jobs) {
   ProgressLine progress;
   std::chrono::steady_clock::time_point asked_at;
   while (!std::ranges::all_of(jobs, has_finished)) {
@@ -93,19 +101,12 @@ void see_each_finish(Client& client, Jobs jobs) {
     std::this_thread::sleep_until(asked_at + kWaitGapAJob * ids.size());
     asked_at = std::chrono::steady_clock::now();
     const json answer = client.long_poll("/wait", {{"jobs", ids}, {"timeout_s", kWaitHoldS}}, kWaitHoldS);
-    std::map<json, const json*> news;
-    for (const json& job : answer.at("jobs")) news[job.at("job")] = &job;
-    for (json& job : jobs) {
-      if (const auto found = news.find(job.at("job")); found != news.end()) job = *found->second;
-    }
+    bring_up_to_date(jobs, answer.at("jobs").get_ref<const Jobs&>());
   }
 }
 
 std::vector<NightRow> ladders_among(const Jobs& jobs) {
-  std::vector<NightRow> rungs;
-  for (const json& job : jobs) {
-    if (job.contains("rung")) rungs.push_back(judge_job(job, false));
-  }
+  std::vector<NightRow> rungs = judge_rungs(jobs, false);
   fold_ladders(rungs);
   return rungs;
 }
@@ -184,16 +185,19 @@ JobList list_jobs(Client& client, const std::string& filters, uint64_t limit) {
 }
 
 void wait_for(Client& client, Jobs& jobs) {
-  std::vector<std::string> ids;
-  for (const json& job : jobs) ids.push_back(job.at("job"));
-  for (Jobs awaited = jobs; !awaited.empty(); std::erase_if(awaited, has_finished)) {
-    see_each_finish(client, awaited);
+  Jobs weakened;
+  do {
+    see_each_finish(client, weakened);
+    see_each_finish(client, jobs);
+    std::vector<std::string> safe;
+    for (const json& job : jobs) {
+      if (job.at("verdict") == "safe") safe.push_back(job.at("job"));
+    }
     ExitStatus status = ExitStatus::kOk;
-    jobs = fetch_jobs(client, ids, status, true);
+    if (!safe.empty()) bring_up_to_date(jobs, fetch_jobs(client, safe, status, true));
     if (status != ExitStatus::kOk) throw CommandError(status, "The cluster no longer has all these jobs.");
-    awaited = add_weakened_outcomes(client, jobs, true);
-    std::ranges::remove_copy_if(jobs, std::back_inserter(awaited), has_finished);
-  }
+    weakened = add_weakened_outcomes(client, jobs, true);
+  } while (!std::ranges::all_of(jobs, has_finished) || !std::ranges::all_of(weakened, has_finished));
 }
 
 Jobs add_weakened_outcomes(Client& client, Jobs& jobs, bool outwait) {

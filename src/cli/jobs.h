@@ -56,7 +56,7 @@ struct JobList {
 JobList list_jobs(Client& client, const std::string& filters, uint64_t limit);
 
 // Replaces each job with its result, and those of its weakenings, and shows progress meanwhile. A revocation
-// can reopen a finished job, so all results are read after the last job has ended.
+// can reopen a `safe`, so those are read again after the last job has ended.
 void wait_for(Client& client, Jobs& jobs);
 
 // Gives each item of the jobs' `weakenings` the outcome of its own job so far. Returns those jobs.

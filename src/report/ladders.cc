@@ -160,6 +160,14 @@ std::string plot_svg(const NightRow& row) {
 
 }  // namespace
 
+std::vector<NightRow> judge_rungs(const std::vector<nlohmann::json>& jobs, bool require_covers) {
+  std::vector<NightRow> rungs;
+  for (const nlohmann::json& job : jobs) {
+    if (job.contains("rung")) rungs.push_back(judge_job(job, require_covers));
+  }
+  return rungs;
+}
+
 void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_before) {
   std::vector<NightRow> ladders_before;
   std::map<std::string, size_t> ladder_of_job;

@@ -6,6 +6,9 @@
 
 namespace ringcheck {
 
+// A row for each of the jobs that is a rung.
+std::vector<NightRow> judge_rungs(const std::vector<nlohmann::json>& jobs, bool require_covers);
+
 // Puts one row in the place of the rungs of each ladder. It is as expected only if all of them are, up to the
 // size that was asked for. It is compared with the ladder of `rungs_before` that its rungs were paired with.
 void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_before = {});

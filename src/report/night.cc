@@ -264,11 +264,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
     present.insert(identity_of(*pair.first));
     night.rows.push_back(judge_pair(pair, require_covers, statements_of));
   }
-  std::vector<NightRow> rungs_before;
-  for (const json& job : before) {
-    if (job.contains("rung")) rungs_before.push_back(judge_job(job, require_covers));
-  }
-  fold_ladders(night.rows, std::move(rungs_before));
+  fold_ladders(night.rows, judge_rungs(before, require_covers));
   const LastJobs earlier(before, labelled_runs_too);
   for (const auto& [identity, job] : earlier.of_anyone) {
     if (night.unread == 0 && !present.contains(identity)) night.gone.push_back(variant_label(*job));

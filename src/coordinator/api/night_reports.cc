@@ -74,7 +74,8 @@ class JobReader {
   size_t given_ = 0;
 };
 
-std::vector<NightRow> judge_rungs(const JobViews& views, const std::vector<json>& outlined) {
+// Unlike judge_rungs(), it never holds them all.
+std::vector<NightRow> read_rungs(const JobViews& views, const std::vector<json>& outlined) {
   std::vector<JobId> ids;
   for (const json& job : outlined) {
     if (job.at("is_rung") == true) ids.push_back(id_of(job));
@@ -206,7 +207,7 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
       judged.count(night, row);
     }
   }
-  fold_ladders(night.rows, judge_rungs(views_, before));
+  fold_ladders(night.rows, read_rungs(views_, before));
   add_unfinished_runs(night, nights.runs);
   for (const NightRow& row : night.rows) judged.count(night, row);
 
