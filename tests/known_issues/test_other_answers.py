@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import ROOT, check, expect, known_bug, ringcheck
+from known_bugs import ROOT, check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -78,14 +78,6 @@ def test_a_result_can_land_between_a_time_out_and_its_completion(tmp_path):
           if (failed(q)) { copy = 2; assert(copy == 2); }
         }"""
     expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
-
-
-@known_bug("050-38-other-record-is-accepted")
-def test_another_record_is_refused_as_the_result_of_an_atomic(tmp_path):
-    (tmp_path / "a.ring").write_text("""struct Mine { x: bool; } struct Other { y: bool; } fabric { }
-        host h { mem mine: Mine; mem other: Other; }
-        process p on h { mine = cpu_compare_swap(other, Other(), Other()); }""")
-    expect(ringcheck("check", tmp_path / "a.ring").returncode, right=2, known=0)
 
 
 @known_bug("050-12-fresh-connection-keeps-order")

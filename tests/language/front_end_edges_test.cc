@@ -14,7 +14,10 @@ TEST(FrontEndEdges, AnotherRecordIsRefusedWhereverOneBelongs) {
        {"host c {{ mem w: Mine = {}; }} process p on a {{ }}", "const K = {}; process p on a {{ w = K; }}",
         "const K = true ? Mine() : {}; process p on a {{ }}", "process p on a {{ w = flag ? Mine() : {}; }}",
         "process p on a {{ compare_swap(q, b.w, {}, Mine(), w); }}",
-        "process p on a {{ cpu_compare_swap(w, Mine(), {}); }}"}) {
+        "param P: Mine = {}; process p on a {{ }}", "param P = {}; process p on a {{ w = P; }}",
+        "process p on a {{ w = any(Mine(), {}); }}", "process p on a {{ w = max(w, {}); }}",
+        "const K = min(3, {}); process p on a {{ w = K; }}", "process p on a {{ w += {}; }}",
+        "process p on a {{ w = w + {}; }}", "process p on a {{ cpu_compare_swap(w, Mine(), {}); }}"}) {
     const auto with = [&](const char* value) {
       return built_from(
           "struct Mine { x: bool; y: bool; } struct Other { n: 0..2; } fabric { } host b { mem w: Mine; }"
@@ -26,6 +29,17 @@ TEST(FrontEndEdges, AnotherRecordIsRefusedWhereverOneBelongs) {
                 testing::ThrowsMessage<InputError>(testing::HasSubstr("'Other'")))
         << use;
   }
+}
+
+TEST(FrontEndEdges, AnAtomicGivesTheRecordOfItsWord) {
+  const auto into = [](const std::string& word) {
+    return built_from(
+        "struct Mine { x: bool; } struct Other { y: bool; } fabric { }"
+        "host h { mem mine: Mine; mem other: Other; } process p on h { " +
+        word + " = cpu_compare_swap(other, Other(), Other()); }");
+  };
+  EXPECT_NO_THROW(into("other"));
+  EXPECT_THROW(into("mine"), InputError);
 }
 
 TEST(FrontEndEdges, TheVariantOfAnOldTraceMayMixRecords) {

@@ -227,6 +227,10 @@ uint32_t Lowering::notation_of(const Node& node) {
     const Field* field = field_of(node);
     return (field != nullptr ? field->type : resolve(node).type).notation;
   }
+  if (node.kind == Node::kCall && routine_of(node) == nullptr && !node.children.empty()) {
+    const std::optional<Code> code = kInstructions.find(node.name.text);
+    if (code && is_cpu_atomic(*code)) return notation_of(node.children[0]);
+  }
   const Record* record = record_made_by(node, *scope_);
   if (const Symbol* called = node.kind == Node::kCall ? routine_of(node) : nullptr) {
     record = record_of(*called->routine->result, *called->home);

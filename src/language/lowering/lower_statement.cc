@@ -164,12 +164,12 @@ void Lowering::assignment(const Statement& statement) {
   ExprId result = kNone;
   if (statement.op == Op::kConst) {
     result = right_side(source);
-    check_record(place.symbol->type, source);
   } else {
     const ExprId old =
         out_.keep(read(place, target.where), may_change && place.symbol->kind != Symbol::kWord);
     result = out_.operation(statement.op, statement.where, old, right_side(source));
   }
+  check_record(place.symbol->type, source);
   store(place, result, target.name, statement.where);
 }
 

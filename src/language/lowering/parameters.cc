@@ -145,7 +145,12 @@ void declare_parameter(ProgramBuilder& builder, const Binding& parameter) {
   if (type && type->sequence != kNone) {
     builder.length.is_at_most({value}, {type->excess, 1}, name.where);
   }
-  builder.globals.declare(name, {.value = value, .members = enumeration});
+  Symbol symbol{.value = value, .members = enumeration};
+  if (enumeration == nullptr) {
+    symbol.type.notation = type ? type->notation : notation_of_constant(*parameter.value, builder.globals);
+    builder.check_constant_record(symbol.type.notation, *parameter.value, builder.globals);
+  }
+  builder.globals.declare(name, std::move(symbol));
   builder.program.params.emplace_back(
       name.text, enumeration != nullptr ? enumeration->members[value].text : std::to_string(value));
 }

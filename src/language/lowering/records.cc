@@ -1,6 +1,7 @@
 #include "language/lowering/records.h"
 
 #include <algorithm>
+#include <span>
 
 #include "language/lowering/program_builder.h"
 #include "language/syntax/diagnostics.h"
@@ -14,6 +15,16 @@ constexpr size_t kRecordFields = 64;
 const Record* record_named(const std::string& name, const Scope& scope) {
   const Symbol* symbol = scope.find(name, Symbol::kRecord);
   return symbol == nullptr ? nullptr : symbol->record;
+}
+
+// The operands of which an expression gives one, or a sum or a difference. It is of their record.
+std::span<const Node> parts_that_give(const Node& node) {
+  if (node.kind == Node::kCall && node.name.text == "any") return node.children;
+  if (node.kind != Node::kOperator) return {};
+  if (node.op == Op::kCond) return std::span(node.children).subspan(1);
+  if (node.op == Op::kMin || node.op == Op::kMax || node.op == Op::kAdd || node.op == Op::kSub)
+    return node.children;
+  return {};
 }
 
 }  // namespace
@@ -88,9 +99,8 @@ std::vector<std::pair<const Field*, const Node*>> given_fields(const Record& rec
 }
 
 uint32_t notation_of_constant(const Node& node, const Scope& scope) {
-  if (node.kind == Node::kOperator && node.op == Op::kCond) {
-    const uint32_t first = notation_of_constant(node.children[1], scope);
-    return first != kNone ? first : notation_of_constant(node.children[2], scope);
+  for (const Node& part : parts_that_give(node)) {
+    if (const uint32_t notation = notation_of_constant(part, scope); notation != kNone) return notation;
   }
   if (const Record* record = record_made_by(node, scope)) {
     return record->notation;
@@ -107,9 +117,8 @@ void refuse_other_record(const Program& program, uint32_t wanted, const Node& so
   if (!is_record(wanted) || program.old.records_mix) {
     return;
   }
-  if (source.kind == Node::kOperator && source.op == Op::kCond) {
-    for (const size_t arm : {1, 2}) refuse_other_record(program, wanted, source.children[arm], notation_of);
-  } else if (const uint32_t given = notation_of(source); is_record(given) && given != wanted) {
+  for (const Node& part : parts_that_give(source)) refuse_other_record(program, wanted, part, notation_of);
+  if (const uint32_t given = notation_of(source); is_record(given) && given != wanted) {
     refuse(source.where, "this is the record '{}', but '{}' is needed here", notations[given].name,
            notations[wanted].name);
   }
