@@ -1,13 +1,11 @@
 # A proof for every length said that no slot was reused
 
-State: partly fixed
+State: fixed
 
 Found by a tester who modelled protocols from the field (a model). It showed for a ring that is indexed by a `mod` position.
 
 **Cause.** The runs that look for reuse had fewer messages than slots.
 
-**Fix.** They have twice the largest array more.
-
-**Left.** A tester of the fix (a model) found that the caveat still comes if each slot takes several messages. A test in `tests/known_issues/test_caveats.py` is expected to fail.
+**Fix.** They have twice the largest array more. A tester of that fix (a model) put several messages in a slot, so arrays that seem unused get runs with 16 and then 256 times as many. That cost was not measured.
 
 **Test.** `tests/cli/test_empty_passes.py`.

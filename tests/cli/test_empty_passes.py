@@ -66,3 +66,47 @@ def test_a_host_that_crashes_needs_a_budget(check):
     text = "fabric { } host h crashes { mem x: bool; } process p on h { x = true; }"
     assert "No host crashed" in check(text)
     assert "No host crashed" not in check(text, "-Dfabric.crashes=1")
+
+
+@pytest.mark.parametrize("engine", [[], ["--reference"]])
+def test_a_process_that_ends_only_by_its_peers_crash_has_not_finished(check, engine):
+    text = """fabric { crashes = 1; } host a { mem x: bool = %s; } host b crashes { } service s on b { }
+        process p on a { choose { when (true) { assume(x); } when (suspects(b)) { } } }"""
+    assert "No run finished" not in check(text % "true", *engine)
+    assert "No run finished" in check(text % "false", *engine, status=3)
+
+
+def test_a_lost_call_counts_in_an_imported_protocol_but_not_in_a_library(check, tmp_path):
+    library, thread = 'host h { } fn audit() { cover("audited"); }', "process p on h { }"
+    (tmp_path / "other.ring").write_text(library + thread)
+    assert "audited" in check('import "other.ring"; fabric { }')
+    (tmp_path / "other.ring").write_text(library)
+    assert check('import "other.ring"; fabric { }' + thread) == ""
+
+
+@pytest.mark.parametrize("fill, is_reused", [
+    ("slot[0].a = 1; send(q, 0); slot[0].b = true;", False),
+    ("slot[0].a = 1; slot[0].a = 2; send(q, 0);", False),
+    ("slot[0].a = 1; send(q, 0); recv(q); slot[0].a = 2;", True)])
+def test_a_slot_that_is_filled_in_two_stores_is_not_reused(check, fill, is_reused):
+    text = """struct Entry { a: 0..2; b: bool; } fabric { }
+        host tx { mem slot[2]: Entry; } host rx { mem copy: Entry; } qp q: tx <-> rx;
+        process p on tx { %s }
+        process c on rx { recv(q); read(q, tx.slot[0], copy); poll(q); assert(copy.a != 0); send(q, 0); }"""
+    assert ("was reused" not in check(text % fill)) == is_reused
+
+
+def test_a_proof_for_every_length_has_reused_slots_that_hold_batches(check):
+    assert "was reused" not in check("""param N = 1; fabric { } host tx { } host rx { mem slot[4]: 0..N; }
+        qp q: tx <-> rx; stream messages: N;
+        process p on tx {
+          var at: mod 16;
+          for (n in 1..N) {
+            if (at % 4 == 0) { write(q, rx.slot[at / 4], n, signaled = false); }
+            send(q, 0); poll(q); recv(q); at += 1;
+          }
+        }
+        service c on rx {
+          var at: mod 16;
+          loop { recv(q); deliver(messages, slot[at / 4] + at % 4); at += 1; send(q, 0); poll(q); }
+        }""", "-DN=any")

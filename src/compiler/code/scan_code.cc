@@ -40,16 +40,13 @@ Value is_done(const Codegen& codegen) {
   return done;
 }
 
-// Whether a crash has let a state that is done off some of its work, or may have.
-Value was_cut_short(const Codegen& codegen) {
-  Value cut = 0;
-  for (uint32_t stream = 0; stream < codegen.program.streams.size(); ++stream) {
-    if (!codegen.program.streams[stream].excused_by.empty()) cut = cut || !is_delivered(codegen, stream);
+Value has_crashed(const Codegen& codegen) {
+  Value crashed = 0;
+  for (uint32_t host = 0; host < codegen.program.hosts.size(); ++host) {
+    if (can_crash(codegen.program, host))
+      crashed = crashed || codegen.layout.memory[crash_mark_of(codegen.program, host)].get(codegen.code);
   }
-  for (const uint32_t mark : marks_of_mortal_processes(codegen.program)) {
-    cut = cut || codegen.layout.memory[mark].get(codegen.code);
-  }
-  return cut;
+  return crashed;
 }
 
 void check_properties(const Codegen& codegen, const std::vector<Property>& properties, ViolationKind kind) {
@@ -84,7 +81,7 @@ class ScanWriter {
     }
     // Under `progress` too, so that a form in which this is in doubt is split before it is judged.
     const Value done = is_done(codegen_) && !program_.has_progress;
-    code_.reach_if(done && !was_cut_short(codegen_), Points::kDone);
+    code_.reach_if(done && !has_crashed(codegen_), Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
 

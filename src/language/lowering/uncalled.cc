@@ -1,6 +1,7 @@
 #include "language/lowering/uncalled.h"
 
 #include <functional>
+#include <set>
 
 namespace ringcheck::language {
 namespace {
@@ -44,11 +45,14 @@ void mark_as_unreached(ProgramBuilder& builder, const Statement& statement) {
 void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
   std::multimap<std::string, const Routine*> uncalled;
   std::vector<std::string> called;
+  std::set<uint32_t> protocols = {0};
   const auto add = [&](const Routine* routine) {
     if (builder.inlined.contains(routine)) return add_called_names(routine->body, called);
     if (routine != nullptr) uncalled.emplace(routine->name.text, routine);
   };
   for (const Declaration& declaration : declarations) {
+    if (declaration.kind == Declaration::kProcess || declaration.kind == Declaration::kService)
+      protocols.insert(declaration.where.file);
     add(declaration.routine.get());
     for_each_statement(declaration.body, [&](const Statement& statement) { add(statement.routine.get()); });
     add_called_names(declaration.body, called);
@@ -58,7 +62,7 @@ void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declarati
     while (const auto found = uncalled.extract(called[next])) add_called_names(found.mapped()->body, called);
   }
   for (const auto& [name, routine] : uncalled) {
-    if (routine->name.where.file != 0) continue;
+    if (!protocols.contains(routine->name.where.file)) continue;
     for_each_statement(routine->body, [&](const Statement& each) { mark_as_unreached(builder, each); });
   }
 }

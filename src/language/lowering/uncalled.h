@@ -1,6 +1,6 @@
 // Calls are inlined, so a routine that nothing calls has no code. Its statements and covers must still count
-// as not reached, or a lost call would take the variant's checks with it. An import may hold routines for
-// other variants, so this looks only at the main file.
+// as not reached, or a lost call would take the variant's checks with it. An import that declares no
+// thread is a library, which holds routines for other variants, so this leaves it out.
 #pragma once
 
 #include "language/lowering/program_builder.h"

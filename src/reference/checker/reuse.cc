@@ -2,9 +2,11 @@
 // reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
 // is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
 // packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
-// two stores change it to values other than its first.
+// a store fills one of its fields again, after a verb was posted to take it. To fill is to change to a value
+// other than the first.
 #include "reference/checker/reuse.h"
 
+#include <array>
 #include <map>
 #include <random>
 #include <utility>
@@ -23,6 +25,8 @@ constexpr int64_t kMostWitnessSteps = 1'000'000;
 // A step counts once more for so many statements, choices or actors that it goes through.
 constexpr uint64_t kWorkOfWitnessStep = 32;
 constexpr uint64_t kStepsAfterDone = 200;
+// Where the length is `any`, the runs have enough messages to lap with so many in each slot.
+constexpr std::array<int64_t, 3> kMessagesInASlot = {1, 16, 256};
 
 bool is_progress(const Program& program, const Instruction& at) {
   return at.code == (program.has_progress ? Code::kProgress : Code::kDeliver);
@@ -33,6 +37,25 @@ bool may_repeat_a_write(Step step) {
 }
 
 bool is_arrival(Step step) { return step.kind == StepKind::kPlace || step.kind == StepKind::kAccept; }
+
+const WordRef* source_of(const Instruction& at) {
+  if (at.code != Code::kPost) return nullptr;
+  return is_read(at.post.verb) ? &at.post.remote : has_source(at.post.verb) ? &at.post.local : nullptr;
+}
+
+// A bit for each. A word that is no record is one field.
+uint64_t filled_fields(const Program& program, const Array& array, int64_t old, int64_t value) {
+  int64_t initial = array.initial;
+  if (array.type.notation == kNone || program.notations[array.type.notation].fields.empty())
+    return value != old && value != initial ? 1 : 0;
+  uint64_t filled = 0;
+  for (const auto& [name, type] : program.notations[array.type.notation].fields) {
+    const int64_t values = type.high - type.low + 1;
+    filled = 2 * filled + (value % values != old % values && value % values != initial % values ? 1 : 0);
+    for (int64_t* record : {&initial, &old, &value}) *record /= values;
+  }
+  return filled;
+}
 
 struct WitnessedStep final : Observer {
   void reached(uint32_t /*point*/) override { ++statements; }
@@ -66,10 +89,15 @@ class ReuseWitness {
 
  private:
   enum class Word : uint8_t { kUnwritten, kWritten, kUsed, kRewritten };
+  struct Fields {
+    uint64_t filled = 0;
+    uint64_t taken = 0;
+  };
 
   // With `slow_writes`, readers mostly see each value.
   void walk(bool with_faults, bool slow_writes) {
     words_.assign(program_.words, Word::kUnwritten);
+    fields_.assign(program_.words, {});
     loaded_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
@@ -91,16 +119,19 @@ class ReuseWitness {
   void charge(uint64_t work) { budget_ -= static_cast<int64_t>(work / kWorkOfWitnessStep); }
 
   bool take(State& state, Step step) {
-    if (step.kind == StepKind::kThread) note_load(state, step.actor);
+    if (step.kind == StepKind::kThread) {
+      note_load(state, step.actor);
+      note_post(state, step.actor);
+    }
     WitnessedStep effects;
     const Outcome outcome = fabric_.apply(state, step, &effects);
     charge(effects.statements);
     for (const auto& write : effects.writes) {
-      const bool changes = std::exchange(memory_[write.address], write.value) != write.value;
+      const int64_t old = std::exchange(memory_[write.address], write.value);
       if (step.kind != StepKind::kThread && step.kind != StepKind::kCommitStore) {
-        note_write(write.address, changes);
-      } else if (changes) {
-        note_store(write.address, write.value);
+        note_write(write.address, old != write.value);
+      } else {
+        note_store(write.address, old, write.value);
       }
     }
     if (step.kind == StepKind::kThread && outcome.progress) note_progress(step.actor);
@@ -133,12 +164,25 @@ class ReuseWitness {
     }
   }
 
-  void note_store(uint32_t address, int64_t value) {
+  void note_post(const State& state, uint32_t thread) {
+    const Instruction& at = fabric_.instruction(state, thread);
+    const WordRef* source = source_of(at);
+    if (source == nullptr) return;
+    const uint32_t first = fabric_.address(state, thread, *source);
+    for (uint32_t word = 0; word < at.post.words; ++word)
+      fields_[first + word].taken = fields_[first + word].filled;
+  }
+
+  void note_store(uint32_t address, int64_t old, int64_t value) {
     const uint32_t array = fabric_.array_of(address);
-    if (!sources_.contains(array) || value == program_.arrays[array].initial) return;
+    const uint64_t filled =
+        sources_.contains(array) ? filled_fields(program_, program_.arrays[array], old, value) : 0;
+    if (filled == 0) return;
     written_arrays_.insert(array);
-    if (std::exchange(words_[address], Word::kWritten) != Word::kUnwritten) return note_reuse(address);
-    idle_ = 0;
+    Fields& fields = fields_[address];
+    if ((filled & fields.taken) != 0) note_reuse(address);
+    if (fields.filled == 0) idle_ = 0;
+    fields.filled |= filled;
   }
 
   void note_reuse(uint32_t address) {
@@ -157,6 +201,7 @@ class ReuseWitness {
 
   // Of the run.
   std::vector<Word> words_;
+  std::vector<Fields> fields_;
   std::vector<int64_t> memory_;
   std::vector<std::map<uint32_t, Word>> loaded_;  // What each thread has loaded since its last progress.
   uint64_t idle_ = 0;
@@ -171,10 +216,8 @@ std::set<uint32_t> source_arrays(const Program& program) {
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       if (writes_word(at.code)) stored.insert(at.word.array);
-      if (at.code != Code::kPost) continue;
-      if (is_read(at.post.verb)) sources.insert(at.post.remote.array);
-      if (has_source(at.post.verb)) sources.insert(at.post.local.array);
-      if (has_target(at.post.verb)) targets.insert(at.post.remote.array);
+      if (const WordRef* source = source_of(at)) sources.insert(source->array);
+      if (at.code == Code::kPost && has_target(at.post.verb)) targets.insert(at.post.remote.array);
     }
   }
   std::erase_if(sources, [&](uint32_t array) {
@@ -188,8 +231,16 @@ std::set<uint32_t> reused_arrays(const Program& program, const std::set<uint32_t
   if (!has_any_length(program)) return ReuseWitness(program).find(arrays);
   int64_t slots = 0;
   for (const uint32_t array : arrays) slots = std::max<int64_t>(slots, program.arrays[array].size);
-  const std::optional<Program> lapping = program_at_length(program, telling_length(program) + 2 * slots);
-  return lapping ? reused_arrays(*lapping, arrays) : std::set<uint32_t>();
+  std::set<uint32_t> reused;
+  std::set<uint32_t> open = arrays;
+  for (const int64_t in_a_slot : kMessagesInASlot) {
+    const std::optional<Program> lapping =
+        program_at_length(program, telling_length(program) + 2 * slots * in_a_slot);
+    if (lapping) reused.merge(reused_arrays(*lapping, open));
+    std::erase_if(open, [&](uint32_t array) { return reused.contains(array); });
+    if (open.empty()) break;
+  }
+  return reused;
 }
 
 }  // namespace ringcheck

@@ -72,12 +72,10 @@ std::optional<Violation> first_broken(const Fabric& fabric, const State& state,
   return std::nullopt;
 }
 
-// Whether a crash has let a state that is done off some of its work, or may have.
-bool was_cut_short(const Program& program, const State& state) {
-  const auto is_set = [&](uint32_t mark) { return state.memory[program.arrays[mark].first] != 0; };
-  return !std::ranges::equal(state.streams, program.streams, {}, &StreamState::delivered,
-                             &Stream::messages) ||
-         std::ranges::any_of(marks_of_mortal_processes(program), is_set);
+bool has_crashed(const Program& program, const State& state) {
+  return std::ranges::any_of(program.arrays, [&](const Array& array) {
+    return array.is_crash_mark && state.memory[array.first] != 0;
+  });
 }
 
 void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
@@ -138,7 +136,7 @@ void Fabric::observe_accept(const State& state, EndId requester, Observer& obser
 }
 
 void Fabric::observe(const State& state, Observer& observer) const {
-  if (done(state) && !was_cut_short(program_, state)) {
+  if (done(state) && !has_crashed(program_, state)) {
     observer.reached(Points::kDone);
   }
   for (const Property& cover : program_.covers) {
