@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: partly fixed
+State: fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -12,8 +12,14 @@ Found by a tester with protocols from the field (a model). A leader that forgot 
 
 **Test.** `tests/litmus/timer-that-is-left-running-holds-nothing-back.ring`, which fails on 0.5.0.
 
-**What is left.** Whether a `stop` lies ahead is read from the code. A holder that waits for ever before one still holds the longer timer back, which is what `outlasts` claims and what each result assumes. So does one in a `poll` that never returns, if a `start` lies ahead. A `while` that always ends still counts as a wait, which can give a false violation if only a `start` follows.
+**The rest.** The code cannot tell whether a wait ahead of a `stop` or a renewal ever ends, and a tester of the fix (a model) hid the bug behind a `poll` that never returns. The runs now decide that.
+A variant with `outlasts` gets one more process, the *clock*, which waits until nothing holds a longer timer back. So the search for hangs finds each state in which time has stopped, and the variant is `stuck`.
+The verdict is not the violation that would follow the expiry: whether a wait ends is no property of one state, so no step can depend on it.
+A first clock was content once the longer timer had been stopped, which let an heir that may cancel hide the bug.
+With that net beneath it, the reading of the code no longer takes a `while` that counts for a wait, which gave a false violation.
+
+The clock can double the states of a variant with one longer timer, and adds a step to its traces of hangs and of `final`. No example or benchmark has `outlasts`.
+As with any hang, a state from which some process can still give up with an excuse is not reported.
+The test is `tests/litmus/timer-that-is-held-back-for-ever-is-stuck.ring`.
 
 **Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.
-
-A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.

@@ -34,10 +34,14 @@ inline uint32_t first_lag(const Program& program) {
 }
 
 // `start`, `stop` and `arm` are no fences. They act at once, but show to other threads only behind the stores
-// that were buffered then. A *lag* counts those. Each thread has one for each timer, and then one for each
-// queue.
+// that were buffered then. A *lag* counts those. Each thread has one for each timer, then one for each queue,
+// and then a release_lag_of() each timer.
 inline uint32_t lag_of(const Program& program, uint32_t thread, uint32_t timer) {
-  return first_lag(program) + thread * (program.timers.size() + program.armed_queues.size()) + timer;
+  return first_lag(program) + thread * (2 * program.timers.size() + program.armed_queues.size()) + timer;
+}
+// That of the call with which the thread ceased to hold the longer timer back.
+inline uint32_t release_lag_of(const Program& program, uint32_t thread, uint32_t longer) {
+  return lag_of(program, thread, program.timers.size() + program.armed_queues.size() + longer);
 }
 inline uint32_t lag_of(const Program& program, uint32_t thread, const ArmedQueue& queue) {
   return lag_of(program, thread, program.timers.size() + (&queue - program.armed_queues.data()));
@@ -60,10 +64,11 @@ std::vector<uint32_t> lags_of(const Program& program, const auto& subject, uint3
 // Those that keep the thread from seeing the timer expire. No store buffer is as slow as the margin of
 // `outlasts`.
 inline std::vector<uint32_t> lags_before_expiry(const Program& program, uint32_t thread, uint32_t timer) {
-  const std::vector<uint32_t>& shorter = program.timers[timer].outlasts;
-  std::vector<uint32_t> lags = lags_of(program, timer, shorter.empty() ? thread : kNone);
-  for (const uint32_t each : shorter)
-    std::ranges::copy(lags_of(program, each, thread), std::back_inserter(lags));
+  const bool is_longer = !program.timers[timer].outlasts.empty();
+  std::vector<uint32_t> lags = lags_of(program, timer, is_longer ? kNone : thread);
+  for (uint32_t other = 0; is_longer && other < program.threads.size(); ++other) {
+    if (other != thread) lags.push_back(release_lag_of(program, other, timer));
+  }
   return lags;
 }
 
@@ -94,6 +99,8 @@ inline std::vector<SignalPlace> signals_of(const Program& program) {
     for (const DeclaredTimer& timer : program.timers) add_lag(timer.host == thread.host);
     for (const ArmedQueue& queue : program.armed_queues)
       add_lag(queue.is_shared && program.host_of(queue.ends[0]) == thread.host);
+    const auto is_here = [&](uint32_t timer) { return program.timers[timer].host == thread.host; };
+    for (const DeclaredTimer& timer : program.timers) add_lag(std::ranges::any_of(timer.outlasts, is_here));
   }
   return signals;
 }

@@ -43,7 +43,7 @@ class ModelLimits {
     add_if(!program_.armed_queues.empty(),
            "an armed queue gives its event at once and only for a new entry, and holds one at most");
     add_if(!program_.timers.empty(),
-           "no timer expires while another thread's `start` or `stop` of it, or of one that it outlasts, is "
+           "no timer expires while another thread's `start` or `stop` of it, or of one that held it back, is "
            "behind a buffered store");
     add_if(
         has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {

@@ -46,28 +46,6 @@ def test_an_optional_probe_of_a_process_hides_no_lost_message(expect_both_broken
         service r on b { deliver(messages, recv(q)); send(side, 0); }""", caught="service", missed="process")
 
 
-@known_bug("050-16-lease-stops-time")
-def test_a_holder_that_polls_for_ever_before_it_renews_holds_no_heir_back(expect_both_broken):
-    expect_both_broken("""fabric { } host a { mem owns: bool; } host b { mem owns: bool; } qp q: a <-> b;
-        timer lease on a; timer grace on b outlasts lease;
-        service owner on a { start(lease); owns = true; send(q, 0, signaled = false); poll(q); %s }
-        service heir on b { recv(q); start(grace); await (expired(grace)); owns = true; }
-        process idle on b { }
-        invariant !a.owns || !b.owns;""", caught="", missed="start(lease);")
-
-
-@known_bug("050-new-expiry-waits-for-a-later-lease")
-def test_a_timer_that_has_expired_orders_no_stores_around_a_later_lease(expect_both_broken):
-    expect_both_broken("""fabric { } host h { mem flag[2]: bool; mem saw[2]: bool; }
-        timer lease on h; timer grace on h outlasts lease;
-        process owner on h { flag[0] = true; start(lease); saw[0] = flag[1]; stop(lease); }
-        process heir on h {
-          start(grace); await (expired(grace));
-          flag[1] = true; mfence; %s saw[1] = flag[0];
-        }
-        final h.saw[0] || h.saw[1];""", caught="", missed="await (expired(grace));")
-
-
 @known_bug("050-12-fresh-connection-keeps-order")
 def test_a_flush_of_a_fresh_connection_does_not_cover_an_old_atomic(expect_both_broken):
     expect_both_broken("""const NEXT = %d; fabric { reuse = fresh; } host a { mem old: 0..1; }

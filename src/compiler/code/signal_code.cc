@@ -79,9 +79,15 @@ Value is_left_running(const Codegen& codegen, uint32_t timer) {
 }  // namespace
 
 void stop_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
+  const Program& program = codegen.program;
+  const Value stores = codegen.layout.threads[thread].stores.size(codegen.code);
+  for (uint32_t longer = timer + 1; longer < program.timers.size(); ++longer) {
+    if (!outlasts(program, longer, timer)) continue;
+    codegen.code.when((signal_value(codegen, timer) & holding_back(longer)) != 0,
+                      [&] { set_signal(codegen, release_lag_of(program, thread, longer), stores); });
+  }
   set_signal(codegen, timer, 0);
-  set_signal(codegen, lag_of(codegen.program, thread, timer),
-             codegen.layout.threads[thread].stores.size(codegen.code));
+  set_signal(codegen, lag_of(program, thread, timer), stores);
 }
 
 void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
@@ -96,16 +102,20 @@ void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts) {
     const Value bits = signal_value(codegen, shorter);
     set_signal(codegen, shorter, select(bits, bits | holding_back(timer), 0));
+    for (const uint32_t holder : program.timers[shorter].holders) {
+      const uint32_t release = release_lag_of(program, holder, timer);
+      const Value lag = signal_value(codegen, lag_of(program, holder, shorter));
+      codegen.code.when(lag > signal_value(codegen, release), [&] { set_signal(codegen, release, lag); });
+    }
   }
 }
 
 Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer) {
-  Value can = signal_value(codegen, timer) != 0 &&
-              !any_signal_of(codegen, lags_before_expiry(codegen.program, thread, timer));
+  Value can = !any_signal_of(codegen, lags_before_expiry(codegen.program, thread, timer));
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts)
     can =
         can && (!(signal_value(codegen, shorter) & holding_back(timer)) || is_left_running(codegen, shorter));
-  return can;
+  return codegen.program.threads[thread].is_clock ? can : can && signal_value(codegen, timer) != 0;
 }
 
 void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end) {

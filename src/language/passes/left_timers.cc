@@ -1,6 +1,7 @@
 // `outlasts` promises a margin for what a holder does on its way to a `stop`. No margin covers a holder that
 // will never get there, so its timer must not hold the longer one back for ever. docs/language.md, "Timers",
-// says where a thread has *left* a timer.
+// says where a thread has *left* a timer. Where the code does not tell, lowering/clock.cc finds it from the
+// runs.
 #include <algorithm>
 
 #include "language/flow_graph.h"
@@ -19,6 +20,18 @@ bool waits_for_its_adapter(const Program& program, const Instruction& at) {
   const auto can_lack_room = [&](EndId end) { return !program.queue_pair_of(end).overflows; };
   return at.code == Code::kPoll ||
          (at.code == Code::kPost && std::ranges::any_of(at.pick.ids, can_lack_room));
+}
+
+// Whether it adds to a variable that cannot wrap, or takes from one, as a `for` does.
+bool counts(const Program& program, const Instruction& at) {
+  if (at.code != Code::kAssign) return false;
+  const Expr* value = &program.exprs[at.value];
+  if (value->op == Op::kFit) value = &program.exprs[value->a];
+  const auto is_own = [&](ExprId id) {
+    return program.exprs[id].op == Op::kVar && program.exprs[id].value == at.variable;
+  };
+  return at.text == kCounts || (value->op == Op::kSub && is_own(value->a)) ||
+         (value->op == Op::kAdd && (is_own(value->a) || is_own(value->b)));
 }
 
 // Unmarks the instructions to which no cycle of marked ones leads, by the edges that `for_each_next` gives.
@@ -65,11 +78,11 @@ bool mark_where_left(const Program& program, Thread& thread, uint32_t timer) {
   std::vector<bool> loops_on = has_forgotten;
   const auto forwards = [&](Pc pc, const auto& visit) { for_each_target(thread.code[pc], visit); };
   keep_those_behind_loops(loops_on, forwards);
-  // A loop that can go on for ever with no `start` is a wait. A `for` cannot.
+  // A loop that can go on for ever with no `start` is a wait. One that counts its rounds cannot.
   std::vector<bool> spins(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    spins[pc] = !can_heed[pc] && !changes(at) && !(at.code == kAssign && at.text == kCounts);
+    spins[pc] = !can_heed[pc] && !changes(at) && !counts(program, at);
   }
   const std::vector<std::vector<Pc>> before = predecessors(thread);
   keep_those_behind_loops(spins, forwards);

@@ -1,5 +1,7 @@
 #include "reference/fabric/signal_rules.h"
 
+#include <utility>
+
 #include "language/signals.h"
 
 namespace ringcheck::rules {
@@ -54,9 +56,13 @@ void note_new_entry(State& state, const ArmedQueue& queue) {
 }
 
 void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer) {
-  state.signals[timer] = 0;
-  if (program.threads[thread].buffers_signals)
-    state.signals[lag_of(program, thread, timer)] = std::ssize(state.threads[thread].stores);
+  const int64_t held = std::exchange(state.signals[timer], 0);
+  if (!program.threads[thread].buffers_signals) return;
+  const int64_t stores = std::ssize(state.threads[thread].stores);
+  state.signals[lag_of(program, thread, timer)] = stores;
+  for (uint32_t longer = timer + 1; longer < program.timers.size(); ++longer) {
+    if ((held & holding_back(longer)) != 0) state.signals[release_lag_of(program, thread, longer)] = stores;
+  }
 }
 
 void start_timer(const Program& program, State& state, uint32_t thread, uint32_t timer) {
@@ -64,6 +70,10 @@ void start_timer(const Program& program, State& state, uint32_t thread, uint32_t
   state.signals[timer] = kTimerRuns;
   for (const uint32_t shorter : program.timers[timer].outlasts) {
     if (state.signals[shorter] != 0) state.signals[shorter] |= holding_back(timer);
+    for (uint32_t holder = 0; holder < program.threads.size(); ++holder) {
+      int64_t& lag = state.signals[release_lag_of(program, holder, timer)];
+      lag = std::max(lag, state.signals[lag_of(program, holder, shorter)]);
+    }
   }
   // A longer timer counts as started only once that shows.
   for (uint32_t longer = timer + 1; longer < program.timers.size(); ++longer) {
@@ -73,7 +83,8 @@ void start_timer(const Program& program, State& state, uint32_t thread, uint32_t
 }
 
 bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer) {
-  return state.signals[timer] != 0 && !any_is_set(state, lags_before_expiry(program, thread, timer)) &&
+  return (state.signals[timer] != 0 || program.threads[thread].is_clock) &&
+         !any_is_set(state, lags_before_expiry(program, thread, timer)) &&
          std::ranges::none_of(program.timers[timer].outlasts, [&](uint32_t shorter) {
            return (state.signals[shorter] & holding_back(timer)) != 0 &&
                   !is_left_running(program, state, shorter);
@@ -98,6 +109,7 @@ bool has_event(const Program& program, const State& state, uint32_t thread, cons
 void shorten_lags(const Program& program, State& state, uint32_t thread) {
   for (uint32_t timer = 0; timer < program.timers.size(); ++timer) {
     if (int64_t& lag = state.signals[lag_of(program, thread, timer)]; lag != 0) --lag;
+    if (int64_t& lag = state.signals[release_lag_of(program, thread, timer)]; lag != 0) --lag;
   }
   for (const ArmedQueue& queue : program.armed_queues) {
     int64_t& lag = state.signals[lag_of(program, thread, queue)];

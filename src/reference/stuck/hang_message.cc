@@ -14,6 +14,16 @@ namespace ringcheck {
 
 using rules::Wait;
 
+namespace {
+
+std::string about_clock(const Program& program, const Instruction& at) {
+  return fmt::format(
+      "the timer {} can never expire, since one that it outlasts is never stopped or restarted",
+      program.timers[at.number].name);
+}
+
+}  // namespace
+
 HangMessage::HangMessage(const Fabric& fabric, uint32_t goal, Location shunned)
     : fabric_(fabric),
       goal_(goal),
@@ -121,7 +131,8 @@ std::string HangMessage::how_to_run_for_ever(const State& rest) const {
   const Program& program = fabric_.program();
   if (goal_ != kAnyGoal || !program.has_progress || program.old.code_counts_as_written) return "";
   for (uint32_t id = 0; id < threads_.size(); ++id) {
-    if (!program.threads[id].is_service && fabric_.instruction(rest, id).code != Code::kEnd)
+    if (!program.threads[id].is_service && !program.threads[id].is_clock &&
+        fabric_.instruction(rest, id).code != Code::kEnd)
       return fmt::format(". If {} is meant to run for ever, declare it a `service`",
                          program.threads[id].name);
   }
@@ -149,7 +160,9 @@ Violation HangMessage::violation(const State& rest) const {
     for (uint32_t thread = 0; thread < threads_.size(); ++thread) {
       if (owes(thread) == owing && fabric_.instruction(rest, thread).code != Code::kEnd) {
         violation.where = clauses.empty() ? threads_[thread].where : violation.where;
-        clauses.push_back(program.threads[thread].name + " " + about_thread(rest, thread));
+        clauses.push_back(program.threads[thread].is_clock
+                              ? about_clock(program, fabric_.instruction(rest, thread))
+                              : program.threads[thread].name + " " + about_thread(rest, thread));
       }
     }
   }

@@ -274,7 +274,7 @@ FalseGuards false_guards(const Fabric& fabric, const State& state) {
   const std::vector<Thread>& threads = fabric.program().threads;
   for (const bool services : {false, true}) {
     for (uint32_t index = 0; index < threads.size() && found.sentences.size() < kMostThreadsTold; ++index) {
-      if (threads[index].is_service != services) {
+      if (threads[index].is_service != services || threads[index].is_clock) {
         continue;
       }
       const Pc start = start_of_guard(threads[index], state.threads[index].pc);

@@ -26,7 +26,10 @@ void add_signal(const Fabric& fabric, const State& before, uint32_t thread, Step
   const Instruction& at = fabric.instruction(before, thread);
   if (is_on_timer(at.code)) {
     const std::string& name = fabric.program().timers[at.number].name;
-    words.action += at.code == Code::kExpired ? fmt::format(" expired({})", name) : " " + name;
+    words.action += fabric.program().threads[thread].is_clock
+                        ? fmt::format(" that nothing holds {} back", name)
+                    : at.code == Code::kExpired ? fmt::format(" expired({})", name)
+                                                : " " + name;
     return;
   }
   const bool of_notices = at.number != 0;
