@@ -1,7 +1,7 @@
 # When a protocol may give up
 
 **The problem.** Testers (models) found eight false `safe`s in the rules for `abort`. Two let a failover pass that cannot outlive one fault. Six let an optional probe hide a hang, because passes
-guessed from a thread's code what its `abort` gives up and which requests it cannot shun. Those passes had been patched in each release. There are two questions, and each now has one rule.
+guessed from a thread's code what its `abort` gives up and which requests it cannot shun. Those passes had been patched in each release. There are two questions. Our first answers left gaps, and [the last part](#the-rules-as-they-stand) has the rules that replaced them.
 
 ## Is the `abort` excused?
 
@@ -10,7 +10,7 @@ Counts are of `safe` lines that stop being `safe`, as they were written for 0.5.
 | rule | litmus, of 172 | examples, of 6 | the bugs' cases | the benchmark nights |
 |---|---|---|---|---|
 | A variant survives its whole budget, unless it states `survives = K` | 162 | 1 | most need the setting | every `cursor-rewind` with a dying adapter |
-| One fault for each queue pair that the `abort` gives up for (chosen) | 12 | 0 | 0 | none that we ran |
+| One fault for each queue pair that the `abort` gives up for (tried first) | 12 | 0 | 0 | none that we ran |
 
 The first was not built. Its counts are the `safe` lines that reach an `abort` on 0.5.0, since by default each such `abort` would be a violation. It is the only rule with no gap, but it rejects nearly every correct variant that has an `abort`.
 
@@ -40,7 +40,7 @@ Of the 12 lines, 9 are teardowns that see a control channel fail, 2 are timers t
 | Six narrow fixes | They leave the guesses. |
 | A service gives up its own goals, so idling does not put its `abort` off | A `progress` behind the probe, in an arm that the run never takes, would still turn `stuck` into `safe`. |
 | A fair run takes each completion | If that holds for all threads, watchdogs that were `stuck` become `safe`. If only for those with goals, a `progress` again decides. |
-| A service's `abort` counts only if every fair run ends (chosen) | 33 lines became `stuck`, and no violation became `safe`. |
+| A service's `abort` counts only if every fair run ends (tried first) | 33 lines became `stuck`, and no violation became `safe`. |
 
 Only the last was built. A process that must end keeps its rule, since the user declares it. Treating its `abort` as an `assume` too would have changed 48 lines.
 Each of the 33 is `safe` again with `fair abort` or `abort for`. We added `fair abort` because `abort for` cannot name a message, an end or a thread's own goal.
@@ -78,3 +78,38 @@ A tester (a model) agrees with both rules, but found that more passes than is li
 
 The trial replay of old traces is sound. It only chooses between two programs, the trace must still replay on the one chosen, and the choice has no effect on a variant of today's fabric.
 It replays such an `arm` trace twice. We made 280 traces with 0.5.0 from its litmus tests that have an `abort`, as written and under `arm`, and all replay.
+
+## The rules as they stand
+
+**Hangs.** The `abort` of a process now counts as that of a service does. We had feared 15 more changed lines, from the estimate above, and there were 2.
+
+**Excuses.** Each gap came from asking what a thread had seen. No answer to that can be sound, since each of these pairs has the same runs:
+
+| a broken failover | a correct ring with none |
+|---|---|
+| The primary fails, the sender posts on a `reliable` standby where nobody answers, and a timer gives up. | The data channel fails, the sender says goodbye on a control channel, lingers, and gives up. |
+| Each message takes two rails of one path, and the sender gives up when both have failed. | Data and control share a path, and the sender gives up when both have failed. |
+| Both rails share a path, and the last error leads to `abort(standby)`. | A hint may fail, and the data behind it on the same path leads to `abort(data)`. |
+| A slip keeps the sender from ever turning to its standby. | A parameter has switched a second channel off. |
+
+So a sound default rejects both, and the correct one must say what it is. Any two queue pairs of a ring that could stand in for each other are now rails, unless they have `failover = false`.
+A name could not serve as that word, since the third pair already has one. The logs of errors went, with their parts in both engines and in the analysis of dead values.
+
+| rule | `safe` litmus lines that change, of 201 | examples, benchmarks, the bugs' cases | why not |
+|---|---|---|---|
+| Keep the logs, and add `drained` and `reliable` posts to them | not built | | Timers show nothing to a log. |
+| Any second queue pair in the variant is a rail | not built | | It takes independent rings, and the credits of one ring, for failovers. |
+| A plain `abort` needs a fault for every rail | not built | `nccl-port-failover` with two faults, and a case with a control channel | They have more queue pairs than paths. |
+| Rails by what a ring uses, with probes and control channels counted only up to two (chosen) | 58 | 0 | |
+
+That is many more than the 12 of the logs. Most are tests of hangs, in which one thread serves a weak lane beside a `reliable` one. We then let a queue pair that nobody posts on count only up to two, which gave 4 lines back.
+Each of the others is `safe` again with `failover = false`. Without the logs, `nccl-port-failover` has 8,012 states in place of 8,617, and with two faults 86,123 in place of 94,565.
+
+`cursor-rewind` truly gives up after one fault, when its receiver's adapter dies with acknowledged data. So that death excuses a plain `abort` on a host that only receives. A failover that never works is still found, since the sender's adapter can die instead.
+To ask whether the death really lost something would be exact. We did not build that, since the reductions drop dead words from the placement queue, and a replay could then disagree.
+
+**What it leaves.**
+
+- `abort(primary)` passes a broken standby on another path. It states that the primary's loss is reason enough, and a correct teardown has the same text and runs.
+- From the second fault on, a plain `abort` takes a third rail for a probe if it has no verb in common with the others, and is `reliable` or shares a path. The logs found that if its error was seen. Names find it.
+- A queue pair that is posted on only from the other side, with no read or atomic, is taken for credits and not for a standby.

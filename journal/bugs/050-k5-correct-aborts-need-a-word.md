@@ -6,8 +6,10 @@ Found by a reader of the project's lists (a model). A plain `abort` beside a rou
 
 **Cause.** Each has the same runs as a broken variant, so only the user can tell them apart.
 
-**Fix.** One line now always says which is meant: `abort(q)`, or `fair abort`. The violation gives that line and its place.
+**Fix.** One line now always says which is meant: `abort(q)`, `failover = false` or `fair abort`. The violation gives that line. The errors of another ring, which cannot have led to the `abort`, no longer count.
 
 **Cost.** More correct variants need that line than before. [The decision](../when-a-protocol-may-give-up.md) has the counts.
 
-**Test.** `tests/cli/test_giving_up.py` checks both messages.
+**Test.** `tests/cli/test_giving_up.py` checks the messages, and `tests/litmus/abort-on-what-another-thread-saw.ring` has another ring's error.
+
+**Left.** A routine error within the ring still needs a name. To overlook it would pass a recovery whose handshake is always refused.

@@ -153,6 +153,8 @@ class KernelWriter {
       layout_.fault_fired.set(code_, 1);
       if (is_counted(action.kind))
         layout_.fault_count.add(code_, layout_.fault_count.get(code_) < program_.counted_faults);
+      if (action.kind == ActionKind::kKillAdapter)
+        layout_.adapter_died[program_.host_of(action.actor)].set(code_, 1);
     }
     if (needs_numbers(program_, action.kind, action.actor, action.choice))
       code_.reach(Points::kNeededNumbers);

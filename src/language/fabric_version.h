@@ -58,6 +58,7 @@ struct OldRules {
   bool ends_have_one_duty = false;        // In a fair run, newer requests can go on in place of late work.
   bool code_counts_as_written = false;    // No constant is followed through a variable.
   bool one_fault_excuses = false;         // Of an `abort`, however many queue pairs it gives up for.
+  bool processes_never_idle = false;      // A process puts off its `abort` only by serving its goals.
   bool records_mix = false;               // One can stand where another belongs.
 };
 
@@ -79,6 +80,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.gaps_end_discards = old.stale_packets_help = old.errors_keep_fences = version <= 5;
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
   old.code_counts_as_written = old.one_fault_excuses = old.records_mix = version <= 5;
+  old.processes_never_idle = version <= 5;
   return old;
 }
 

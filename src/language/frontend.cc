@@ -88,7 +88,6 @@ Program analysed(const Variant& variant) {
 
 Program build_loose_program(const Variant& variant) {
   Program program = analysed(variant);
-  count_faults(program);
   add_ends_for_crashes(program);
   find_left_timers(program);
   return program;
@@ -107,7 +106,6 @@ Program build_program(const Variant& variant) {
     language::drop_needless_counters(thread);
     language::simplify_flow(program, thread);
   }
-  language::count_faults(program);
   language::find_private_stores(program);
   language::add_ends_for_crashes(program);
   language::find_left_timers(program);

@@ -141,6 +141,7 @@ struct QueuePair {
   // Its settings.
   int64_t path_number = 0;
   bool reliable = false;
+  bool fails_over = false;  // It may be a rail.
   uint32_t depth = 0;
   bool states_depth = false;    // It is not left to the default.
   uint32_t added_posts = 0;     // How much of `depth` is for the send queue alone. Only -D sets it.
@@ -326,7 +327,6 @@ struct Instruction {
   bool is_avoidable = false;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
-  std::vector<ExprId> judged_by;    // The parts of its thread's ErrorLog, which a plain one keeps live.
   bool is_fair = false;             // A kProgress whose goal must recur, or a kAbort that no fair run shuns.
   bool reuses = false;       // A post on an end that its thread may have closed. See passes/excuses.cc.
   bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
@@ -347,6 +347,8 @@ struct Instruction {
   std::string text;
 };
 
+inline bool is_plain_abort(const Instruction& at) { return at.code == Code::kAbort && at.named.empty(); }
+
 inline bool polls_shared_queue(const Instruction& at) {
   return at.code == Code::kPoll && at.pick.completion_queue != kNone;
 }
@@ -358,16 +360,12 @@ struct BufferedCall {
   bool is_shared = false;  // That goes for other threads, and not just for the adapter.
 };
 
-// What a thread has made of the errors that it has seen. A plain `abort` is judged by this. Each variable
-// holds or is indexed by an *entry*: 0 for none, or one more than an index in `ends`.
-struct ErrorLog {
-  std::vector<EndId> ends;    // Empty if the thread keeps no log.
-  uint32_t seen = kNone;      // By entry: it has seen an error there since its own last `reset`.
-  uint32_t alarm = kNone;     // The first new error that it has seen since it last posted or stored.
-  uint32_t outlived = kNone;  // By entry: it was the alarm at a post or a store. Entry 0 says that some was.
-  uint32_t hope = kNone;      // Where it has since posted instead, unless it has then seen a new error.
-  std::vector<uint32_t> witnesses;  // The other threads whose `outlived` counts for its aborts.
-  bool is_shared = false;           // It is such a thread.
+// The queue pairs by which a thread's `abort` is judged, though it does not name them. See passes/rails.cc.
+struct Failover {
+  std::vector<uint32_t> foreign;       // Those of other rings, whose mistakes are nothing to it.
+  std::vector<uint32_t> rails;         // Those that a plain one gives up for.
+  std::map<uint32_t, uint32_t> twins;  // One on the same path, by the queue pair that is named alone.
+  bool may_lose_data = false;          // A plain one needs only the death of an adapter of the thread's host.
 };
 
 struct Thread {
@@ -384,7 +382,7 @@ struct Thread {
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool buffers_signals = false;   // It starts or stops a timer, or arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
-  ErrorLog errors;
+  Failover failover;
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -685,6 +683,13 @@ inline bool can_excuse_aborts(const Program& program) {
 // Whether that fault is one of Program::counted_faults. To fall silent is only the rest of a death.
 constexpr bool is_counted(StepKind fault) {
   return fault != StepKind::kCrash && fault != StepKind::kFallSilent;
+}
+
+// Whether an `abort` can depend on the death of an adapter of that host.
+inline bool notes_deaths(const Program& program, uint32_t host) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    return thread.host == host && thread.failover.may_lose_data;
+  });
 }
 
 inline bool has_avoidable(const Program& program, Code end) {

@@ -22,9 +22,6 @@ void for_each_operand(AnInstruction& instruction, Visit visit) {
   for (auto& operand : post.values) {
     visit(operand);
   }
-  for (auto& operand : instruction.judged_by) {
-    visit(operand);
-  }
   for (auto& pick : instruction.named) {
     if (pick.index != kNone) {
       visit(pick.index);

@@ -20,8 +20,6 @@ std::vector<std::vector<bool>> analyse(const Program& program, const Thread& thr
       });
     });
   }
-  for (Pc pc = 0; thread.errors.is_shared && pc < thread.code.size(); ++pc)
-    live[pc][thread.errors.outlived] = true;
   while (!work.empty()) {
     const auto [pc, variable] = work.back();
     work.pop_back();

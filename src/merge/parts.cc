@@ -62,13 +62,15 @@ class Groups {
   // shows in the coverage of its own part instead.
   void join_excuses() {
     for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
+      const std::vector<uint32_t>& foreign = program_.threads[thread].failover.foreign;
       for (const Instruction& at : program_.threads[thread].code) {
         for (uint32_t pair = 0; at.code == Code::kAbort && pair < program_.queue_pairs.size(); ++pair) {
           const auto has_pair = [&](const Pick& name) {
             return std::ranges::any_of(name.ids, [&](EndId end) { return end / 2 == pair; });
           };
-          if (at.named.empty() ? program_.queue_pairs[pair].errs_without_close
-                               : std::ranges::any_of(at.named, has_pair))
+          if (at.named.empty()
+                  ? program_.queue_pairs[pair].errs_without_close && std::ranges::count(foreign, pair) == 0
+                  : std::ranges::any_of(at.named, has_pair))
             join_if_any({kThread, thread}, {kPair, pair});
         }
       }

@@ -34,7 +34,7 @@ def test_an_abort_that_no_run_meets_costs_no_states(tmp_path):
 
 
 def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path):
-    text = """fabric { link_failures = 1; } host tx { } host rx { mem word[6]: bool; }
+    text = """fabric { link_failures = 1; failover = false; } host tx { } host rx { mem word[6]: bool; }
         qp lane[6]: tx <-> rx { reliable = true; } qp probe: tx <-> rx { path = 1; }
         process writer[i in 6] on tx { write(lane[i], rx.word[i], true); poll(lane[i]); }
         service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }"""

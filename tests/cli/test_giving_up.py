@@ -79,7 +79,7 @@ def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_pat
 def test_a_consumer_that_spins_and_aborts_is_proved_for_any_length(tmp_path):
     (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { loss = 1; unplaced = 2; }
         host a { } host b { mem tail: 0..MESSAGES; mem over: bool; } stream out: MESSAGES;
-        qp data: a <-> b; qp side: a <-> b { path = 1; reliable = true; }
+        qp data: a <-> b; qp side: a <-> b { path = 1; reliable = true; failover = false; }
         process sender on a {
           var sent: 0..MESSAGES;
           while (sent < MESSAGES) {
@@ -171,10 +171,18 @@ def test_a_report_shows_the_protocols_error_and_how_to_name_queue_pairs():
     assert "closed it before any fault" in summary and "`abort(q, ...);`" in summary
 
 
+@pytest.mark.parametrize("names", ["NONE", "STANDBY"])
+def test_a_report_names_the_rails_and_how_to_say_that_they_are_none(names):
+    path = ROOT / "tests/litmus/abort-of-a-failover-in-any-spelling.ring"
+    summary = " ".join(check(path, "-DPATH=0", f"-DNAMES={names}", status=1)["violation"]["summary"])
+    assert "2 queue pairs: rail[0], rail[1]" in summary and "`failover = false;`" in summary
+    assert ("`abort(q);` at" in summary) == (names == "NONE")
+
+
 @pytest.mark.parametrize("names, status", [("data", 0), ("data, spare", 1)])
 def test_a_proof_for_any_length_judges_the_names_of_an_abort(tmp_path, names, status):
     (tmp_path / "a.ring").write_text(
-        (ANY_LENGTH % f"abort({names});").replace("process", "qp spare: a <-> b; process"))
+        (ANY_LENGTH % f"abort({names});").replace("process", "qp spare: a <-> b { path = 1; } process"))
     check(tmp_path / "a.ring", "-DMESSAGES=any", status=status)
 
 

@@ -4,7 +4,8 @@ from cli_support import ROOT, run_json
 
 RETRIES_REFUSALS = (ROOT / "tests/litmus/abort-on-a-time-out-ahead-of-a-refusal.ring").read_text()
 PAIRS = """fabric { loss = 1; } host tx { } host rx { mem dead: bool; } receives pool on rx: 2 = 0;
-qp data: tx <-> rx { transport = srd; receives = pool; } qp side: tx <-> rx { reliable = true; }"""
+qp data: tx <-> rx { transport = srd; receives = pool; }
+qp side: tx <-> rx { reliable = true; failover = false; }"""
 NEWS_BY_PACKET = PAIRS + """
 process sender on tx {
   send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, rx.dead, true); }
@@ -40,7 +41,7 @@ def test_a_sender_that_retries_refusals_may_abort_plainly(tmp_path):
 @pytest.mark.parametrize("after_the_retry", [
     "choose { when (true) { abort(data); } when (has_notice(side)) { } }",
     "if (poll(data) == OK) { send(side, 0); } abort(data);",
-    "loop { choose { when (true) { abort(data); } when (has_notice(side)) { mfence; } } }",
+    "loop { choose { when (true) { fair abort(data); } when (has_notice(side)) { mfence; } } }",
     "choose { when (has_notice(side)) { assume(false); } when (true) { } } abort(data);",
 ], ids=["timer", "shared-exit", "put-off", "cut"])
 def test_a_refused_retry_that_may_matter_is_undecided(tmp_path, after_the_retry):

@@ -147,9 +147,21 @@ TEST(Parts, AnAbortIsNotExcusedByAnErrorThatAnotherPartClears) {
   EXPECT_FALSE(compare_with_whole(program).proved);
 }
 
+// The first two threads begin with a write on a transparent queue pair, so they are two parts of one ring.
+Program one_ring(const char* faults, std::string threads) {
+  for (size_t at = 0; const char* word : {"first", "second"}) {
+    at = threads.find('{', threads.find(" on a", at)) + 1;
+    threads.insert(at, fmt::format(" write(shared, c.{}, true);", word));
+  }
+  threads.insert(0, R"(
+    host c { mem first: bool; mem second: bool; }
+    qp shared: a <-> c { reliable = true; signaled = false; frees = ack; })");
+  return two_links(fmt::format("{}; failover = false", faults).c_str(), threads.c_str());
+}
+
 // Alone, the quitter sees only the fault.
 TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
-  const Program program = two_links("loss = 1", R"(
+  const Program program = one_ring("loss = 1", R"(
     process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
     process closer on a { close(link[1]); })");
   ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
@@ -158,7 +170,7 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
 
 // Unlike a `close`, this mistake does not show in the coverage of its own part.
 TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMissesAReceive) {
-  const Program program = two_links("loss = 1", R"(
+  const Program program = one_ring("loss = 1", R"(
     qp spare: a <-> b { reliable = true; rnr = fail; notices = 1; }
     process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
     process flooder on a { send(spare, 0); send(spare, 0); })");
@@ -172,11 +184,11 @@ TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartPostsOnWhatItClosed) {
     process quitter on a {{ send(link[0], 0); if (poll(link[0]) != OK) {{ abort; }} }}
     service closer on a {{ await (failed(link[1])); close(spare); {} }}
     service sender on a {{ write(link[1], b.data[1], 1); }})";
-  const Program posting = two_links("loss = 2", fmt::format(kThreads, "write(spare, b.data[1], 1);").c_str());
+  const Program posting = one_ring("loss = 2", fmt::format(kThreads, "write(spare, b.data[1], 1);"));
   ASSERT_EQ(independent_parts(posting).programs.size(), 2);
   ASSERT_EQ(search_on_threads(compile(posting), {}).verdict, Verdict::kViolation);
   EXPECT_FALSE(compare_with_whole(posting).proved);
-  EXPECT_TRUE(compare_with_whole(two_links("loss = 2", fmt::format(kThreads, "").c_str())).proved);
+  EXPECT_TRUE(compare_with_whole(one_ring("loss = 2", fmt::format(kThreads, ""))).proved);
 }
 
 // In the whole, the quitter's fault can fail the closer's path or adapter, or take the last of the budget.
@@ -191,7 +203,7 @@ TEST(Parts, WhateverFaultComesBeforeACloseAnAbortIsProvedOnlyIfTheWholeExcusesIt
                                 "if (poll(link[1]) != OK) { close(link[1]); write(link[1], b.data[1], 1); }",
                                 "await (failed(link[1])); close(spare); write(spare, b.data[1], 1);"}) {
       SCOPED_TRACE(fmt::format("{}: {}", faults, closing));
-      proved += compare_with_whole(two_links(faults, fmt::format(kThreads, closing).c_str())).proved ? 1 : 0;
+      proved += compare_with_whole(one_ring(faults, fmt::format(kThreads, closing))).proved ? 1 : 0;
     }
   }
   EXPECT_EQ(proved, 3);

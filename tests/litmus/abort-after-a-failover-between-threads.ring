@@ -1,11 +1,12 @@
 // One thread meets the primary's fault, and wakes another, which gives up when the standby fails. Two lanes that
-// give up each for itself have no failover, even if they share a path and a word.
+// give up each for itself must say that they have no failover, if they share a word.
 // expect: safe
 // expect with PATH=0 WAKES=BY_A_WORD,BY_A_NOTICE: violation abort
 // expect with PATH=0 fabric.cpu=arm: violation abort
 // expect with WAKES=BY_A_NOTICE: safe
 // expect with CLOSES=true: violation abort
-// expect with PATH=0 WAKES=AT_THE_START: safe
+// expect with PATH=0 WAKES=AT_THE_START: violation abort
+// expect with PATH=0 WAKES=AT_THE_START fabric.failover=false: safe
 enum Wakes { BY_A_WORD, BY_A_NOTICE, AT_THE_START }
 param WAKES: Wakes = BY_A_WORD;
 param PATH = 1;

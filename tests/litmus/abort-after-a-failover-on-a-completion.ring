@@ -13,7 +13,7 @@ enum Hears { POLLS, TESTS, BY_ITS_ID, BY_ITS_STATUS, FROM_A_POLLER, BY_A_FULL_QU
 param HEARS: Hears = POLLS;
 param POSTED = 0;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem answer: bool; mem told: bool; }
 host rx { mem yes: bool = true; }
 receives spare on rx: 1 = POSTED;

@@ -1,6 +1,8 @@
 // The sender has no failover. After a fault it says goodbye on its control channel, as far as it can, and gives up.
-// If it sees the goodbye fail, that reads as a broken failover, unless the `abort` names `data`.
-// expect: safe
+// That reads as a broken failover, unless the `abort` names `data`, or the variant says that it has none.
+// expect: violation abort
+// expect with NAMES=true: safe
+// expect with HOW=LINGERS,CLOSES_BEHIND_IT,FINDS_IT_CLOSED fabric.failover=false: safe
 // expect with HOW=CLOSES_BEHIND_IT: violation abort
 // expect with HOW=CLOSES_BEHIND_IT NAMES=true: safe
 // expect with HOW=FINDS_IT_CLOSED: violation abort

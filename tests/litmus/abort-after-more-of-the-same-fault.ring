@@ -4,7 +4,7 @@
 // expect with fabric.transport=srd: violation abort
 // expect with fabric.transport=srd OTHER=0: violation abort
 // expect with fabric.transport=srd WAITS=true: violation abort
-// expect with POSTED=1 fabric.transport=srd WAITS=true: violation abort
+// expect with POSTED=1 fabric.transport=srd WAITS=true fabric.failover=true: violation abort
 // expect with POSTED=1 fabric.transport=srd WAITS=true NAMES=true: safe
 // expect with POSTED=1: safe
 // expect with POSTED=1 fabric.transport=srd OTHER=0: safe
@@ -13,7 +13,7 @@ param OTHER = 1;
 param WAITS = false;
 param NAMES = false;
 
-fabric { link_failures = 2; }
+fabric { link_failures = 2; failover = false; }
 host tx { }
 host rx { }
 receives spare on rx: 1 = POSTED;

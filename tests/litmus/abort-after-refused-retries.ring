@@ -16,7 +16,7 @@ param REFILLS = false;
 param POSTED = 0;
 param NAMES = false;
 
-fabric { link_failures = 1; transport = srd; }
+fabric { link_failures = 1; transport = srd; failover = false; }
 host tx { mem moved: bool; mem done: bool; }
 host rx { }
 receives spare on rx: 1 = POSTED;

@@ -7,7 +7,7 @@
 // expect with MISTAKE=LATE_OLD_KEY: violation abort
 enum Mistake { NONE, UNJOINED, ATOMIC_DROPPED, CLOSED_BY_ANOTHER, LATE_OLD_KEY }
 param MISTAKE: Mistake = NONE;
-fabric { loss = 1; cpu = sc; }
+fabric { loss = 1; cpu = sc; failover = false; }
 host tx { mem hit: bool; mem old: 0..1; }
 host rx { mem x: 0..2; mem y: bool; }
 region window on rx { y }

@@ -4,7 +4,7 @@
 // expect with TOLD=false: violation stuck
 param TOLD = true;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 
 host tx { mem never: bool; }
 host rx { mem slot: bool; }

@@ -5,7 +5,7 @@
 param BROKEN = false;
 param REPORTS = false;   // The watchdog then uses a queue.
 
-fabric { link_failures = 1; cpu = sc; }
+fabric { link_failures = 1; cpu = sc; failover = false; }
 
 host a { mem never: bool; mem beat: bool; mem rounds: 0..9; }
 host b { mem x: bool; }

@@ -15,7 +15,7 @@ param USE: Use = RETRIES_FOR_EVER;
 param NAMES: Names = NONE;
 param POSTED = 0;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem done: bool; }
 host rx { mem ready: bool; }
 receives pool on rx: 1 = POSTED;

@@ -12,7 +12,7 @@ param REFUSAL_FIRST = false;
 param WATCHES_A_SIBLING = false;
 param NAMES = false;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem alive: bool = true; }
 host rx { }
 receives none on rx: 1 = 0;

@@ -1,7 +1,11 @@
-// A thread that gives up its own work does not hang, even if it could have gone on waiting.
-// expect: safe
-// expect with GIVES_UP=0: violation stuck
+// A process that could go on waiting hangs, as a service does, unless its `abort` is fair.
+// expect: violation stuck
+// expect with FAIR=true: safe
+// expect with IDLES=false: safe
+// expect with FAIR=true GIVES_UP=0: violation stuck
 param GIVES_UP = true;
+param IDLES = true;
+param FAIR = false;
 
 fabric { loss = 1; }
 
@@ -15,8 +19,8 @@ process caller on tx {
   loop {
     choose {
       when (has_notice(q)) { return; }
-      when (true) { }
-      when (GIVES_UP && failed(q)) { abort; }
+      when (IDLES) { }
+      when (GIVES_UP && failed(q)) { if (FAIR) { fair abort; } abort; }
     }
   }
 }

@@ -1,5 +1,6 @@
-// The sender sees the errors, and another thread gives up on its word. With names, a bystander's error does not count.
-// expect: violation abort
+// The sender sees the errors, and another thread gives up on its word. The error of another ring does not count.
+// expect: safe
+// expect with BROKEN=true: violation abort
 // expect with NAMES=true: safe
 // expect with BROKEN=true NAMES=true: violation abort
 // expect with BROKEN=true WHO=PEER NAMES=true: violation abort

@@ -3,7 +3,7 @@
 // expect with WATCHED=1: violation stuck
 param WATCHED: 0..1 = 0;
 
-fabric { link_failures = 1; cpu = sc; }
+fabric { link_failures = 1; cpu = sc; failover = false; }
 
 host a { mem never: bool; }
 host b { mem x: bool; }

@@ -3,7 +3,7 @@
 // expect with DEATHS=0: safe
 param DEATHS = 1;
 
-fabric { nic_failures = DEATHS; }
+fabric { nic_failures = DEATHS; failover = false; }
 
 host tx { }
 host rx { mem first: bool; mem second: bool; }

@@ -28,7 +28,7 @@ enum Arm {
 param ARM: Arm = PICKS_IN_THE_LIVE_LANE;
 param SAYS = false;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem open: bool; }
 host rx { }
 qp q[i in 3]: tx <-> rx { reliable = i == 0; path = min(i, 1); }

@@ -21,7 +21,7 @@ param FORGETS = false;
 param SHARES = false;
 param SAYS = false;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem seen: bool; }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

@@ -11,7 +11,7 @@
 enum Arm { PROBES, PROBES_ANOTHER, WATCHES, RETRIES, LOOKS_FIRST }
 param ARM: Arm = PROBES;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

@@ -6,7 +6,7 @@
 enum Arm { PROBES, PROBES_IN_THE_LIVE_LANE, KEEPS_TRYING }
 param ARM: Arm = PROBES;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { }
 host rx { }
 completions done on tx: 2;

@@ -12,7 +12,7 @@ enum Lost { GOAL, MESSAGE, END }
 param LOST: Lost = GOAL;
 param GOES_ON = true;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }
@@ -33,8 +33,7 @@ process both on tx {
         if (LOST == END && !dead) { return; }
       }
       when (true) { }
-      when (dead && LOST == END) { abort; }  // Only then can it end, and so is a process.
-      when (dead && LOST != END) { abort for first; }
+      when (dead) { abort for first; }
     }
   }
 }

@@ -23,7 +23,7 @@ param AT_ONCE = false;
 param SIBLING = false;  // The path can fail while the lane has no request on it.
 param FAIR = true;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { mem limit: 0..TRIES = TRIES; }
 host rx { mem tail[2]: bool; }
 qp q[i in 2]: tx <-> rx { depth = 1; unplaced = 1; path = i; reliable = i == 0; }

@@ -11,7 +11,7 @@ enum Weak { ABORTS, ABORTS_IN_ANOTHER_ARM, MAY_ABORT, ABORTS_IF_TOLD, IS_PROBED 
 param WEAK: Weak = ABORTS;
 param FAIR = false;
 
-fabric { link_failures = 1; }
+fabric { link_failures = 1; failover = false; }
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

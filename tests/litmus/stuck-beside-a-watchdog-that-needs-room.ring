@@ -4,7 +4,7 @@
 // expect with DEPTH=2: safe
 param DEPTH = 1;
 
-fabric { loss = 1; }
+fabric { loss = 1; failover = false; }
 host tx { }
 host rx { mem flag: bool; }
 qp data: tx <-> rx;

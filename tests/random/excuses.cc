@@ -238,10 +238,7 @@ std::string event_loop(Dice& dice) {
                     "when (gone) { abort; } } } }"})});
 }
 
-}  // namespace
-
-std::string random_excuses(uint64_t seed) {
-  Dice dice(seed);
+std::string some_protocol(Dice& dice, uint64_t seed) {
   if (seed % 6 == 3) return event_loop(dice);
   if (seed % 12 == 2 || seed % 12 == 4 || seed % 12 == 7) return unseen_mistakes(dice);
   if (seed % 12 == 5) {
@@ -249,6 +246,15 @@ std::string random_excuses(uint64_t seed) {
     return text + side_channel(dice);
   }
   return seed % 3 == 0 ? lanes(dice) : seed % 3 == 1 ? failover(dice) : attempts(dice);
+}
+
+}  // namespace
+
+// Among so many rails, few aborts would be excused.
+std::string random_excuses(uint64_t seed) {
+  Dice dice(seed);
+  std::string text = some_protocol(dice, seed);
+  return text.insert(text.find('}'), dice.maybe(75, "failover = false; "));
 }
 
 }  // namespace ringcheck

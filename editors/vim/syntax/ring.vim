@@ -19,7 +19,7 @@ syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetc
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|arm|has_event|get_event|start|stop|expired|suspects|crashed|quiet|deliver|assert|assume|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|crashes|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|type|words)\ze\s*\=\=@!'
-syntax match ringSetting '\v<(frees|unplaced|notices|stale|atomics|landing|arrival|receives|rnr)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(frees|unplaced|notices|stale|atomics|landing|arrival|receives|rnr|failover)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|rc|srd|ud|fresh|same)\ze\s*;'
 syntax match ringDeclaration '\v<(completions|receives|region|lock|timer)\ze\s+\w+(\[.*\])?\s+on>'

@@ -251,47 +251,35 @@ void ThreadWriter::write_any(const Instruction& at) const {
   set(at.variable, value(at.value) + choice_);
 }
 
-Value ThreadWriter::answers_error(int64_t entry) const {
-  const ErrorLog& log = thread_.errors;
-  return scalars_[log.alarm].get() == entry || state_.arrays.at(log.outlived).get(code_, entry);
-}
-
 Value ThreadWriter::has_enough_faults(const Instruction& abort) const {
   const Program& program = codegen_.program;
+  const Layout& layout = codegen_.layout;
+  const Failover& failover = thread_.failover;
   if (program.counted_faults == 0) return 1;
-  std::vector<Value> given_up(program.queue_pairs.size(), 0);
-  const auto add_if = [&](Value holds, EndId end) { given_up[end / 2] = given_up[end / 2] || holds; };
-  const auto faults_needed = [&] {
-    Value sum = 0;
-    for (size_t pair = 0; pair < given_up.size(); ++pair) {
-      Value counts = given_up[pair];
-      for (const uint32_t host : program.queue_pairs[pair].hosts) {
-        if (can_crash(program, host))
-          counts = counts && !codegen_.layout.memory[crash_mark_of(program, host)].get(code_, 0);
-      }
-      sum = sum + counts;
-    }
-    return sum;
-  };
+  std::vector<Value> named(program.queue_pairs.size(), 0);
   for (const Pick& name : abort.named) {
     const Value index = value(name.index);
-    for (size_t i = 0; i < name.ids.size(); ++i) add_if(index == i, name.ids[i]);
+    for (size_t i = 0; i < name.ids.size(); ++i)
+      named[name.ids[i] / 2] = named[name.ids[i] / 2] || index == i;
   }
-  const Value faults = codegen_.layout.fault_count.get(code_);
-  if (!abort.named.empty()) return faults >= faults_needed();
-  const ErrorLog& log = thread_.errors;
-  for (int64_t entry = 1; entry <= std::ssize(log.ends); ++entry) {
-    add_if(answers_error(entry) || scalars_[log.hope].get() == entry, log.ends[entry - 1]);
-  }
-  const Value covers_own = faults >= faults_needed();
-  for (const uint32_t witness : log.witnesses) {
-    const ErrorLog& other = program.threads[witness].errors;
-    for (int64_t entry = 1; entry <= std::ssize(other.ends); ++entry) {
-      add_if(codegen_.layout.threads[witness].arrays.at(other.outlived).get(code_, entry),
-             other.ends[entry - 1]);
+  Value names = 0;
+  for (const Value& is_named : named) names = names + is_named;
+  std::vector<Value> given_up = named;
+  for (const auto& [rail, twin] : failover.twins)
+    given_up[twin] = given_up[twin] || (named[rail] && names == 1);
+  for (const uint32_t rail : failover.rails) given_up[rail] = given_up[rail] || abort.named.empty();
+  Value needed = 0;
+  for (size_t pair = 0; pair < given_up.size(); ++pair) {
+    Value counts = given_up[pair];
+    for (const uint32_t host : program.queue_pairs[pair].hosts) {
+      if (can_crash(program, host))
+        counts = counts && !layout.memory[crash_mark_of(program, host)].get(code_, 0);
     }
+    needed = needed + counts;
   }
-  return covers_own && (faults >= 2 || faults >= faults_needed());
+  const Value suffice = layout.fault_count.get(code_) >= needed;
+  if (!abort.named.empty() || !failover.may_lose_data) return suffice;
+  return suffice || layout.adapter_died[thread_.host].get(code_);
 }
 
 Value ThreadWriter::is_excused(const Instruction& abort) const {
@@ -304,17 +292,13 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
     }
   }
   if (!abort.named.empty()) return excused;
-  for (int64_t entry = 1; const EndId end : thread_.errors.ends) {
-    if (codegen_.program.queue_pair_of(end).notes_strikes) {
-      const Value is_seen = state_.arrays.at(thread_.errors.seen).get(code_, entry);
-      excused = excused && (!is_seen || !answers_error(entry) || directions_[end].is_struck());
-    }
-    ++entry;
-  }
   Value in_error = 0;
-  for (const DirectionCode& direction : directions_) {
-    in_error = in_error || direction.has_failed();
-    excused = excused && !direction.has_erred();
+  for (EndId end = 0; end < directions_.size(); ++end) {
+    const DirectionCode& direction = directions_[end];
+    const bool notes_strikes = codegen_.program.queue_pair_of(end).notes_strikes;
+    in_error = in_error || (direction.has_failed() && (!notes_strikes || direction.is_struck()));
+    if (std::ranges::count(thread_.failover.foreign, end / 2) == 0)
+      excused = excused && !direction.has_erred();
   }
   return excused && in_error;
 }

@@ -676,6 +676,10 @@ Layout::Layout(const Plan& plan)
   place_counter(crashes, program.crashes, packer, faults);
   place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
   place_counter(fault_count, program.counted_faults, packer, faults);
+  adapter_died.resize(program.hosts.size());
+  for (uint32_t host = 0; host < adapter_died.size(); ++host) {
+    place_counter(adapter_died[host], notes_deaths(program, host) ? 1 : 0, packer, faults);
+  }
   const std::vector<SignalPlace> places = signals_of(program);
   signals.resize(places.size());
   for (size_t id = 0; id < places.size(); ++id) place_counter(signals[id], places[id].most, packer, faults);

@@ -244,10 +244,11 @@ struct Layout {
   Column link_failures;
   Column nic_failures;
   Column crashes;
-  Column fault_fired;           // Only where that can excuse an `abort`.
-  Column fault_count;           // How many of them were no crashes, up to Program::counted_faults.
-  std::vector<Column> erred;    // By queue pair.
-  std::vector<Column> signals;  // See language/signals.h.
+  Column fault_fired;                // Only where that can excuse an `abort`.
+  Column fault_count;                // How many of them were no crashes, up to Program::counted_faults.
+  std::vector<Column> adapter_died;  // By host, if it notes_deaths().
+  std::vector<Column> erred;         // By queue pair.
+  std::vector<Column> signals;       // See language/signals.h.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
 

@@ -39,9 +39,6 @@ bool finish_together(const Parts& parts, std::span<const uint32_t> aborting) {
 }
 
 bool keep_their_excuses(const Program& whole, const SearchOutcome& sum) {
-  const auto is_plain_abort = [](const Instruction& at) {
-    return at.code == Code::kAbort && at.named.empty();
-  };
   return sum.coverage[Points::kAborted] == 0 || sum.coverage[Points::kCloseErred] == 0 ||
          std::ranges::none_of(whole.threads, [&](const Thread& thread) {
            return std::ranges::any_of(thread.code, is_plain_abort);

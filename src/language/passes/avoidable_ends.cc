@@ -35,19 +35,20 @@ bool always_fails(const Program& program, const Instruction& at) {
          known_value(program, at.value, [](uint32_t) { return std::nullopt; }) == 0;
 }
 
-// Only declarations count here. What a thread can do before its `abort` is for the runs to show. But no run
-// comes to one behind an assertion that always fails, so that one need cost no reduction.
+// What a thread can do before its `abort` is for the runs to show. But no run comes to one behind an
+// assertion that always fails, so that one need cost no reduction.
 void find_avoidable_aborts(Program& program, uint32_t id) {
   Thread& thread = program.threads[id];
+  const bool never_idles = program.old.processes_never_idle && !thread.is_service;
   const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
-  if (!thread.is_service && goals.empty()) return;
+  if (never_idles && goals.empty()) return;
   walk(thread, 0, [&](Pc pc) {
     Instruction& at = thread.code[pc];
     if (at.code == Code::kAbort && !at.is_fair) {
       at.is_avoidable = true;
       if (!at.text.empty()) {
         at.own_goals = {at.number};
-      } else if (!thread.is_service) {
+      } else if (never_idles) {
         at.own_goals = goals;
       }
     }

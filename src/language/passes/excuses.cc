@@ -66,7 +66,7 @@ void find_excuses(Program& program) {
   bool has_plain_abort = false;
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
-      has_plain_abort |= at.code == Code::kAbort && at.named.empty();
+      has_plain_abort |= is_plain_abort(at);
       for (const Pick& name : at.named) {
         for (const EndId end : name.ids) program.queue_pairs[end / 2].notes_strikes = true;
       }
@@ -76,26 +76,11 @@ void find_excuses(Program& program) {
   const std::vector<bool> breakable_unclosed = find_breakable(program, false);
   for (uint32_t id = 0; QueuePair & pair : program.queue_pairs) {
     pair.notes_mistakes = breakable[id] && (has_plain_abort || pair.notes_strikes);
+    pair.notes_strikes |= pair.notes_mistakes && !program.old.one_fault_excuses;
     pair.errs_without_close = breakable_unclosed[id++] && pair.notes_mistakes;
   }
   for (Thread& thread : program.threads) mark_reuses(program, thread);
-}
-
-void count_faults(Program& program) {
-  if (!can_excuse_aborts(program) || program.old.one_fault_excuses) return;
-  keep_error_logs(program);
-  const std::vector<bool> breakable = find_breakable(program, true);
-  size_t most = 0;
-  for (const Thread& thread : program.threads) {
-    for (const Instruction& at : thread.code) {
-      most = std::max(most, at.named.size());
-      if (at.code != Code::kAbort || !at.named.empty()) continue;
-      most = std::max<size_t>({most, thread.errors.ends.size(), thread.errors.witnesses.empty() ? 0U : 2U});
-      for (const EndId end : thread.errors.ends)
-        program.queue_pairs[end / 2].notes_strikes |= breakable[end / 2];
-    }
-  }
-  program.counted_faults = most > 1 || program.crashes > 0 ? most : 0;
+  if (!program.old.one_fault_excuses) find_rails(program);
 }
 
 }  // namespace ringcheck::language

@@ -44,6 +44,9 @@ void find_avoidable_ends(Program& program);
 // Sets QueuePair::notes_strikes and notes_mistakes, and Instruction::reuses. The flow must be simplified.
 void find_excuses(Program& program);
 
+// Sets Thread::failover and Program::counted_faults. It is part of find_excuses().
+void find_rails(Program& program);
+
 // Whether that step on the queue pair can make it fail with no fault.
 bool may_break(const Instruction& at, const QueuePair& pair);
 
@@ -69,12 +72,6 @@ void narrow_picks(Program& program, Thread& thread);
 // The same instructions at the same places, each with only the ids that its index can select,
 // whatever is posted.
 Program with_narrow_picks(Program program);
-
-// Gives an ErrorLog to each thread that a plain `abort` is judged by. No pass may renumber variables after
-// it.
-void keep_error_logs(Program& program);
-// Does that, and sets Program::counted_faults.
-void count_faults(Program& program);
 
 // Turns the counters of the loops that take a step in every round into jumps. The flow must be simplified.
 void drop_needless_counters(Thread& thread);

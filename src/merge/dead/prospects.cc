@@ -312,9 +312,6 @@ class Analysis {
       for_each_operand(at, [&](ExprId operand) { read(point, operand, facts); });
     }
     read(point, at.index, facts);  // With another index, a store to a dead element would hit a live one.
-    if (const ErrorLog& log = thread_.errors; log.is_shared) {
-      facts.set(first_of_variable_[log.outlived], elements(thread_.variables[log.outlived]), true);
-    }
     step_back_on_word(point, used, facts);
     if (is_on_end(at.code)) {
       step_back_on_ends(point, facts);

@@ -23,35 +23,44 @@ bool stays_dead(const Move& move, EndId end) {
   return move.state.ends[end].silent && !move.program.old.one_fault_excuses;
 }
 
-// The ends whose entries a variable of the thread's ErrorLog holds, or has set.
-std::set<EndId> logged(const Fabric& fabric, const State& state, uint32_t thread,
-                       uint32_t ErrorLog::* variable) {
-  const Thread& declared = fabric.program().threads[thread];
-  const ErrorLog& log = declared.errors;
-  std::set<EndId> ends;
-  for (uint32_t entry = 1; entry <= log.ends.size(); ++entry) {
-    const int64_t* values = &state.threads[thread].variables[fabric.offset_of(thread, log.*variable)];
-    if (declared.variables[log.*variable].size == 1 ? *values == entry : values[entry] != 0)
-      ends.insert(log.ends[entry - 1]);
-  }
-  return ends;
+// The queue pairs that the `abort` gives up for.
+std::set<uint32_t> given_up(const Failover& failover, const std::vector<EndId>& named) {
+  if (named.empty()) return {failover.rails.begin(), failover.rails.end()};
+  std::set<uint32_t> pairs;
+  for (const EndId end : named) pairs.insert(end / 2);
+  if (pairs.size() == 1 && failover.twins.contains(named[0] / 2))
+    pairs.insert(failover.twins.at(named[0] / 2));
+  return pairs;
 }
 
-std::optional<std::string> lack_of_strike(const Program& program, const State& state, const auto& ends) {
-  for (const EndId end : ends) {
-    if (const QueuePair& pair = program.queue_pair_of(end); pair.notes_strikes && !state.ends[end].struck)
-      return fmt::format("no fault has struck this connection of {}", pair.name);
-  }
-  return std::nullopt;
+bool may_be_struck(const Program& program, const State& state, EndId end) {
+  return state.ends[end].struck || !program.queue_pair_of(end).notes_strikes;
 }
 
-std::optional<std::string> lack_of_faults(const Program& program, const State& state, const auto& ends) {
+std::optional<std::string> lack_of_strike(const Program& program, const State& state,
+                                          const std::vector<EndId>& named) {
+  for (const EndId end : named) {
+    if (!may_be_struck(program, state, end))
+      return fmt::format("no fault has struck this connection of {}", program.queue_pair_of(end).name);
+  }
+  if (!named.empty()) return std::nullopt;
+  if (std::ranges::none_of(state.ends, &EndState::has_failed)) return "no queue pair is in error";
+  if (!state.fault_fired) return "no fault has fired";
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    if (state.ends[end].has_failed() && (may_be_struck(program, state, end) || program.old.one_fault_excuses))
+      return std::nullopt;
+  }
+  return "no fault has struck a connection that is in error";
+}
+
+std::optional<std::string> lack_of_faults(const Program& program, const State& state,
+                                          const std::set<uint32_t>& pairs) {
   const auto has_crashed = [&](uint32_t host) {
     return can_crash(program, host) && state.memory[program.arrays[crash_mark_of(program, host)].first] != 0;
   };
   std::set<std::string> names;
-  for (const EndId end : ends) {
-    const QueuePair& pair = program.queue_pair_of(end);
+  for (const uint32_t id : pairs) {
+    const QueuePair& pair = program.queue_pairs[id];
     if (std::ranges::none_of(pair.hosts, has_crashed)) names.insert(pair.name);
   }
   if (program.counted_faults == 0 || state.faults >= names.size()) return std::nullopt;
@@ -59,25 +68,6 @@ std::optional<std::string> lack_of_faults(const Program& program, const State& s
   return fmt::format("only {} fired, and it gives up for {} queue pairs: {}",
                      state.faults == 1 ? "1 fault has" : fmt::format("{} faults have", state.faults),
                      names.size(), fmt::join(names, ", "));
-}
-
-std::optional<std::string> lack_of_plain_excuse(const Fabric& fabric, const State& state, uint32_t thread) {
-  if (std::ranges::none_of(state.ends, &EndState::has_failed)) return "no queue pair is in error";
-  if (!state.fault_fired) return "no fault has fired";
-  const Program& program = fabric.program();
-  std::set<EndId> given_up = logged(fabric, state, thread, &ErrorLog::outlived);
-  given_up.merge(logged(fabric, state, thread, &ErrorLog::alarm));
-  std::vector<EndId> failed;
-  std::ranges::set_intersection(given_up, logged(fabric, state, thread, &ErrorLog::seen),
-                                std::back_inserter(failed));
-  if (auto lack = lack_of_strike(program, state, failed)) return lack;
-  given_up.merge(logged(fabric, state, thread, &ErrorLog::hope));
-  if (state.faults < 2) {
-    for (const uint32_t witness : program.threads[thread].errors.witnesses) {
-      given_up.merge(logged(fabric, state, witness, &ErrorLog::outlived));
-    }
-  }
-  return lack_of_faults(program, state, given_up);
 }
 
 }  // namespace
@@ -93,6 +83,13 @@ void note_mistake(const Move& move, EndId end) {
   for (const EndId each : {end, peer_of(end)}) {
     move.state.ends[each].erred = move.program.queue_pair_of(end).notes_mistakes;
   }
+}
+
+void note_death(const Move& move, uint32_t host) {
+  if (!notes_deaths(move.program, host)) return;
+  std::vector<uint8_t>& died = move.state.adapter_died;
+  died.resize(std::max<size_t>(died.size(), host + 1));
+  died[host] = 1;
 }
 
 // To use a new connection before the peer has joined it is a mistake, whatever broke the old one.
@@ -120,8 +117,11 @@ void note_call(const Move& move, const Instruction& at, EndId end) {
 
 EndId end_to_blame(const Fabric& fabric, const State& state, uint32_t thread) {
   const std::vector<EndId> named = named_ends(fabric, state, thread);
+  const std::vector<uint32_t>& foreign = fabric.program().threads[thread].failover.foreign;
   for (EndId end = 0; end < state.ends.size(); ++end) {
-    if (state.ends[end].erred && (named.empty() || std::ranges::count(named, end) != 0)) return end;
+    const bool counts =
+        named.empty() ? std::ranges::count(foreign, end / 2) == 0 : std::ranges::count(named, end) != 0;
+    if (counts && state.ends[end].erred) return end;
   }
   return kNone;
 }
@@ -133,9 +133,11 @@ std::optional<std::string> lack_of_excuse(const Fabric& fabric, const State& sta
     return fmt::format("the last error on {} came from the protocol, and not from a fault",
                        program.queue_pair_of(end).name);
   }
-  if (named.empty()) return lack_of_plain_excuse(fabric, state, thread);
   if (auto lack = lack_of_strike(program, state, named)) return lack;
-  return lack_of_faults(program, state, named);
+  const Thread& quitter = program.threads[thread];
+  const bool adapter_died = quitter.host < state.adapter_died.size() && state.adapter_died[quitter.host] != 0;
+  if (named.empty() && quitter.failover.may_lose_data && adapter_died) return std::nullopt;
+  return lack_of_faults(program, state, given_up(quitter.failover, named));
 }
 
 }  // namespace ringcheck::rules

@@ -9,11 +9,9 @@
 // mistake if its own thread may have closed it (Instruction::reuses). Any other may just have met a teardown.
 //
 // An `abort` needs one fault for each queue pair that it *gives up for*, but none for those of a host that
-// has crashed. `abort(q, ...)` names them, and each named end must be struck and not have erred. A plain one
-// gives up for the alarm, the hope and all that is outlived in its thread's ErrorLog. Those that are seen
-// must be struck, some end must have failed, and no queue pair may have erred. What its witnesses have
-// outlived counts too, but only up to two faults, since the threads of one failover often watch different
-// queue pairs of each path.
+// has crashed. Those are the ones that it names, and those of Thread::failover. Each named end must be struck
+// and not have erred. For a plain one, some struck end must have failed, and no queue pair of its ring may
+// have erred.
 #pragma once
 
 #include <optional>
@@ -26,6 +24,8 @@ namespace ringcheck::rules {
 // Both concern the end's whole queue pair.
 void note_strike(const Move& move, EndId end);
 void note_mistake(const Move& move, EndId end);
+
+void note_death(const Move& move, uint32_t host);  // Of one of its adapters.
 
 // Call these before the step has any effect on the end.
 void note_time_out(const Move& move, EndId end, StepKind kind);

@@ -10,6 +10,7 @@
 #include "language/signals.h"
 #include "language/traverse.h"
 #include "merge/hang_graph.h"
+#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -161,6 +162,7 @@ Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
       kind != StepKind::kWriteBack) {
     state.fault_fired = notes_faults_;
     if (notes_faults_ && is_counted(kind) && state.faults < program_.counted_faults) ++state.faults;
+    if (kind == StepKind::kKillAdapter) rules::note_death(move, adapters()[step.actor].host);
   }
   if (needs_numbers(program_, kind, step.actor, step.which)) move.reach(Points::kNeededNumbers);
   rules::see_earlier_doorbells(move, step);

@@ -358,12 +358,15 @@ void Summary::explain_abort(const State& last, std::vector<std::string>& texts) 
   if (!last.fault_fired) return;
   if (end == kNone) {
     if (program.old.one_fault_excuses) return;
-    texts.push_back(
-        fmt::format("Each queue pair that an `abort` gives up for needs a fault of its own, so a standby "
-                    "must work, and have "
-                    "its own `path`. If this is no failover, name only the queue pair whose loss is reason "
-                    "enough: `abort(q);` at {}.",
-                    file_and_line(program.variant, fabric_.instruction(last, last_step_.actor).where)));
+    const Instruction& at = fabric_.instruction(last, last_step_.actor);
+    texts.emplace_back(
+        "Each queue pair that an `abort` gives up for needs a fault of its own, so a standby must work, and "
+        "have its own `path`. If this is no failover, write `failover = false;` in `fabric { }`, or on each "
+        "queue pair that has no part in it.");
+    if (is_plain_abort(at)) {
+      texts.push_back(fmt::format("Or name those whose loss is reason enough: `abort(q);` at {}.",
+                                  file_and_line(program.variant, at.where)));
+    }
     return;
   }
   const auto& [step, code, where] = mistakes_.at(end / 2);
@@ -385,10 +388,10 @@ void Summary::explain_abort(const State& last, std::vector<std::string>& texts) 
   const std::string& pair = program.queue_pair_of(end).name;
   texts.push_back(fmt::format("The protocol's first error on {} was that {}.", pair, deed));
   if (fabric_.instruction(last, last_step_.actor).named.empty()) {
-    texts.push_back(
-        fmt::format("A plain `abort` answers for every queue pair. If this one does not give up for {}, "
-                    "name all those that it does give up for: `abort(q, ...);`.",
-                    pair));
+    texts.push_back(fmt::format(
+        "A plain `abort` answers for every queue pair of its ring. If this one does not give up for {}, "
+        "name all those that it does give up for: `abort(q, ...);`.",
+        pair));
   }
 }
 

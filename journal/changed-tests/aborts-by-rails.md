@@ -1,0 +1,14 @@
+# Tests that followed the logs of errors
+
+[The rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) changed these. Nobody else has checked them yet.
+
+| test | change |
+|---|---|
+| 23 litmus files, and variants in `test_cheap_judging.py`, `test_giving_up.py` and `test_late_refusals.py` | They say `failover = false`, and expect what they did. One line of `abort-after-more-of-the-same-fault.ring` sets it back, to keep its violation. |
+| `abort-after-a-teardown.ring`, `abort-after-a-failover-between-threads.ring` | One `safe` line of each now expects the violation, and `safe` with the setting. |
+| `abort-of-the-waiting-thread-is-a-way-out.ring` | It asserted the bug: its process may idle, so it is `stuck` unless the `abort` is fair. |
+| `progress-of-one-lane-puts-an-abort-off.ring`, and the case `put-off` of `test_late_refusals.py` | The `abort` of a process that may idle says `for` or `fair`. |
+| `abort-on-what-another-thread-saw.ring` | Its first line went from a violation to `safe`. The failover is correct, and the error is another ring's. A new line expects the violation of the broken one. |
+| Four tests of `Parts` with another part's mistake | Their threads share a transparent queue pair, so that the mistake is in their ring and still counts. |
+| `test_replay_on_a_fix`, `test_a_proof_for_any_length_judges_the_names_of_an_abort` | The first names its queue pair, and the second gives its spare a path. |
+| The random variants of `--excuses` | Three in four say `failover = false`, so that their aborts are still excused. |
