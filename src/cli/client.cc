@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <thread>
@@ -62,8 +63,31 @@ ApiError error_of(const HttpReply& reply) {
   return error;
 }
 
-bool worth_retrying(unsigned status) {
-  return status < 300 || status == 429 || (status >= 500 && status != 507);
+// A key that the API's every answer to this request has.
+std::string key_of_answer(const std::string& target, const std::string& body) {
+  static const std::map<std::string, std::string> kKeys = {
+      {"cancel", "jobs"},   {"cluster", "build"},  {"drain", "workers"},
+      {"jobs", "jobs"},     {"summary", "nights"}, {"trace", "variant"},
+      {"variant", "files"}, {"wait", "jobs"},      {"workers", "workers"}};
+  const std::string path = target.substr(0, target.find('?'));
+  const std::string route = path.substr(path.rfind('/') + 1);
+  if (route == "runs") return body.empty() ? "runs" : "records";
+  if (route == "revoke") return json::parse(body).contains("user") ? "user" : "workers";
+  return path == "/jobs/" + route ? "job" : kKeys.at(route);
+}
+
+bool is_object_with(const std::string& text, const std::string& key) {
+  bool has_key = false;
+  const auto keep_nothing = [&](int depth, json::parse_event_t event, const json& parsed) {
+    has_key |= depth == 1 && event == json::parse_event_t::key && parsed == key;
+    return depth == 0;
+  };
+  return json::parse(text, keep_nothing, false).is_object() && has_key;
+}
+
+// What is not the API's answer may come from the proxy of a coordinator that is down.
+bool worth_retrying(unsigned status, const ApiError& failure) {
+  return failure.code.empty() || status == 429 || (status >= 500 && status != 507);
 }
 
 ClusterFile cluster_of(const ClientOptions& options) {
@@ -180,18 +204,19 @@ std::string Client::call(const Call& request) {
       attempt.bookmark = bookmark_.text();
       HttpReply reply = http_exchange(attempt);
       bookmark_.keep(reply.bookmark);
-      ever_answered_ |= reply.status != 0;
+      const bool is_served =
+          reply.status / 100 == 2 && is_object_with(reply.body, key_of_answer(request.target, request.body));
+      ever_answered_ |= is_served || !refusal_in(reply).is_null();
       // The answer may show a `safe` that is void now.
       if (names_another_list(reply.bookmark, bookmark_.bar_list()) && swap_bar_list()) {
         fate_unknown = true;
         continue;
       }
-      if (reply.status / 100 == 2 && (request.body.empty() || json::accept(reply.body)))
-        return std::move(reply.body);
+      if (is_served) return std::move(reply.body);
       ApiError failure = error_of(reply);
       fate_unknown |= failure.fate_unknown;
       failure.fate_unknown = fate_unknown;
-      if (!worth_retrying(reply.status)) throw ApiError(failure);
+      if (!worth_retrying(reply.status, failure)) throw ApiError(failure);
       problems[current_] = fmt::format("  {}: {}", attempt.server.text(), failure.what());
       // One whole round comes first, so that the message has a line for each coordinator.
       const bool all_tried = std::ranges::none_of(problems, &std::string::empty);

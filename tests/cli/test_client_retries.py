@@ -43,6 +43,7 @@ class Handler(BaseHTTPRequestHandler):
         self.reply(200, self.server.coordinators.pages.get(self.path.split("?")[0]))
 
     def reply(self, status, answer):
+        status, answer = self.server.proxys_answer or (status, answer)
         if status is not None:
             self.send_response(status)
             self.end_headers()
@@ -57,7 +58,7 @@ def cluster(tmp_path):
     coordinators = Coordinators()
     coordinators.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(3)]
     for server in coordinators.servers:
-        server.coordinators, server.posts = coordinators, 0
+        server.coordinators, server.posts, server.proxys_answer = coordinators, 0, None
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
     addresses = [{"host": "127.0.0.1", "api_port": port, "worker_port": port, "peer_port": port}
                  for port in (server.server_port for server in coordinators.servers)]
@@ -111,6 +112,21 @@ def test_a_proxys_own_answer_leaves_the_fate_unknown(cluster, answer):
     assert f"--key {next(iter(cluster.jobs))} " in message
 
 
+@pytest.mark.parametrize("answer", [(404, b"no route"), (302, b""), (200, b"<html>"),
+                                    (200, b'{"down": {"jobs": [], "user": "ada"}}')])
+def test_a_proxys_own_answer_leads_to_the_next_coordinator_and_is_no_success(cluster, answer):
+    for command in ["submit", LANES], ["wait", 1]:
+        cluster.script = [answer, answer]
+        run(*command, cluster.option, status=0)
+    cluster.always, cluster.pages = answer, {"/api/v1/workers": {"workers": [], "serial": "1-1"}}
+    run("drain", "w", "--patience=0.01", cluster.option, status=4)
+    for server in cluster.servers:
+        server.proxys_answer = answer
+    for command in ["status"], ["wait", 1]:
+        message = run(*command, "--patience=0.01", cluster.option, status=4).stderr
+        assert message.count("127.0.0.1") == 3 and "no answer of the API" in message
+
+
 @pytest.mark.parametrize("refusal, code, status",
                          [(409, "key_conflict", 2), (400, "bad_request", 2), (400, "bad_variant", 3)])
 def test_only_a_size_that_is_refused_makes_a_ladder_incomplete(cluster, refusal, code, status):
@@ -128,7 +144,7 @@ def test_a_safe_that_is_voided_during_a_wait_does_not_pass(cluster, tmp_path, co
 
     def answer(path, body):
         if path.endswith("/runs"):
-            return 200, {}
+            return 200, {"records": 1}
         if path.endswith("/jobs"):
             entries.update(zip("12", body["jobs"]))
         now = dict(zip("12", history.pop(0) if history[1:] else history[0]))
@@ -205,7 +221,7 @@ def test_a_night_keeps_no_result_of_another_build(cluster, tmp_path):
 
     def answer(path, body):
         if path.endswith("/runs"):
-            return 200, {}
+            return 200, {"records": 1}
         entry, = body["jobs"]
         if same := [job for job in saved if job["key"] == entry["key"]]:
             return 200, {"jobs": same}
