@@ -93,8 +93,7 @@ void run_coordinator(const CoordinatorOptions& options) {
               [&] { gate.note_failed_sync(); },
               [&](int member) {
                 if (member == options.index) return std::optional(own_release());
-                const PeerStatus status = peers.status(member);
-                return status.reachable ? std::optional(status.release) : std::nullopt;
+                return peers.status(member).release_to_heed();
               },
               [&] { return peers.furthest_vouched(); },
               [] { ask_for_restart("the others have given up an entry of the job log"); }});

@@ -21,6 +21,10 @@ const char* PeerStatus::state() const {
   return ready && !checking ? "ready" : "catching up";
 }
 
+std::optional<Release> PeerStatus::release_to_heed() const {
+  return reachable && (ready || release >= own_release()) ? std::optional(release) : std::nullopt;
+}
+
 void Peers::start(std::function<PeerStatus()> own_status) {
   own_status_ = std::move(own_status);
   port_.handle("status", 2, [this](const nlohmann::json& request) {

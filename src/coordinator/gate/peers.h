@@ -44,6 +44,8 @@ struct PeerStatus {
   bool troubled = false;  // It has lasting Troubles.
 
   const char* state() const;
+  // Nothing if it is out of reach, or if it is older than this one and takes no jobs.
+  std::optional<Release> release_to_heed() const;
 };
 
 // The log that a coordinator had when it stopped cleanly, kept in the memory of one peer.

@@ -1,0 +1,13 @@
+# In a rolling upgrade, one hung etcd made the cluster refuse jobs
+
+State: fixed
+
+Found by a tester of the commands and the operator's tools (a model). Two coordinators were upgraded, and the etcd of the third was paused.
+
+**Cause.** The two left new jobs to the older one for as long as its peer port answered.
+
+**Fix.** An older one counts as away unless it is ready.
+
+**Cost.** If it is not ready for 10 s while the other two take a job, it must be upgraded before it serves again.
+
+**Test.** `Peers.AnOlderOneThatTakesNoJobsCountsAsAway`. The whole case needs the program of 0.5.0, which CI lacks.
