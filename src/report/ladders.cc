@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <tuple>
 #include <utility>
 
 namespace ringcheck {
@@ -64,15 +65,16 @@ std::vector<std::string> by_size(const std::vector<const NightRow*>& rungs,
   return texts;
 }
 
-// The row is that of the first violation, or else of the first rung that was not proved. It has what
-// every safe rung says of itself.
+// The row is that of the first violation, or else of the first rung that is not safe, or else of the first
+// that was not proved. It has what every safe rung says of itself.
 NightRow folded(std::vector<NightRow> rungs) {
   std::ranges::sort(rungs, {}, [](const NightRow& row) { return row.rung.size; });
-  auto deciding = std::ranges::find(rungs, NightRow::kUnexpected, &NightRow::standing);
-  if (deciding == rungs.end())
-    deciding = std::ranges::find_if(
-        rungs, [](const NightRow& row) { return row.standing != NightRow::kAsExpected; });
-  NightRow row = deciding == rungs.end() ? rungs.back() : *deciding;
+  const auto rank = [](const NightRow& rung) {
+    return std::tuple(rung.standing != NightRow::kUnexpected, rung.standing == NightRow::kAsExpected,
+                      rung.verdict == "safe");
+  };
+  const auto deciding = std::ranges::min_element(rungs, {}, rank);
+  NightRow row = deciding->standing == NightRow::kAsExpected ? rungs.back() : *deciding;
   if (!row.problem.empty())
     row.problem = fmt::format("with {}: {}", sizes_text(row, {row.rung.size}), row.problem);
   row.label = ladder_label(rungs);
@@ -84,6 +86,10 @@ NightRow folded(std::vector<NightRow> rungs) {
     row.seconds += rung.seconds;
     if (rung.verdict == "safe") safe.push_back(&rung);
   }
+  const auto unproved = std::ranges::find(safe, NightRow::kUndecided, &NightRow::standing);
+  if (unproved != safe.end() && row.verdict != "safe")
+    row.problem +=
+        fmt::format("; with {}: {}", sizes_text(row, {(*unproved)->rung.size}), (*unproved)->problem);
   if (row.verdict == "safe") row.findings.clear();
   std::ranges::copy(by_size(safe, &NightRow::findings), std::back_inserter(row.findings));
   row.weakenings = by_size(safe, &NightRow::weakenings);
@@ -113,10 +119,17 @@ std::vector<std::vector<NightRow>> by_ladder(std::vector<NightRow> rows) {
   return groups;
 }
 
-void compare_ladders(NightRow& row, const NightRow& before) {
+void compare_ladders(NightRow& row, const NightRow& before, const std::vector<NightRow>& rungs) {
   row.job_before = before.finished ? before.job : "";
   row.verdict_before = before.finished ? before.verdict : "";
   row.changed = row.finished && before.finished && row.verdict != before.verdict;
+  // The same verdict may come at another size.
+  const auto moved = std::ranges::find_if(rungs, &NightRow::changed);
+  if (row.changed || !row.finished || !before.finished || moved == rungs.end()) return;
+  row.changed = true;
+  row.findings.push_back(fmt::format("with {}: It was {}, and is now {}.",
+                                     sizes_text(row, {moved->rung.size}), moved->verdict_before,
+                                     moved->verdict));
 }
 
 // From 0 to 1, on a logarithmic scale.
@@ -184,8 +197,8 @@ void fold_ladders(std::vector<NightRow>& rows, std::vector<NightRow> rungs_befor
         group, [&](const NightRow& rung) { return ladder_of_job.contains(rung.job_before); });
     const NightRow* before =
         paired == group.end() ? nullptr : &ladders_before[ladder_of_job.at(paired->job_before)];
-    rows.push_back(folded(std::move(group)));
-    if (before != nullptr) compare_ladders(rows.back(), *before);
+    rows.push_back(folded(group));
+    if (before != nullptr) compare_ladders(rows.back(), *before, group);
   }
 }
 

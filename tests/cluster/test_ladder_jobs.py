@@ -74,6 +74,26 @@ def test_a_rung_is_compared_with_last_night_though_the_range_has_changed(cluster
     assert "No verdict changed since" in text and "not on this one" not in text
 
 
+@pytest.mark.parametrize("name, ends, outcomes", [
+    ("limit", ["", "while (N > 1 && x < 900) { x += any(1, 2); }"], ("safe", "incomplete")),
+    ("moved", ["assert(N < 3);", "assert(N < 2);"], ("violation (assertion)",) * 2)])
+def test_a_lower_rung_hides_no_change_since_last_night(cluster, tmp_path, name, ends, outcomes):
+    job = {"file": "a.ring", "grow": "N=1..3", "require_covers": True, "max_states": 50, "exhaustive": True}
+    (tmp_path / f"{name}.json").write_text(json.dumps({"jobs": [job]}))
+    for night, end in zip(["2020-01-01", "2020-01-02"], ends):
+        (tmp_path / "a.ring").write_text("""param N = 1; fabric { cpu = sc; } host h { mem x: mod 1000; }
+            cover "large": h.x + N > 1; invariant h.x >= 0; process p on h { %s }""" % end)
+        [row] = cluster.jobs("nightly", tmp_path / f"{name}.json", "--wait", "--night", night)
+    assert (row["outcome_before"], row["outcome"]) == outcomes
+    assert row["changed"] and "required cover" in row["problem"]
+
+
+def test_the_apis_report_has_the_outcomes_of_its_weakenings(cluster):
+    cluster.jobs("submit", RING, "--grow=SLOTS=1..2", "--assumptions", "--user=weak", "--wait")
+    [row] = cluster.jobs("report", "--user=weak")
+    assert cluster.call(0, "/report?user=weak")["rows"][0]["weakenings"] == row["weakenings"] != []
+
+
 def test_its_rungs_share_its_time(cluster, tmp_path):
     (tmp_path / "steep.ring").write_text(STEEP)
     cluster.run("submit", tmp_path / "steep.ring", "-DN=1", "--wait")

@@ -15,6 +15,7 @@
 #include "report/night.h"
 #include "report/result.h"
 #include "report/verdict_text.h"
+#include "report/weakenings.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -84,6 +85,16 @@ std::vector<NightRow> read_rungs(const JobViews& views, const std::vector<json>&
   JobReader reader(views, std::move(ids));
   std::ranges::generate(rungs, [&] { return judge_job(reader.next(), false); });
   return rungs;
+}
+
+// Only a ladder's row tells of its weakenings, since each is a job to read.
+json with_weakenings_of_a_rung(const JobViews& views, json job) {
+  if (!job.contains("rung")) job.erase("weakenings");
+  if (!job.contains("weakenings")) return job;
+  for (json& weakening : job.at("weakenings")) {
+    if (!weakening.at("job").is_null()) add_outcome(weakening, JobReader(views, {id_of(weakening)}).next());
+  }
+  return job;
 }
 
 // It keeps the first of each list, and the start of each text.
@@ -197,7 +208,7 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
   Judged judged;
   for (const JobPair& pair : pairs) {
     check_wanted();
-    const json job = tonight.next();
+    const json job = with_weakenings_of_a_rung(views_, tonight.next());
     const json old = pair.second == nullptr ? json() : earlier.next();
     NightRow row = judge_pair({&job, old.is_null() ? nullptr : &old}, false, statements_of);
     judge_early_violation(row, job.at("violation"));
