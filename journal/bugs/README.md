@@ -3,27 +3,26 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 164 bugs of 0.5.0 or later: 107 fixed, 36 partly fixed, 21 open.
+Of the 171 bugs of 0.5.0 or later: 133 fixed, 25 partly fixed, 12 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
-| It is a trifle, and only a browser shows it. | [D4](050-d04-copy-drops-settings.md) |
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a power cut's time](050-new-unseen-loss-makes-a-night-pass.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [27](050-27-crash-counts-as-finished.md), [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K11](cluster-04-bad-machines-end-job.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [time zones](050-new-coordinators-time-zones.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
-| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed | yes, and found a gap |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
+| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
 | [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | yes |
@@ -36,30 +35,30 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | yes, and found a gap |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
-| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | partly fixed | yes, and found a gap |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | yes, and found a gap |
+| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | fixed | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | yes, and found gaps; not its last fix |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | not its last fix |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed | yes, and found a gap |
+| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | not its last fix |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed | yes, and found a gap |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | not its last fix |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | fixed | not its last fix |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
-| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | partly fixed | yes, and found a gap |
+| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | not its last fix |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
 | [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
-| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | partly fixed | yes, and found a gap |
+| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | not its last fix |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
 | [40](050-40-hidden-words-count.md) | Hidden words counted against the user's limit | fixed | by its case |
 
@@ -96,7 +95,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
-| [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
+| [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | by its case |
 | [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
 | [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
@@ -135,7 +134,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [D1](050-d01-troubles-not-shown.md) | The dashboard was green beside `troubles` | fixed | yes |
 | [D2](050-d02-older-fabric-not-shown.md) | The dashboard did not warn of a `safe` on fabric 4 | fixed | yes, and its gap was mended |
 | [D3](050-d03-weakening-says-safe.md) | A weakening called its first job safe, though that was void | fixed | yes |
-| [D4](050-d04-copy-drops-settings.md) | "Edit and submit again" dropped limits and options | partly fixed | yes, and found a gap |
+| [D4](050-d04-copy-drops-settings.md) | "Edit and submit again" dropped limits and options | fixed | not its last fix |
 | [D5](050-d05-draft-is-lost.md) | A removed file, or a change of only the limits, was lost | fixed | not yet |
 | [D6](050-d06-resubmit-runs-nothing.md) | A second Submit looked like a success, and ran nothing | fixed | yes |
 | [D7](050-d07-standing-not-shown.md) | A `safe` that was expected to fail was plain green | fixed | yes |
@@ -149,34 +148,34 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
-| [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
+| [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | partly fixed | not yet |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
-| [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | partly fixed | yes, and found a gap |
-| [K11](cluster-04-bad-machines-end-job.md) | Failures on several workers end a job long before 24 hours | open |  |
+| [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
+| [K11](cluster-04-bad-machines-end-job.md) | Failures on several workers end a job long before 24 hours | fixed | not yet |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
 | [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
-| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
+| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | partly fixed | not yet |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
-| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
+| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | partly fixed | not yet |
 | [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed |  |
 | [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | open |  |
-| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | partly fixed |  |
+| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | open |  |
 | [K24](jobs-new-part-is-searched-again.md) | Work is repeated with no fault. Bug 75 is one such case | open |  |
-| [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
+| [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | partly fixed | not yet |
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
-| [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
-| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
+| [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | partly fixed | not yet |
+| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | partly fixed | not yet |
 | [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | open |  |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
@@ -198,36 +197,43 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-as-of-ahead-repeats-an-order.md) | An `As-Of` ahead of the clock repeated an order | fixed | by reading |
 | [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | yes |
 | [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | by reading |
-| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | by its case |
+| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | fixed | not its last fix |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
-| [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | open |  |
+| [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | not yet |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
-| [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
+| [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | no fix possible |  |
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
 | [new](050-new-placing-walks-the-whole-queue.md) | Asking whether a queue is endless took minutes | fixed | by reading |
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
-| [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | open |  |
+| [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | not yet |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
-| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | yes, and found a gap |
+| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not its last fix |
 | [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | yes |
-| [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | partly fixed | by reading, and found a gap |
+| [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | fixed | not its last fix |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
-| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | partly fixed | yes, and found a gap |
+| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not its last fix |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
+| [new](050-k11-failures-end-a-job-early.md) | Failures on several workers ended a job long before 24 hours | fixed | not yet |
+| [new](050-new-dashboard-calls-weakenings-unfinished.md) | The dashboard called every weakening of a ladder unfinished | fixed | not yet |
+| [new](050-new-hung-older-coordinator-stops-jobs.md) | In a rolling upgrade, one hung etcd made the cluster refuse jobs | fixed | not yet |
+| [new](050-new-ladder-hides-a-change.md) | A ladder that became `incomplete` was shown as `safe` and unchanged | fixed | not yet |
+| [new](050-new-manifests-trace-is-overruled.md) | `check --trace first` overruled a manifest's `"trace": "shortest"` | fixed | not yet |
+| [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
+| [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
 
 # Earlier entries
 
-Of these 392: 359 fixed, 22 partly fixed, 11 open. Those that 0.5.0 left open are also rows above, unless they are only slow, honestly `incomplete`, or gaps in testing.
+Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open are also rows above, unless they are only slow, honestly `incomplete`, or gaps in testing.
 
 ## The checker
 
@@ -382,7 +388,7 @@ Of these 392: 359 fixed, 22 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
 | [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | yes |
 | [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | partly fixed |  |
-| [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | partly fixed | yes, and found a gap |
+| [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | fixed | not its last fix |
 | [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
 | [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | yes, and found a gap |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
