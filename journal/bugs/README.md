@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 171 bugs of 0.5.0 or later: 133 fixed, 25 partly fixed, 12 open, 1 no fix possible.
+Of the 170 bugs of 0.5.0 or later: 132 fixed, 20 partly fixed, 17 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -153,29 +153,29 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
-| [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | partly fixed | not yet |
+| [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
-| [K11](cluster-04-bad-machines-end-job.md) | Failures on several workers end a job long before 24 hours | fixed | not yet |
+| [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not yet |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
 | [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
-| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | partly fixed | not yet |
+| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
-| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | partly fixed | not yet |
+| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
 | [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed |  |
 | [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | open |  |
-| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | open |  |
+| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | partly fixed |  |
 | [K24](jobs-new-part-is-searched-again.md) | Work is repeated with no fault. Bug 75 is one such case | open |  |
-| [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | partly fixed | not yet |
+| [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
-| [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | partly fixed | not yet |
-| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | partly fixed | not yet |
+| [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
+| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
 | [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | open |  |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
@@ -223,7 +223,6 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not its last fix |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
-| [new](050-k11-failures-end-a-job-early.md) | Failures on several workers ended a job long before 24 hours | fixed | not yet |
 | [new](050-new-dashboard-calls-weakenings-unfinished.md) | The dashboard called every weakening of a ladder unfinished | fixed | not yet |
 | [new](050-new-hung-older-coordinator-stops-jobs.md) | In a rolling upgrade, one hung etcd made the cluster refuse jobs | fixed | not yet |
 | [new](050-new-ladder-hides-a-change.md) | A ladder that became `incomplete` was shown as `safe` and unchanged | fixed | not yet |
