@@ -1,6 +1,7 @@
 #include "scheduler/deadlines.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "report/result.h"
 #include "scheduler/searches.h"
@@ -18,6 +19,17 @@ bool stands_still(const JobEntry& job) {
   return job.unsent != nullptr || std::ranges::all_of(job.members, waits);
 }
 
+// The part of its time in which it could search. A level waits for its slowest member, and stretches do not.
+double granted_share(const JobEntry& job) {
+  double most = 0;
+  double sum = 0;
+  for (const MemberEntry& member : job.members) {
+    most = std::max(most, member.report.denied_share);
+    sum += member.report.denied_share;
+  }
+  return 1 - (job.progress.by_stretches ? sum / static_cast<double>(job.members.size()) : most);
+}
+
 // A moment counts only once every member has been heard after it, since any of them may have been paused.
 void keep_time(const State& state, JobEntry& job) {
   int64_t until_ms = state.now_ms;
@@ -26,8 +38,9 @@ void keep_time(const State& state, JobEntry& job) {
     until_ms = std::min(until_ms, member.worker->heard_ms);
   }
   if (until_ms <= job.timed_ms) return;
-  const int64_t passed_ms = until_ms - std::exchange(job.timed_ms, until_ms);
+  const auto clock_ms = static_cast<double>(until_ms - std::exchange(job.timed_ms, until_ms));
   if (stands_still(job)) return;
+  const int64_t passed_ms = std::llround(clock_ms * granted_share(job));
   if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
     job.redo_ms -= passed_ms;
   } else {

@@ -56,11 +56,12 @@ struct TaskReport {
   bool guest = false;
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
-  int64_t idle_ms = 0;     // Since its member last had anything to do.
-  bool compiled = false;   // Until then, `status` is blank.
-  bool outgrown = false;   // A trial that has proved to be a large job.
-  bool describes = false;  // It was started with an outcome, and does not search.
-  bool searched = false;   // It has the search's outcome, and is making the result.
+  int64_t idle_ms = 0;      // Since its member last had anything to do.
+  double denied_share = 0;  // Of the last half second: it had work, and something else had the core.
+  bool compiled = false;    // Until then, `status` is blank.
+  bool outgrown = false;    // A trial that has proved to be a large job.
+  bool describes = false;   // It was started with an outcome, and does not search.
+  bool searched = false;    // It has the search's outcome, and is making the result.
   MemberStatus status;
   std::optional<Failed> failure;
   uint32_t saved_names = 0;  // As in Group.

@@ -40,6 +40,7 @@ def test_each_loss_of_all_disks_needs_a_word_which_voids_tokens_and_uses_no_id_a
         obey(cluster, refusal(cluster, 1, "they hold no job store"))
         await_restore(cluster)
         assert [cluster.api(index, "/api/v1/jobs", token=ada)[0] for index in COORDINATORS] == [401] * 3
+        assert cluster.exchange(0, "/", token="")[0].status == 200  # The dashboard needs none.
         assert cluster.jobs("status") == []
         ids.append(save_job(cluster, *COORDINATORS)["job"])
         assert int(ids[-1]) > int(ids[-2])

@@ -20,7 +20,10 @@ class OneWorker : public testing::Test, public WorkerHost {
   explicit OneWorker(uint64_t memory_bytes = uint64_t{3} << 30)
       : worker({.id = 1, .name = "w", .memory_bytes = memory_bytes, .trial_states = 5000}, *this) {}
 
-  uint64_t now_us() override { return clock_us += 100; }
+  uint64_t now_us() override { return clock_us += tick_us; }
+  std::optional<uint64_t> thread_us() override {
+    return slowdown == 0 ? std::nullopt : std::optional(clock_us / slowdown);
+  }
   void send(LinkId link, FromWorker message) override { sent.emplace_back(link, std::move(message)); }
   void send(const Peer&, const Envelope&, Message) override {}
   std::vector<JobId> list_logs() override { return {folders.begin(), folders.end()}; }
@@ -74,6 +77,8 @@ class OneWorker : public testing::Test, public WorkerHost {
   }
 
   uint64_t clock_us = 0;
+  uint64_t tick_us = 100;
+  uint64_t slowdown = 0;  // If not 0, the worker runs for only this part of the time.
   bool short_of_memory = false;
   bool unsound = false;
   std::optional<WorkerLimits> more_room;
@@ -90,6 +95,23 @@ class SmallWorker : public OneWorker {
  protected:
   SmallWorker() : OneWorker(640 << 10) { overflow = std::make_unique<MemoryScratch>(); }
 };
+
+TEST_F(OneWorker, TellsHowLongOtherJobsAndProgramsHadTheCore) {
+  const auto denied_share = [&] {
+    for (const uint64_t end_us = clock_us + 2'000'000; clock_us < end_us;) run(1);
+    return sent_on<Report>(1).back().tasks.at(0).denied_share;
+  };
+  tick_us = 5000;
+  worker.receive(1, Beat{1});
+  start(1, 7, 200);
+  EXPECT_EQ(denied_share(), 0);
+  slowdown = 4;
+  EXPECT_GT(denied_share(), 0.1);
+  slowdown = 0;
+  EXPECT_EQ(denied_share(), 0);
+  start(1, 8, 200);
+  EXPECT_GT(denied_share(), 0.1);
+}
 
 TEST_F(SmallWorker, ADiskThatKeepsDamagingStatesIsItsMachinesFault) {
   worker.receive(1, Beat{1});

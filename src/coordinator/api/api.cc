@@ -115,16 +115,18 @@ void Api::admit(Request& request, std::string_view authorization) {
   }
   const std::optional<Caller> caller = read_token(key_, authorization.substr(kScheme.size()));
   if (!caller) throw Refusal(kUnauthorized, "this token was not made for this cluster");
-  check_caller(*caller);
+  request.caller = *caller;
+  check_caller(request);
   if (caller->role == Role::kReader && request.method != "GET" && request.path != "/api/v1/wait" &&
       request.path != "/api/v1/revoked") {
     throw Refusal(kForbidden, "this token is read-only");
   }
   check_rate(caller->user);
-  request.caller = *caller;
 }
 
-void Api::check_caller(const Caller& caller) const {
+void Api::check_caller(const Request& request) const {
+  if (!needs_token(request)) return;
+  const Caller& caller = request.caller;
   if (caller.expires_ms != 0 && caller.expires_ms <= unix_time_ms()) {
     throw Refusal(kUnauthorized,
                   fmt::format("this token expired at {:%F %T} UTC", fmt::gmtime(caller.expires_ms / 1000)));
@@ -147,7 +149,7 @@ bool Api::confirm_caller(const Request& request) {
   } catch (const Refusal& refusal) {
     if (!is_about_health(request)) throw Refusal(refusal.kind, problem_for(request.caller, refusal.what()));
   }
-  check_caller(request.caller);
+  check_caller(request);
   if (!confirmed && request.caller.issued_ms < revocations_.ask_others(request.caller.user, index_))
     throw Refusal(kUnauthorized, kRevoked);
   return confirmed;

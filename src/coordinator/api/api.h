@@ -20,7 +20,7 @@ class Api final : public HttpService {
       Leadership& leadership);
 
   void admit(Request& request, std::string_view authorization) override;
-  void check_caller(const Caller& caller) const override;
+  void check_caller(const Request& request) const override;
   bool is_sound() const override;
   std::string next_bookmark(const Request& request) override;
   Response serve(const Request& request) override;

@@ -58,7 +58,7 @@ Response Api::submit(const Request& request) {
     if (!is_large(*checked)) return {.later = save_them};
     // It keeps its turn, so that only a few large ones take memory, and time from the threads of the log.
     request.check_wanted();
-    check_caller(request.caller);
+    check_caller(request);
     return save_them();
   };
   return {.later = check, .work = Work::kChecking};

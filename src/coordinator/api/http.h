@@ -61,8 +61,8 @@ class HttpService {
   // three run on the network's thread, so they must not wait.
   virtual void admit(Request& request, std::string_view authorization) = 0;
 
-  // Throws Refusal if the caller's token has become void since.
-  virtual void check_caller(const Caller& caller) const = 0;
+  // Throws Refusal if the request needed a token, and that has become void since.
+  virtual void check_caller(const Request& request) const = 0;
 
   // Whether a client does better to wait here than to try another coordinator.
   virtual bool is_sound() const = 0;

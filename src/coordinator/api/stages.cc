@@ -47,10 +47,10 @@ uint64_t Stages::room_for_answer(const std::string& user, Work work) const {
 Response Stages::perform(const Request& request, const Response& stage, uint64_t room_bytes) const {
   try {
     request.check_wanted();
-    if (!stage.saved) service_.check_caller(request.caller);
+    if (!stage.saved) service_.check_caller(request);
     Response response = room_bytes > 0 ? stage.later() : Response();
     if (response.body.size() >= room_bytes) throw Refusal(kBusy, "too many answers are waiting to be read");
-    if (!stage.saved && !response.saved) service_.check_caller(request.caller);
+    if (!stage.saved && !response.saved) service_.check_caller(request);
     return response;
   } catch (const std::exception&) {
     return refusal_of_stage(stage);
