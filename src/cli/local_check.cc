@@ -60,11 +60,13 @@ class SearchProgress {
   // A search that has found a violation goes on until it has a trace.
   Cause limit_reached(const TimeLimits& limits, bool has_trace) const {
     if (has_finding && !has_trace) return Cause::kNone;
-    return limits.reached(static_cast<int64_t>(watch.seconds() * 1000), coordinator::unix_time_ms(),
-                          has_trace);
+    return limits.reached(static_cast<int64_t>(seconds() * 1000), coordinator::unix_time_ms(), has_trace);
   }
 
+  double seconds() const { return watch.seconds() - paused_s; }
+
   const Stopwatch watch;
+  std::atomic<double> paused_s = 0;
   std::atomic<bool> has_finding = false;
 
  private:
@@ -164,7 +166,7 @@ ReferenceResult search_reference(const Semantics& semantics, bool numbered, cons
   const auto why_stop = [&](const ReferenceResult& so_far) -> std::string {
     progress.show(so_far.states, so_far.depth, "",
                   search_progress(so_far.states, so_far.depth, so_far.levels.back(),
-                                  so_far.states / progress.watch.seconds()));
+                                  so_far.states / progress.seconds()));
     stopped_by = alarm.cause();
     if (stopped_by != Cause::kNone) return reason_of_alarm(stopped_by, options);
     if (so_far.depth <= max_depth) return "";
@@ -212,12 +214,12 @@ Searched search(const Program& program, const CheckOptions& options,
     LocalHunt hunt(plan, options.show, progress.watch, shown, options.time.first_trace);
     const auto cut_short = [&](Cause cause, const std::string& why) {
       return Searched{hunt.with_shown(plan.cut_short(progress.cut_short(cause, why), false)),
-                      progress.watch.seconds()};
+                      progress.seconds()};
     };
     const InterruptDeadline deadline(
         [&] { return last_words(cut_short(Cause::kStopped, kInterruptedReason).result()); });
     progress.has_finding = false;
-    const SearchAlarm alarm([&, &interrupted = catch_interrupts()] {
+    const SearchAlarm alarm(progress.paused_s, [&, &interrupted = catch_interrupts()] {
       return interrupted ? Cause::kStopped : progress.limit_reached(options.time, hunt.has_shown());
     });
     try {
@@ -227,7 +229,7 @@ Searched search(const Program& program, const CheckOptions& options,
               ? check_on_threads(plan, options, progress, hunt, alarm, {.alone = true}, model)
               : check_on_reference(plan, options, progress, alarm, traces);
       if (auto* verdict = std::get_if<JobVerdict>(&step))
-        return {hunt.with_shown(std::move(*verdict)), progress.watch.seconds(), std::move(traces)};
+        return {hunt.with_shown(std::move(*verdict)), progress.seconds(), std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
@@ -355,8 +357,9 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
   options.workers = 1;
   options.disk_bytes = 0;
   SearchProgress progress(false);
-  const SearchAlarm alarm(
-      [&] { return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false); });
+  const SearchAlarm alarm(progress.paused_s, [&] {
+    return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false);
+  });
   const std::atomic<bool>& cancel = alarm.flag();
   std::optional<JobVerdict> shown;
   std::shared_ptr<const Model> model;
@@ -372,7 +375,7 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
     if (cancel || stop.stop_requested() || verdict.outcome.cause != Cause::kNone ||
         (options.assumptions && verdict.is(Verdict::kSafe)))
       break;
-    return result_of(std::move(verdict), progress.watch.seconds());
+    return result_of(std::move(verdict), progress.seconds());
   }
   return {};
 }

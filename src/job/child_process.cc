@@ -34,7 +34,8 @@ constexpr uint64_t kAheadBytes = 16 << 20;  // More than a child takes between t
 constexpr int kTries = 3;                   // Something else may have killed it.
 constexpr auto kRetryGap = std::chrono::milliseconds(100);
 constexpr auto kGiveWayTime = std::chrono::seconds(1);  // Searches mostly make room sooner.
-constexpr auto kPatience = std::chrono::seconds(5);
+// Refusals of memory with nobody else in the way: 5 s. They are counted, since a pause would use up a time.
+constexpr int kLoneRefusals = 50;
 // A child that uses no processor time for so many polls, a minute or more, has been stopped from outside.
 constexpr int kStillPolls = 30'000;
 constexpr auto kPatienceInACrowd = std::chrono::minutes(30);
@@ -181,16 +182,16 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
   Sibling sibling;
   std::deque<MemoryClaim> claims;
   std::optional<Clock::time_point> stopped_at;
-  Clock::time_point crowded_at;
+  int lone_refusals = 0;
   while (child.runs()) {
     if (control.stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
     const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
     const Clock::time_point now = Clock::now();
     const Sibling::Others others = sibling.meet({!claims.empty(), stopped_at.has_value()});
-    if (!stopped_at || (control.crowded && (others.have_memory || control.crowded()))) crowded_at = now;
+    if (!stopped_at || (control.crowded && (others.have_memory || control.crowded()))) lone_refusals = 0;
     if (stopped_at && now > *stopped_at + kPatienceInACrowd)
       throw ChildKilled(fmt::format("{} waited too long for other jobs to leave it memory", what));
-    if ((!control.alone && bytes > memory_limit_bytes() / 2) || now > crowded_at + kPatience) {
+    if ((!control.alone && bytes > memory_limit_bytes() / 2) || lone_refusals > kLoneRefusals) {
       throw ChildTooLarge(
           fmt::format("{} needs more than the {} MiB of memory that it may use", what, bytes >> 20));
     }
@@ -206,6 +207,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       child.kill_if_still();
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
       claims.pop_back();
+      ++lone_refusals;
       child.signal(SIGSTOP);
       stopped_at = stopped_at.value_or(Clock::now());
       std::this_thread::sleep_for(kRoomPollTime);

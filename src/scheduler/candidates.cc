@@ -153,9 +153,10 @@ std::string stall_of(const State& state, const JobEntry& job) {
 }  // namespace
 
 bool is_awaited(const State& state, const JobEntry& job, const WorkerEntry& worker) {
+  const JobId submitted = job.spec->weakens != 0 ? job.spec->weakens : job.id();
   return state.now_ms - worker.served_ms < state.options.roster_expiry_ms &&
          !is_written_off(state, job, worker) &&
-         (worker.present || !worker.draining || job.id() <= worker.last_job);
+         (worker.present || !worker.draining || submitted <= worker.last_job);
 }
 
 uint32_t deaths_under(const State& state, const JobEntry& job, const WorkerEntry& worker) {

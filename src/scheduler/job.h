@@ -29,6 +29,7 @@ struct JobSpec {
   TimeLimits time{};
   bool has_trace = false;    // The store had an early one when it handed the job over.
   bool not_reached = false;  // As Cause::kNotReached.
+  JobId weakens = 0;         // The job whose submission asked for this one, if any.
 };
 
 // How a job ended.

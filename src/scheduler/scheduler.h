@@ -28,6 +28,8 @@ class Scheduler {
   // Hands over a job that is saved and has no result. Repeating it is harmless, also after the job has ended.
   // With a later attempt, it runs again.
   void add(JobSpec spec);
+  // The jobs up to this one are saved, though some may be handed over only later.
+  void expect_up_to(JobId id) { state_.last_job = std::max(state_.last_job, id); }
   // Stops the job and saves `incomplete`, unless a result is already on its way. One that has found a
   // violation goes on until that has its trace. Repeating it is harmless.
   void cancel(JobId id, const std::string& reason);

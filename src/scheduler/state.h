@@ -340,7 +340,7 @@ struct State {
   bool unequal = false;       // Some that are present have over twice the memory of others.
   int64_t line_moved_ms = 0;  // When a job was last admitted.
   JobId foremost = 0;         // The first in the line.
-  JobId last_job = 0;         // The newest that it has been given.
+  JobId last_job = 0;         // The newest that it knows to be saved.
   const int64_t started_ms;
   int64_t regrouping_since_ms;
   int64_t registered_ms;          // When a new name last joined the roster, in nobody's place.

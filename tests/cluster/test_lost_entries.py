@@ -98,15 +98,17 @@ def test_coordinators_that_had_read_it_start_afresh(cluster):
     assert_serves(cluster, 1, 3, 4, 5)
 
 
-@pytest.mark.parametrize("has_mark, byte, bit, jobs", [
-    (True, 0, 0, [1, 3, 4, 5]), (False, 0, 0, [1, 3, 4, 5]),  # It is no key of the log any more.
-    (False, 10, 0, [1, 2, 3, 4, 5]), (True, 15, 0, [1, 2, 3, 4, 5])])  # Far on, and in another's place.
-def test_a_backup_in_which_a_key_is_damaged_is_restored_with_the_later_jobs(cluster, has_mark, byte, bit,
-                                                                            jobs):
+@pytest.mark.parametrize("has_mark, entry, byte", [
+    (True, 3, 0), (False, 3, 0), (False, 8, 0),  # It is no key of the log any more.
+    (False, 3, 10), (True, 3, 15)])  # Far on, and in another's place.
+def test_a_backup_in_which_a_key_is_damaged_is_restored_whole(cluster, has_mark, entry, byte):
+    save_job(cluster, *COORDINATORS)
+    await_databases(cluster, 8)
+    key = key_of(entry)
     cluster.down()
-    damage_etcds_log(cluster, key_of(3), 1)
+    damage_etcds_log(cluster, key, 1)
     content = database(cluster, 1).read_bytes()
-    flip(database(cluster, 1), [found.start() + byte for found in re.finditer(key_of(3), content)], bit)
+    flip(database(cluster, 1), [found.start() + byte for found in re.finditer(key, content)], 0)
     if not has_mark:
         (folder(cluster, 1) / "etcd" / "high-water").unlink()
     for index in 0, 2:
@@ -114,7 +116,7 @@ def test_a_backup_in_which_a_key_is_damaged_is_restored_with_the_later_jobs(clus
     assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
     await_restore(cluster)
-    assert_serves(cluster, *jobs)
+    assert_serves(cluster, 1, 2, 3, 4, 5, 6)
 
 
 def test_a_job_whose_result_is_lost_runs_again_and_one_that_reused_it_stands(start_cluster):

@@ -87,6 +87,23 @@ TEST_F(Unequal, AJobDoesNotWaitForAWorkerThatWasRetiredBeforeItCame) {
   EXPECT_THAT(*fleet.searches[job].result, HasSubstr("does not fit"));
 }
 
+TEST_F(Unequal, ButARungOrWeakeningThatWasAskedForBeforeDoes) {
+  add({1, 1});
+  const JobId first = fleet.submit({});
+  fleet.scheduler->expect_up_to(first + 1);
+  fleet.scheduler->drain("w1", true);
+  fleet.stop(1);
+  fleet.run_for(5);
+  const JobId rung = fleet.submit({.states = 3e8});
+  const JobId weakened = fleet.submit({.states = 3e8, .weakens = first});
+  fleet.run_for(600);
+  for (const JobId job : {rung, weakened}) EXPECT_EQ(fleet.searches[job].result, std::nullopt);
+  fleet.restart(1);
+  fleet.scheduler->drain("w1", false);
+  ASSERT_TRUE(fleet.finish(600));
+  for (const JobId job : {rung, weakened}) EXPECT_EQ(fleet.searches[job].result, "safe");
+}
+
 TEST_F(Unequal, AJobDoesNotWaitForADrainedWorkerThatWasReplaced) {
   add({1});
   const JobId job = fleet.submit({.states = 3e8});

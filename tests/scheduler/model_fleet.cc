@@ -77,7 +77,8 @@ JobId ModelFleet::submit(const ModelJob& job) {
                      .user = job.user,
                      .variant = {{{"model.ring", ""}}, {}},
                      .workers = job.workers,
-                     .time = {.max_ms = job.max_ms}};
+                     .time = {.max_ms = job.max_ms},
+                     .weakens = job.weakens};
   searches[spec.id] = {.job = job, .spec = spec, .identity = identity_of(spec), .submitted_ms = now_ms_};
   if (scheduler) scheduler->add(spec);
   return spec.id;

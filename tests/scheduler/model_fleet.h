@@ -32,6 +32,7 @@ struct ModelJob {
   double messages = 0;               // If it has any, it goes by stretches,
   double most_cores = 1e9;           // and keeps so many busy.
   int64_t max_ms = 0;                // As in TimeLimits.
+  JobId weakens = 0;                 // As in JobSpec.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {

@@ -25,6 +25,7 @@ class JobFeed {
  public:
   // The jobs that the scheduler is to get now, in order. Each attempt comes once.
   std::vector<JobId> next(const JobIndex& index);
+  JobId seen_up_to() const { return seen_up_to_; }
 
  private:
   struct User {

@@ -115,7 +115,10 @@ void Leadership::take_office(const Tenure& tenure) {
   spdlog::info("scheduling under token {}, with {} unfinished jobs", tenure.token, stored.jobs.size());
   writes_ = std::make_unique<SchedulerWrites>(
       store_, tenure.token, [this](std::function<void()> call) { boost::asio::post(*io_, std::move(call)); });
-  on_fleet([&] { fleet_.lead(std::move(stored), *writes_); });
+  on_fleet([&] {
+    fleet_.lead(std::move(stored), *writes_);
+    if (fleet_.scheduler) fleet_.scheduler->expect_up_to(feed_.seen_up_to());
+  });
 }
 
 void Leadership::leave_office() {
@@ -150,6 +153,7 @@ void Leadership::feed() {
   for (const JobSpec& spec : specs) unreadable_.erase(spec.id);
   on_fleet([&] {
     if (!fleet_.scheduler) return;
+    fleet_.scheduler->expect_up_to(feed_.seen_up_to());
     for (JobSpec& spec : specs) fleet_.scheduler->add(std::move(spec));
     for (const auto& [job, user] : cancelled) fleet_.scheduler->cancel(job, "cancelled by " + user);
   });

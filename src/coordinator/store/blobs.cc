@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kChunkBytes = kMaxTransactionBytes / 2;
 constexpr Duration kPeerTimeout = 3s;
 
-std::string chunk_prefix(const std::string& name) { return "blob/" + name + "/"; }
+std::string chunk_prefix(const std::string& name) { return std::string(kBlobPrefix) + name + "/"; }
 
 std::string chunk_key(const std::string& name, size_t offset) {
   return fmt::format("{}{:04}", chunk_prefix(name), offset / kChunkBytes);

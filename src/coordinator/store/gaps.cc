@@ -65,6 +65,7 @@ nlohmann::json Gaps::answer(const nlohmann::json& request) const {
 std::optional<std::string> Gaps::salvage(uint64_t number, uint64_t id) const {
   const std::string key = entry_key(number);
   std::vector<std::string> copies = kept_.salvage_entry(key);
+  std::ranges::move(replicas_.own_loose_values(kGapReadTimeout), std::back_inserter(copies));
   std::erase_if(copies, [&](const std::string& copy) { return !is_entry(copy, id); });
   if (copies.empty()) {
     kept_.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) {

@@ -280,7 +280,7 @@ void JobLog::record_restore() {
     return restore_to_record();
   };
   if (read(plan).empty()) return;
-  if (end_of_gap()) refuse();
+  if (end_of_gap() || !replicas_.own_values({entry_key(length_ + 1)}, kTries.back()).at(0).empty()) refuse();
   append(plan);
 }
 
@@ -299,6 +299,10 @@ std::optional<LogPosition> JobLog::end_of_gap() const {
     const uint64_t number = std::strtoull(next->key.c_str() + kEntryPrefix.size(), nullptr, 10);
     if (next->key == entry_key(number) && number <= last.length + kLongestGap && !has_read(head->previous))
       return LogPosition{number - 1, head->previous};
+  }
+  for (const std::string& value : replicas_.own_loose_values(kTries.back())) {
+    const std::optional<EntryHead> head = head_of_entry(value);
+    if (head && head->previous == last.last_id) return LogPosition{last.length + 1, head->id};
   }
   return std::nullopt;
 }

@@ -43,7 +43,6 @@ namespace ringcheck::coordinator {
 inline constexpr const char* kTokenKey = "token";
 inline constexpr const char* kSerialKey = "serial";
 inline constexpr const char* kRosterKey = "roster";
-inline constexpr std::string_view kNotePrefix = "note/";
 std::string note_key(JobId job);
 std::string serial_text(uint64_t serial);  // Sorts as the numbers do.
 

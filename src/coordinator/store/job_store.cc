@@ -628,6 +628,7 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.back().attempt = index.find(id)->attempt();
       specs.back().time = index.find(id)->time();
       specs.back().has_trace = index.find(id)->early.has_value();
+      specs.back().weakens = job.weakens;
       add_lower_rungs(index, specs.back());
     }
   });

@@ -186,6 +186,20 @@ std::optional<KeyValue> Replicas::own_entry_after(const std::string& key, Durati
   return std::move(found[0]);
 }
 
+std::vector<std::string> Replicas::own_loose_values(Duration timeout) const {
+  constexpr size_t kMostInRange = 16;
+  const auto past = [](std::string_view prefix) { return std::string(prefix) + '\xff'; };
+  const std::vector<KeyRange> between = {{std::string(1, '\0'), std::string(kBlobPrefix), kMostInRange},
+                                         {past(kBlobPrefix), entry_key(1), kMostInRange},
+                                         {past(kEntryPrefix), std::string(kNotePrefix), kMostInRange},
+                                         {past(kNotePrefix), past("\xff"), kMostInRange}};
+  std::vector<std::string> values;
+  for (std::vector<KeyValue>& range : etcd_.read_local(between, timeout)) {
+    for (KeyValue& pair : range) values.push_back(std::move(pair.value));
+  }
+  return values;
+}
+
 std::array<int, 2> Replicas::peers() const {
   const int peer = peer_;
   const int other = 0 + 1 + 2 - index_ - peer;

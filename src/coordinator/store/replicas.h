@@ -26,6 +26,8 @@
 namespace ringcheck::coordinator {
 
 inline constexpr std::string_view kEntryPrefix = "log/";
+inline constexpr std::string_view kBlobPrefix = "blob/";
+inline constexpr std::string_view kNotePrefix = "note/";
 std::string entry_key(uint64_t number);
 
 struct StoredEntry {
@@ -74,6 +76,8 @@ class Replicas {
 
   // What this member has applied under the next key of the job log, however far on that is.
   std::optional<KeyValue> own_entry_after(const std::string& key, Duration timeout) const;
+  // Its values whose keys are of no entry, blob or note. Damage to an entry's key can put it among them.
+  std::vector<std::string> own_loose_values(Duration timeout) const;
 
   // The keys on whose values two members agree, through Raft. Nobody may be writing them. It reads the first
   // few, and moves `range.first` past them.
