@@ -1,6 +1,6 @@
 # A restore from a backup with a damaged key and no mark lost every job
 
-State: partly fixed
+State: fixed
 
 Found by a tester who listed the known bugs (a model). The cluster served nothing, and its refusal grew without end.
 
@@ -10,6 +10,7 @@ Found by a tester who listed the known bugs (a model). The cluster served nothin
 
 **Cost.** One read for each restore or cold start.
 
-**Left.** If there is no mark, and the very last entry's key no longer begins with `log/`, the backup looks one entry older than it is.
+The first fix looked only at keys that begin with `log/`. An entry outside those was given up, or if it was the last and there was no mark, dropped in silence. Now the few keys that are of no entry, blob or note are read too, and the entry is saved again from there.
+That alone still failed the test: another member, which held only a damaged copy, recorded the restore first. So none does while it holds anything in the next place.
 
-**Test.** `test_a_backup_in_which_a_key_is_damaged_is_restored_with_the_later_jobs`, with four kinds of damage.
+**Test.** `test_a_backup_in_which_a_key_is_damaged_is_restored_whole`, with five kinds of damage. Three failed after the first fix.
