@@ -202,6 +202,17 @@ TEST(Summary, FollowsAReadToItsSourceAndLeavesOutHarmlessRaces) {
   EXPECT_THAT(summary, Not(HasSubstr("sampled")));
 }
 
+TEST(Summary, BlamesTheResetIfAFreshConnectionPassesTheOldOne) {
+  EXPECT_THAT(told(litmus("fresh-connection-passes-the-old-one")), HasSubstr("a reset came between them"));
+}
+
+TEST(Summary, CountsAnAtomicAsAReader) {
+  EXPECT_THAT(told(two_hosts("", "", R"(process r on rx { recv(q); assert(x != 2); }
+      process p on tx { write(q, rx.x, 1); poll(q); compare_swap(q, rx.x, 0, 3, y); poll(q);
+        if (y == 1) { write(q, rx.x, 2); } send(q, 0); })")),
+              Not(HasSubstr("before anything had read it")));
+}
+
 TEST(Summary, SaysWhatFillsASendQueueThatOverflows) {
   EXPECT_THAT(told(program_in("tests/field-bugs/silent-sends-fill-the-queue.ring")),
               HasSubstr("0 had been acknowledged and 4 had not (4 of them unsignaled). With frees = poll"));

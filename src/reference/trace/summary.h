@@ -165,6 +165,7 @@ class Summary {
   Carriers carriers_;
   std::map<Hazard, Sentence> found_;
   std::optional<std::map<Hazard, Sentence>> before_continuation_;
+  std::set<std::pair<EndId, uint32_t>> resets_;  // Each with the index of its event.
   std::vector<std::string> why_in_error_;  // For each end, if it was not a time-out: "rx adapter 0 died".
   std::map<uint32_t, std::string> why_timed_out_;  // By event, where there is more to it than a loss.
   std::vector<std::string> revoked_;               // For each region, what last changed its key.

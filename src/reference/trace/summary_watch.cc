@@ -168,6 +168,7 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
       blame(fabric_.picked(before, step), thread + " had closed the other end");
     } else if (at.code == Code::kReset) {
       why_in_error_[fabric_.picked(before, step)].clear();
+      resets_.emplace(fabric_.picked(before, step), index);
     }
   }
 }
@@ -196,6 +197,9 @@ void Summary::watch_denial(const State& before, const Event& event, uint32_t ind
 void Summary::watch_run(const State& before, const Packet& packet, uint32_t number, uint32_t index) {
   facts_[number].ran = std::min(facts_[number].ran, index);
   facts_[number].notifies = packet.notice.has_value();
+  if (is_atomic(packet.verb)) {
+    ++words_[packet.address].loads;
+  }
   if (is_atomic(packet.verb) && rules::update_of(packet, before.memory[packet.address])) {
     words_[packet.address].awaited[number] = std::nullopt;
   }
@@ -562,6 +566,11 @@ std::string Summary::why_overtaken(uint32_t earlier, uint32_t later) const {
     return first.fate == Fate::kAcknowledged ? "it had been acknowledged, which does not make it visible"
                                              : "nothing orders two queue pairs";
   }
+  if (!queue_pair.reuses && resets_.upper_bound({first.end, first.posted}) !=
+                                resets_.upper_bound({first.end, history_.story(later).posted})) {
+    return "a reset came between them, and the new connection need not wait for the old one's writes, as "
+           "settle does";
+  }
   if (queue_pair.early_notice && facts_[later].notifies) {
     return "with notice = early, a notice can come before the data";
   }
@@ -569,7 +578,9 @@ std::string Summary::why_overtaken(uint32_t earlier, uint32_t later) const {
     return "with atomics = any, later requests can pass it";
   }
   if (earlier != later) {
-    return "with placement = any, writes become visible in any order";
+    return queue_pair.placement == Placement::kAny
+               ? "with placement = any, writes become visible in any order"
+               : "the later one need not wait for it";
   }
   return queue_pair.placement == Placement::kWord ? "the words of one write become visible one at a time"
                                                   : "the words of one write become visible in any order";
