@@ -1,6 +1,6 @@
 # A failover that could never work passed by a plain `abort`
 
-State: fixed
+State: partly fixed
 
 Found by a reader of the project's lists (a model). The receiver closed the standby along with the primary, and the variant was `safe`.
 
@@ -13,3 +13,5 @@ Found by a reader of the project's lists (a model). The receiver closed the stan
 **Cost.** A correct ring with a second queue pair can need `failover = false`, as 54 of 201 `safe` litmus lines did. [The decision](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) has the options, and what no rule on runs can tell apart.
 
 **Test.** `tests/litmus/abort-of-a-failover-in-any-spelling.ring`, `abort-of-a-failover-by-other-means.ring` and `abort-of-a-receiver-that-lost-data.ring`.
+
+**Left.** A standby on which only the peer posts is taken for credits. From the second fault on, a third rail with a verb of its own is taken for a probe. `tests/known_issues/test_rails.py` is expected to fail.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 170 bugs of 0.5.0 or later: 132 fixed, 20 partly fixed, 17 open, 1 no fix possible.
+Of the 171 bugs of 0.5.0 or later: 132 fixed, 21 partly fixed, 17 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -13,7 +13,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
-| It takes minutes or gigabytes to show. | [long conclusions](050-new-long-conclusions-shut-out-trials.md), [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
+| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
@@ -21,7 +21,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
 | [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
@@ -148,7 +148,7 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
@@ -229,6 +229,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-manifests-trace-is-overruled.md) | `check --trace first` overruled a manifest's `"trace": "shortest"` | fixed | not yet |
 | [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
 | [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
+| [new](050-new-two-more-untrue-sentences.md) | Two more opening sentences of traces were untrue | fixed | not yet |
 
 # Earlier entries
 

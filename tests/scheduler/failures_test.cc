@@ -1,6 +1,7 @@
 // The scheduler's answer to each Failed.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scheduler/model_fleet.h"
 #include "scheduler/scripted.h"
@@ -282,6 +283,24 @@ TEST_F(Blame, JobsThatTakeLongOverTheirResultsShutOutNoTrial) {
     reports[1].tasks.insert(reports[1].tasks.end(), earlier.begin(), earlier.end());
     run_for(6000);
   }
+}
+
+// An expected failure: journal/bugs/050-new-long-conclusions-shut-out-trials.md.
+TEST_F(Blame, ManyJobsThatTakeLongOverTheirResultsShutOutNoTrial) {
+  add_workers({4});
+  for (int jobs = 0; jobs < 20; ++jobs) {
+    const std::vector<TaskReport> earlier = reports[1].tasks;
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}});
+    scheduler->tick();
+    if (placed.back().start.job->id != job) break;
+    task().searched = true;
+    scheduler->receive(1, Searched{job, task().identity, {.verdict = Verdict::kSafe}});
+    reports[1].tasks.insert(reports[1].tasks.end(), earlier.begin(), earlier.end());
+    run_for(6000);
+  }
+  ASSERT_GT(job, 16);
+  run_for(60'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(placed.back().start.job->id, job), "placed");
 }
 
 TEST_F(Blame, ALeaderThatReachesMostOfAFormingGroupIsNotTheOneToGo) {
