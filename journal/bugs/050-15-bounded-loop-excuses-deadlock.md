@@ -20,5 +20,6 @@ The second fix set apart a `for`, and a `while` with an empty body. The test has
 
 That left a bounded `while` with a body ahead of a closed wait, and a closed wait that spins with a body, which a later tester (a model) showed.
 
-**The last fix** replaces all those rules by [one for every wait](050-22-switched-off-lane-is-a-goal.md). A loop makes a process endless only if no run can leave it, and it either has no way out in its text, or leads to a `progress`.
+**The last fix** replaces all those rules by [one for every wait](050-22-switched-off-lane-is-a-goal.md). Beside a wait that constants close, a loop makes a process endless only if no run can leave it, and it either has no way out in its text, or leads to a `progress`.
+A first try asked that of every loop. An existing test showed that it made a watchdog `stuck` that spins until it aborts.
 The test now has a bounded `while` too, and fails without this fix. Two of its loops were `while (THEN == ...)` with no `progress`, and expected `safe`. That is the very shape of a closed spin, so they are now a `loop` and a `while (true)`. `RUNS_ON` is `safe` only with a `progress`.

@@ -16,7 +16,6 @@ We did not move the whole analysis of ranges forward. It would switch off a lane
 
 **A second reader** (a model) agrees with following constants and not ranges. Ten variants with `mod` types, arrays, records, `any` and a `poll`'s id showed no wrong constant.
 But a dead lane that spun in `while (!has_room(q) || credits == 0) { }`, with a constant 0 in `credits`, had lost its goal, and went from `stuck` to `safe`. Such a `while` now keeps what follows it on, as an `await` does. The test has it as `A_SPIN`.
-A lane behind `if (credits > 0)` does become `safe` if no statement sets `credits`. That is the documented rule, as for a parameter in its place.
 
 A later tester (a model) found that the same spin with a body still lost its goal, where 0.5.0 says `stuck`. In the next fix, a constant that came by an argument or a variable switched nothing off if it closed
 the exit of a loop whose condition also tests state, and the thread can then neither end nor make progress. A first try asked only for the second condition, and made idle lanes `stuck` again.
@@ -31,4 +30,5 @@ No run can decide this instead: `while (FOR_EVER) { write... }` and a closed spi
 
 **Its test.** `tests/litmus/spin-that-constants-close-is-stuck.ring`, of which six rows fail without it.
 
-A `progress` *within* an `if` or an arm that constants close is still switched off, as is one behind `if (!ON) { continue; }`. If the constant is a variable that nothing sets, 0.5.0 said `stuck` of it. That cannot be told from this bug itself.
+Our own attack on that rule found five more lanes that 0.5.0 calls `stuck`, such as `var credits: 0..1 = 0; loop { if (credits > 0) { progress; } }`. So for goals, a variable that starts at a literal is state wherever a wait reads it.
+`A_FORGOTTEN_GRANT` in the first test shows it. A `progress` within an `if` or an arm is still switched off by a variable that starts at a parameter or a `const`, or by an argument. That cannot be told from this bug itself.

@@ -24,6 +24,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
     number_points(program, builder.marks);
+    find_progress_goals(program);
     if (!program.old.code_counts_as_written) settle_constants(program);
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
@@ -31,7 +32,6 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     if (program.old.verbs_pass_stores) {
       keep_closes_behind_receives(program);
     }
-    find_progress_goals(program);
     find_fair_goals(program, builder.length.name);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};

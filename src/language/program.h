@@ -272,7 +272,8 @@ struct Variable {
   std::string name;  // Empty for a temporary, which holds a step's result or an operand saved across one.
   Type type;         // It starts at type.low, and only ever holds values of this type.
   uint32_t size = 1;
-  bool lacks_value = false;  // It is declared with none, and so is no constant.
+  // What its `var` gives it. See passes/constants.cc.
+  enum class Given : uint8_t { kExpression, kLiteral, kNothing } given = Given::kExpression;
 };
 
 // One of `ids`: ends, or streams. `index` is kNone when there is only one.

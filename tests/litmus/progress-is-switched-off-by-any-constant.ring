@@ -1,9 +1,12 @@
 // A constant switches a goal off, by whatever way it comes to the test. A variable that the text moves elsewhere is
-// no constant, even if that statement is switched off, and what follows an `await` is always on.
+// no constant, even if that statement is switched off, and what follows an `await` is always on. Nor is a variable
+// that starts at a literal, if a loop keeps testing it.
 // expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE: safe
 // expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE ON=true: violation stuck
-// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN: violation stuck
-enum By { AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN }
+// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN,A_FORGOTTEN_GRANT: violation stuck
+enum By {
+  AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN, A_FORGOTTEN_GRANT
+}
 param BY: By = AN_ARGUMENT;
 param ON = false;
 
@@ -19,6 +22,7 @@ service worker on a {
   var wanted: bool = ON;
   var credit: bool;
   var flag: bool;
+  var grants: 0..1 = 0;
   loop {
     mfence;
     if (BY == AN_ARGUMENT) { serve(ON); }
@@ -28,6 +32,7 @@ service worker on a {
     if (ON) { credit = true; }
     if (BY == A_CREDIT_THAT_NEVER_COMES && credit) { progress(spare); }
     if (BY == A_FORGOTTEN_FLAG && flag) { progress(spare); }
+    if (BY == A_FORGOTTEN_GRANT) { if (grants == 0) { continue; } progress(spare); }
     if (BY == A_SPIN) { while (!work || !wanted) { } progress(spare); }
     if (BY == A_WAIT) { await (has_work(ON)); progress(spare); }
   }

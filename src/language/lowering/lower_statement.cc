@@ -142,8 +142,11 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   }
   symbol.type = builder_.stored_type(*binding.type, *scope_, binding.name.text);
   add_variable(symbol, binding.name.text);
-  for (uint32_t id = symbol.id; id < thread_.variables.size(); ++id)
-    thread_.variables[id].lacks_value = !binding.value;
+  using enum Variable::Given;
+  const auto given = !binding.value                         ? kNothing
+                     : binding.value->kind == Node::kNumber ? kLiteral
+                                                            : kExpression;
+  for (uint32_t id = symbol.id; id < thread_.variables.size(); ++id) thread_.variables[id].given = given;
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {
     check_record(symbol.type, *binding.value);

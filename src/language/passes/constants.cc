@@ -5,6 +5,9 @@
 // stays at its first value because a parameter switches off the statement that moves it is state, and a lane
 // that waits for it is dead, not switched off. So is a result that is returned from within a wait. No step
 // gives a constant, so every dependency on a load is kept.
+//
+// For goals, a variable that starts at a literal is also state wherever a wait reads it. No parameter can be
+// meant to switch anything by it, and the statement that should move it may be the one that is missing.
 #include <functional>
 #include <optional>
 #include <queue>
@@ -21,21 +24,23 @@ namespace {
 // It takes the instructions that it can reach in the order of the text, in which only loops lead back.
 class ConstantSettler {
  public:
-  ConstantSettler(Program& program, Thread& thread)
+  ConstantSettler(Program& program, Thread& thread, bool is_for_goals)
       : program_(program),
         thread_(thread),
         cells_(thread.variables.size()),
         seen_(thread.code.size()),
-        ways_out_(thread.code.size()) {
+        ways_out_(thread.code.size()),
+        polls_(thread.code.size()) {
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const uint32_t variable = thread.code[pc].variable;
       if (variable == kNone) continue;
       Cell& cell = cells_[variable];
-      cell.varies = (cell.last_set != kNone || thread.variables[variable].lacks_value) &&
-                    !thread.variables[variable].name.empty();
+      cell.varies =
+          (cell.last_set != kNone || thread.variables[variable].given == Variable::Given::kNothing) &&
+          !thread.variables[variable].name.empty();
       cell.last_set = pc;
     }
-    for (const WaitInCode& wait : waits_of(program, thread)) note(wait);
+    for (const WaitInCode& wait : waits_of(program, thread)) note(wait, is_for_goals);
   }
 
   void run() {
@@ -66,9 +71,10 @@ class ConstantSettler {
     std::optional<int64_t> value;
   };
 
-  void note(const WaitInCode& wait) {
+  void note(const WaitInCode& wait, bool polls) {
     for (const Pc pc : wait.repeats) ways_out_[pc] = wait.ways_out;
     for (const Pc pc : wait.code) {
+      polls_[pc] = polls;
       if (const uint32_t variable = thread_.code[pc].variable; variable != kNone)
         cells_[variable].known_until = std::min(cells_[variable].known_until, wait.code.back());
     }
@@ -84,6 +90,7 @@ class ConstantSettler {
     return known_value(program_, id, [&](uint32_t variable) -> std::optional<int64_t> {
       Cell& cell = cells_[variable];
       if (cell.varies || cell.last_set >= pc || pc > cell.known_until) return std::nullopt;
+      if (polls_[pc] && thread_.variables[variable].given == Variable::Given::kLiteral) return std::nullopt;
       cell.is_read = true;
       return cell.value;
     });
@@ -143,13 +150,19 @@ class ConstantSettler {
   std::vector<Cell> cells_;
   std::vector<bool> seen_;
   std::vector<std::vector<Pc>> ways_out_;
+  std::vector<bool> polls_;
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
 
 }  // namespace
 
 void settle_constants(Program& program) {
-  for (Thread& thread : program.threads) ConstantSettler(program, thread).run();
+  for (Thread& thread : program.threads) ConstantSettler(program, thread, false).run();
+}
+
+std::vector<bool> on_for_goals(Program& program, Thread thread) {
+  if (!program.old.code_counts_as_written) ConstantSettler(program, thread, true).run();
+  return switched_on(program, thread);
 }
 
 }  // namespace ringcheck::language

@@ -74,7 +74,8 @@ bool always_loops(const Program& program, const Thread& thread, const std::set<P
   return targets_needed[0] <= 0;
 }
 
-// Its text must say that it is meant to stay in a loop: by giving it no way out, or by a `progress`.
+// It loops, and could not end even by leaving each wait that leads to no `progress`. If constants close such
+// a wait, only a loop that is meant to keep it counts.
 bool is_endless(const Program& program, Thread thread) {
   const std::vector<WaitInCode> waits = waits_of(program, thread);
   take_constant_branches(program, thread);
@@ -90,13 +91,14 @@ bool is_endless(const Program& program, Thread thread) {
     }
   } else {
     for (const WaitInCode& wait : waits) {
+      if (!works[wait.repeats[0]]) open_ways_out(wait, opened);
+    }
+    const bool has_closed_wait = reachable(opened) != runs;
+    for (const WaitInCode& wait : waits) {
       const Pc repeat = wait.repeats[0];
-      if (!works[repeat] && !wait.ways_out.empty()) {
-        open_ways_out(wait, opened);
-      } else if (thread.code[repeat].code == Code::kRound &&
-                 std::ranges::none_of(wait.ways_out, [&](Pc way) { return runs[way]; })) {
-        rounds.insert(repeat);
-      }
+      const bool keeps_it =
+          std::ranges::all_of(wait.ways_out, [&](Pc way) { return works[repeat] && !runs[way]; });
+      if (thread.code[repeat].code == Code::kRound && (keeps_it || !has_closed_wait)) rounds.insert(repeat);
     }
   }
   return !reachable(opened)[end_of(thread)] && always_loops(program, thread, rounds);
@@ -105,7 +107,7 @@ bool is_endless(const Program& program, Thread thread) {
 void number_goals_given_up(Program& program) {
   for (Thread& thread : program.threads) {
     if (!thread_has(thread, Code::kAbort)) continue;
-    const std::vector<bool> is_on = switched_on(program, thread);
+    const std::vector<bool> is_on = on_for_goals(program, thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
       if (at.code != Code::kAbort || at.text.empty()) continue;
@@ -125,7 +127,7 @@ void find_progress_goals(Program& program) {
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
     if (!thread_has(thread, Code::kProgress)) continue;
-    const std::vector<bool> is_on = switched_on(program, thread);
+    const std::vector<bool> is_on = on_for_goals(program, thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
       if (at.code != Code::kProgress) continue;

@@ -19,7 +19,10 @@ void settle_constants(Program& program);
 // By pc: constants do not switch it off. What follows a wait is on. See waits.h.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
-// Fills Program::goals, and gives each a point. The flow must not be simplified yet.
+// Likewise, for a thread whose constants are not yet settled. It takes fewer variables for constants.
+std::vector<bool> on_for_goals(Program& program, Thread thread);
+
+// Fills Program::goals, and gives each a point. The constants must not be settled yet.
 void find_progress_goals(Program& program);
 
 // Marks those that are fair. `length` names the parameter that is `any`, if one is. Throws SourceError.
