@@ -1,11 +1,13 @@
 # A trace is `minimal` though more room gives a shorter one
 
-State: open
+State: fixed
 
 Found by a tester of the fixes to the job's plan (a model). Its depth is 25, and 24 with a larger `unplaced`.
 
-**Cause.** The default bound makes a write wait that no thread watches, and that wait casts no doubt. This is the tester's reading.
+**Cause.** A default `unplaced` is not raised for writes that nothing reads, since it hides no violation. But on a queue pair whose steps are explicit, making room is a step.
 
-**Fix.** None yet.
+**Fix.** A job that has a violation raises that bound too, up to the violation's depth. A violation used to start as `minimal`, and ten places could take that back. Now it starts in doubt, and only `judge_depths` in `src/job/shortest.cc` clears that, from what the searches left open.
 
-**Test.** `test_no_default_bound_makes_a_minimal_trace_longer` is expected to fail.
+**Cost.** One more search or several, for a violating variant whose unread writes fill their queue. If they can fill any queue, it may end with the doubt `default_bound`. Not measured.
+
+**Test.** `test_no_unwatched_bound_makes_a_minimal_trace_longer` in `tests/cli/test_open_runs.py`.

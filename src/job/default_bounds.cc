@@ -197,6 +197,18 @@ Needs needs_of(const Program& written, const Program& searched, const std::vecto
   return needs;
 }
 
+Bounds unwatched_waits(const Program& written, const Program& searched, const std::vector<bool>& reached) {
+  const Usage usage = find_usage(written);
+  Bounds waits;
+  for (uint32_t index = 0; index < written.queue_pairs.size(); ++index) {
+    const QueuePair& pair = searched.queue_pairs[index];
+    if (reached[searched.points.full(index, Points::kPlacementQueue)] &&
+        !written.queue_pairs[index].states_unplaced && is_unwatched(written, usage, index))
+      waits.emplace(bound_of(kUnplacedOfPair, pair), pair.unplaced);
+  }
+  return waits;
+}
+
 Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores) {
   return late_receives_where(searched, reached,
                              [&](const SharedQueue& pool) { return awaits_stores && pool.waits_for_stores; });

@@ -63,6 +63,10 @@ enum class Claimed : uint8_t { kSafe, kShortest };
 Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached,
                Claimed claim);
 
+// The default `unplaced` that made a write wait which nothing reads. That hides no violation, but placing the
+// write can be one more step.
+Bounds unwatched_waits(const Program& written, const Program& searched, const std::vector<bool>& reached);
+
 // The late receives that could end a hang, from which these points can be reached.
 Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores);
 

@@ -53,8 +53,9 @@ CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Tra
     return cycles_left_open(Cause::kNoTrace, fmt::format("it found one, whose trace is larger than {} MiB",
                                                          kMaxTraceBytes >> 20));
   }
-  judged.found.violation.emplace(violated_in(searched, trace, Violated::kFirstCycle)).raised =
-      raised_in(searched, raised);
+  Violated& violation = judged.found.violation.emplace(violated_in(searched, trace));
+  violation.doubt = Violated::kFirstCycle;
+  violation.raised = raised_in(searched, raised);
   return judged;
 }
 

@@ -15,6 +15,7 @@
 #include "job/numbered_search.h"
 #include "job/real_coverage.h"
 #include "job/second_search.h"
+#include "job/shortest.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "merge/plan.h"
@@ -48,12 +49,6 @@ bool could_show_hang_sooner(const Search& search, const SearchOutcome& outcome, 
           least_depth_of_late_hang(outcome.coverage, outcome.first_levels) < std::max(depth, outcome.depth));
 }
 
-std::vector<bool> reached_by(const Search& search, const SearchOutcome& outcome) {
-  std::vector<bool> reached(outcome.coverage.begin(), outcome.coverage.end());
-  reached.resize(search.program->points.count);
-  return reached;
-}
-
 PlanNote note_of(const auto& progress) {
   const std::string bytes = wire::encode(progress);
   return {bytes.begin(), bytes.end()};
@@ -64,10 +59,12 @@ bool is_shorter(const FoundViolation& found, const FoundViolation& other) {
   return std::pair(found.depth, !found.minimal) < std::pair(other.depth, !other.minimal);
 }
 
-void cast_doubt(JobVerdict& verdict, Violated::Doubt doubt) {
-  for (Violated& violation : verdict.violations) {
-    if (violation.doubt == Violated::kNoDoubt) violation.doubt = doubt;
-  }
+// By the search that found a violation. What its bounds have held back is not known yet.
+LeftOpen left_open_by(const SearchOutcome& outcome) {
+  const FoundViolation& found = outcome.violation.value();
+  const uint32_t undecided =
+      outcome.cause == Cause::kNone ? outcome.undecided_depth.value_or(UINT32_MAX) : UINT32_MAX;
+  return {.levels = !found.minimal && undecided >= found.depth, .undecided_depth = undecided, .bounds = true};
 }
 
 // A default that was full is left out, since another mix has more room there.
@@ -83,11 +80,7 @@ std::vector<uint8_t> reached_by_all_mixes(const Program& written, const JobVerdi
 JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& found) {
   JobVerdict verdict = verdict_of(search.program, outcome_of(found));
   verdict.engine = search.engine;
-  for (const Trace& trace : found.traces) {
-    const bool minimal = trace.depth() <= found.undecided_depth.value_or(UINT64_MAX);
-    verdict.violations.push_back(
-        violated_in(*search.program, trace, minimal ? Violated::kNoDoubt : Violated::kUndecidedHang));
-  }
+  for (const Trace& trace : found.traces) verdict.violations.push_back(violated_in(*search.program, trace));
   if (!found.traces.empty()) verdict.trace = write_trace(found.traces[0]);
   return verdict;
 }
@@ -309,8 +302,11 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
       found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
-  if (!needs.empty()) cast_doubt(verdict, Violated::kDefaultBound);
-  if (has_left_out_runs(*due_.program, reached)) cast_doubt(verdict, Violated::kLeftOutRuns);
+  const LeftOpen open{
+      .undecided_depth = found.undecided_depth.value_or(UINT64_MAX),
+      .runs = has_left_out_runs(*due_.program, reached),
+      .bounds = !needs.empty() || !unwatched_waits(*due_.written, *due_.program, reached).empty()};
+  judge_depths(verdict, open);
   const bool stands = verdict.is(Verdict::kViolation) && !may_be_false;
   if (verdict.outcome.cause == Cause::kNone && lists_kinds()) {
     // What this search left open may hold another kind.
@@ -324,9 +320,8 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
   } else if (verdict.outcome.cause == Cause::kNone && stands) {
     // As in the usual steps, the first search's counts stand unless strays give a shorter violation.
     if (chosen_ && chosen_->violations.at(0).depth <= verdict.violations[0].depth) {
-      const Violated::Doubt doubt = verdict.violations[0].doubt;
       verdict = *chosen_;
-      verdict.violations[0].doubt = doubt;
+      judge_depths(verdict, open);
     }
     if (Progress next = progress_; next.room.follow_strays(due_, *due_.program, reached)) {
       NextSearch with_strays = go_on(next, verdict);
@@ -363,7 +358,6 @@ JobPlan::Step JobPlan::after_chosen(JobVerdict verdict, bool may_be_false) const
 }
 
 NextSearch JobPlan::go_on(const Progress& next, std::optional<JobVerdict> early) const {
-  if (early) cast_doubt(*early, Violated::kDefaultBound);
   return {.note = note_of(next), .early = std::move(early)};
 }
 
@@ -435,7 +429,11 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   if (replayed.cause == Cause::kMaybeExcused && !has_any_length(*job_)) {
     PastRefusals past = errands.search_past_refusals(due_, options_.limits.max_states);
     if (past.outcome.verdict == Verdict::kSafe) return after_literal_proof(std::move(past.outcome), errands);
-    if (past.other.violation) return violated(outcome, std::move(past.other));
+    if (past.other.violation) {
+      JobVerdict other = violated(outcome, std::move(past.other));
+      judge_depths(other, {.levels = true});
+      return other;
+    }
     if (!past.other.needs.empty()) replayed = std::move(past.other);
   }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
@@ -451,11 +449,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
       next.waiting = replayed.needs.waiting;
     return go_on(next);
   }
-  if (next.kept) {
-    JobVerdict kept = replay_kept(*next.kept, errands);
-    cast_doubt(kept, Violated::kDefaultBound);
-    return kept;
-  }
+  if (next.kept) return replay_kept(*next.kept, errands);
   return undecided(cut_short(outcome), replayed.needs.waiting);
 }
 
@@ -517,6 +511,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     next.room.anticipate(due_, needs.late_receives);
     return go_on(next, std::move(kept));
   }
+  const std::vector<bool> reached = reached_in(*due_.program, outcome);
+  if (!seeks_hang) needs.add({.waiting = unwatched_waits(*due_.written, *due_.program, reached)});
   // Whether it has seen all that is less deep, but for what the default bounds held back.
   const bool has_seen_all = outcome.cause == Cause::kNone || outcome.cause == Cause::kMaybeStuck ||
                             (shortens && outcome.cause == Cause::kDepthLimit);
@@ -537,10 +533,10 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     // That search settles what this one left undecided.
     if (SearchOutcome& found = next.kept->outcome; std::exchange(found.undecided_depth, {}))
       found.violation.value().minimal = true;
-    if (kept) cast_doubt(*kept, Violated::kUndecidedHang);
+    if (kept) judge_depths(*kept, {.undecided_depth = 0});
     return go_on(next, std::move(kept));
   }
-  const std::vector<bool> reached = reached_by(due_, outcome);
+  LeftOpen open = left_open_by(next.kept->outcome);
   const bool is_chosen = next.phase == Phase::kChosen;
   if ((is_chosen || (may_raise && needs.empty())) && has_seen_all && (shortens || outcome.violation) &&
       next.room.follow_strays(due_, *due_.program, reached)) {
@@ -548,7 +544,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     next.states_for_hangs = 0;  // Smaller steps would make a stray's violation seem deeper.
     if (next.room.states_for_strays == 0)
       next.room.states_for_strays = std::max(kStatesForHangs, kGrowthByStrays * outcome.states);
-    if (kept) cast_doubt(*kept, Violated::kLeftOutRuns);
+    open.runs = true;
+    if (kept) judge_depths(*kept, open);
     return go_on(next, std::move(kept));
   }
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
@@ -560,12 +557,12 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     verdict.outcome.cause = outcome.cause;
     verdict.outcome.reason = outcome.reason;
   }
-  if (outcome.undecided_depth.value_or(depth) < depth || (seeks_hang && !has_seen_all))
-    cast_doubt(verdict, Violated::kUndecidedHang);
-  if (depth > 0 && (has_left_out_runs(*due_.program, reached) ||
-                    (next.room.states_for_strays != 0 && !has_seen_all && needs.empty())))
-    cast_doubt(verdict, Violated::kLeftOutRuns);
-  if (depth > 0 && (!has_seen_all || !needs.empty())) cast_doubt(verdict, Violated::kDefaultBound);
+  open.undecided_depth = std::min<uint64_t>(
+      open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));
+  open.runs = has_left_out_runs(*due_.program, reached) ||
+              (next.room.states_for_strays != 0 && !has_seen_all && needs.empty());
+  open.bounds = !has_seen_all || !needs.empty();
+  judge_depths(verdict, open);
   return verdict;
 }
 
@@ -700,8 +697,7 @@ JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std:
 }
 
 Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
-  const std::vector<bool> reached = reached_by(due_, outcome);
-  return needs_of(*due_.written, *due_.program, reached, claim);
+  return needs_of(*due_.written, *due_.program, reached_in(*due_.program, outcome), claim);
 }
 
 JobVerdict JobPlan::for_job(JobVerdict verdict) const {
@@ -714,14 +710,14 @@ JobVerdict JobPlan::for_job(JobVerdict verdict) const {
 
 JobVerdict JobPlan::violated(SearchOutcome outcome, Replayed replayed) const {
   Violated& violation = replayed.violation.value();
-  if (outcome.cause == Cause::kNone && outcome.undecided_depth.value_or(UINT32_MAX) < violation.depth)
-    violation.doubt = Violated::kUndecidedHang;
+  const LeftOpen open = left_open_by(outcome);
   outcome.violation.reset();
   JobVerdict verdict = cut_short(std::move(outcome));
   if (verdict.length) violation.length = verdict.length->searched;
   violation.raised = raised_in(*due_.program, verdict.length ? due_.raised : verdict.raised);
   verdict.violations = {std::move(violation)};
   verdict.trace = std::move(replayed.trace);
+  judge_depths(verdict, open);
   return verdict;
 }
 

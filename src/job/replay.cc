@@ -264,7 +264,7 @@ Replayed rejected_for(const std::exception& error) {
               error.what())};
 }
 
-Replayed judge_trace(const Program& written, const Program& searched, const Trace& trace, bool minimal) {
+Replayed judge_trace(const Program& written, const Program& searched, const Trace& trace) {
   if (std::string why = why_misnumbered(searched, trace); !why.empty())
     return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
   if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
@@ -275,8 +275,7 @@ Replayed judge_trace(const Program& written, const Program& searched, const Trac
   if (file.size() > kMaxTraceBytes)
     return {.cause = Cause::kNoTrace,
             .obstacle = fmt::format("its trace is larger than {} MiB", kMaxTraceBytes >> 20)};
-  Violated violation = violated_in(searched, trace, minimal ? Violated::kNoDoubt : Violated::kNotSearchedFor);
-  return {std::move(violation), std::move(file)};
+  return {violated_in(searched, trace), std::move(file)};
 }
 
 }  // namespace
@@ -297,7 +296,7 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
     spell_out(searched, reductions, found.path, found.kind, std::ref(maker));
     const Trace trace = maker.finish(found.kind);
     if (trace.depth() != found.depth) throw ReplayError(fmt::format("its path has {} steps", trace.depth()));
-    return judge_trace(written, searched, trace, found.minimal);
+    return judge_trace(written, searched, trace);
   } catch (const ReplayError& error) {
     return rejected_for(error);
   } catch (const FailedCheck& error) {
@@ -308,7 +307,7 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
 PastRefusals judge_past_refusals(const Program& written, const Program& searched, uint64_t max_states) {
   const ReferenceResult found = search_past_refusals(searched, max_states);
   return {outcome_of(found),
-          found.traces.empty() ? Replayed() : judge_trace(written, searched, found.traces[0], false)};
+          found.traces.empty() ? Replayed() : judge_trace(written, searched, found.traces[0])};
 }
 
 }  // namespace ringcheck

@@ -12,7 +12,7 @@ namespace {
 bool is_overturned(JobVerdict& safe, const Program& fixed, uint32_t shares) {
   const std::optional<Trace> trace = search_literally(fixed, shares);
   if (!trace) return false;
-  safe.fall_back_on(violated_in(fixed, *trace, Violated::kNotSearchedFor), write_trace(*trace));
+  safe.fall_back_on(violated_in(fixed, *trace), write_trace(*trace));
   safe.violations[0].raised = raised_in(fixed, safe.raised);
   return true;
 }

@@ -288,7 +288,7 @@ Result make_result(const Program& program, const Trace& trace) {
                                          .workers = 1},
                              .engine = Engine::kReplay,
                              .is_tallied = false,
-                             .violations = {violated_in(program, trace, Violated::kNotSearchedFor)}},
+                             .violations = {violated_in(program, trace)}},
                             0);
   result["build"] = trace.build.empty() ? json() : json(trace.build);
   return {json_line(result),

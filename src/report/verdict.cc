@@ -33,21 +33,20 @@ std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>&
   return waits;
 }
 
-Violated violated_in(const Program& program, const Trace& trace, Violated::Doubt doubt) {
+Violated violated_in(const Program& program, const Trace& trace) {
   Narration narration = summarize(program, trace);
   const Location where = narration.violation.where;
   return {.kind = narration.violation.kind,
           .depth = trace.depth(),
-          .doubt = doubt,
           .message = std::move(narration.violation.message),
           .file = where.line == 0 ? "" : program.variant.files[where.file].name,
           .line = where.line,
           .summary = std::move(narration.summary)};
 }
 
-std::vector<bool> JobVerdict::reached() const {
+std::vector<bool> reached_in(const Program& program, const SearchOutcome& outcome) {
   std::vector<bool> flags(outcome.coverage.begin(), outcome.coverage.end());
-  flags.resize(program->points.count);
+  flags.resize(program.points.count);
   return flags;
 }
 

@@ -33,7 +33,9 @@ struct BoundWait {
   uint32_t value = 0;
 };
 
-// `reached` has a flag for each of Program::points.
+// A flag for each of Program::points.
+std::vector<bool> reached_in(const Program& program, const SearchOutcome& outcome);
+
 std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>& reached);
 
 // A violation whose trace has replayed.
@@ -50,7 +52,7 @@ struct Violated {
 
   ViolationKind kind = ViolationKind::kAssertion;
   uint64_t depth = 0;
-  Doubt doubt = kNoDoubt;
+  Doubt doubt = kNotSearchedFor;  // Only job/shortest.h clears it.
   std::string message;
   std::string file;  // Empty if no one line is to blame.
   uint32_t line = 0;
@@ -60,7 +62,7 @@ struct Violated {
 };
 
 // Replays the trace.
-Violated violated_in(const Program& program, const Trace& trace, Violated::Doubt doubt);
+Violated violated_in(const Program& program, const Trace& trace);
 
 // A short search of a safe variant, with more room where a bound that stands made a step wait.
 struct LargerSearch {
@@ -113,7 +115,7 @@ struct JobVerdict {
   std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 
   bool is(Verdict verdict) const { return outcome.verdict == verdict; }
-  std::vector<bool> reached() const;  // A flag for each of the program's points.
+  std::vector<bool> reached() const { return reached_in(*program, outcome); }
   void withhold(Cause cause, std::string reason);
   // Takes a violation that its own search did not give.
   void fall_back_on(Violated violation, std::string trace_file);

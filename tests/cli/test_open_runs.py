@@ -151,5 +151,22 @@ def test_all_kinds_has_each_kind_though_all_need_more_room(file_of):
     assert all_kinds(file_of(NEEDS_ROOM.replace("final b.rest == 1;", second)))[0] == {"assertion", "range"}
 
 
+def test_no_unwatched_bound_makes_a_minimal_trace_longer(file_of):
+    text = """fabric { } host a { } host b { mem y: mod 2; mem x: 0..2; } qp q: a <-> b; qp side: a <-> b;
+        stream messages: 1;
+        process p on a {
+          for (i in 1..6) { write(q, b.y, i); poll(q); }
+          for (j in 0..1) { send(side, 0); poll(side); recv(side); }
+          deliver(messages, 2);
+        }
+        process r on b {
+          for (j in 0..1) { recv(side); if (j == 0) { reset(q); reset(q); } send(side, 0); poll(side); }
+        }
+        invariant b.x + b.y < 4;"""
+    found = check(file_of(text), status=1)["violation"]
+    roomy = check(file_of(text), "-Dfabric.unplaced=10", status=1)["violation"]
+    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+
+
 def test_all_kinds_says_that_it_sought_no_cycle(file_of):
     assert "`starved` is sought only" in all_kinds(file_of(MOTH + "process bad on a { assert(lit); }"))[1]

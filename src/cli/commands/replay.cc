@@ -151,9 +151,9 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
              {"events", old.events.size()},
              {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},
              {"explanation", tried.explanation},
-             {"violation", tried.trace ? violation_json(violated_in(build_program(tried.trace->variant),
-                                                                    *tried.trace, Violated::kNotSearchedFor))
-                                       : json()}}) +
+             {"violation",
+              tried.trace ? violation_json(violated_in(build_program(tried.trace->variant), *tried.trace))
+                          : json()}}) +
         '\n');
   }
   if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried, decided));
