@@ -15,7 +15,7 @@ Under `landing = ordered` an acknowledgement lands the result, so that setting n
 `srd` has no order, and we have no source on how EFA closes an end. So its rule is the widest: a request can be acknowledged for as long as it can fetch and return.
 As on RC, what was served can still succeed [once the end is `drained`](bugs/verdicts-drained-srd-end-makes-no-ok.md).
 
-A dead adapter still makes no `OK`, and `Assumes` says so where a test could tell.
+A dead adapter made no `OK` [until fabric 6](bugs/050-k6-runs-that-the-model-lacks.md).
 
 ## Making it cheap
 

@@ -1,6 +1,6 @@
 # A fresh connection stayed behind the old one's writes
 
-State: partly fixed
+State: fixed
 
 Found by a tester with protocols from the field (a model). A ring that reconnects with no `settle` was `safe` if written with `reset`, and broken if written with a second queue pair.
 
@@ -19,6 +19,9 @@ Found by a tester with protocols from the field (a model). A ring that reconnect
 
 **Test.** `tests/litmus/fresh-connection-passes-the-old-one.ring` and `flush-of-a-fresh-connection-leaves-old-writes.ring`, which both fail without the fix. `stale-write-passes-new-write.ring` expected `safe` of a fresh connection with no `settle`. It now has one, and expects the violation without it.
 
-**What is left.** An atomic's update still holds up every connection of its end, and the new connection's flush can make an old atomic's late update durable. Under `atomics = ordered`, a new atomic waits for the old words. The docs list these among what the model assumes.
+**What that left.** An atomic's update went to the head of the whole queue, and so held up every connection. Under `atomics = ordered`, a new atomic waited for the old words. A tester of the rules (a model) found that a ranged flush could too.
 
-A test in `tests/known_issues/test_false_safes.py` is expected to fail for what is left.
+**Second fix.** An update goes to the head of its own connection's items, which removed each special case for updates. A fresh reset marks the atomics that have yet to run, and the update of such a one is a connection by itself.
+That allows one run too many: a later write of the old connection can fall within it. To rule that out, each item would need the number of its connection. The cost was not measured.
+
+**Its tests.** `atomics-of-two-connections-keep-no-order.ring`, which demands the same verdicts of a reset and of a second queue pair, and `ranged-flush-passes-the-old-connection.ring`. Six of their cases were `safe`.

@@ -62,4 +62,4 @@ The first version left the bit out of the three shortcuts for idle ends, in lite
 
 **Expected to fail.** Copies and old acknowledgements are [now followed](../following-strays.md). For what is left of the cost, `test_an_old_response_that_can_do_no_harm_leaves_a_ring_safe` in tests/known_issues.
 
-`test_a_result_can_land_between_a_time_out_and_its_completion` is expected to fail for one run that is left out.
+Time-outs and dead adapters have [their own entry](050-k6-runs-that-the-model-lacks.md).

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "language/doorbells.h"
+#include "language/failures.h"
 #include "language/traverse.h"
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
@@ -32,10 +33,10 @@ void plan_landings(const Plan& plan, EndId end, Direction& direction) {
   direction.lands_unordered = direction.lands_early && unordered;
 }
 
-// By a `close`, or by denying a key.
+// By a `close`, by denying a key, or by its adapter's death.
 bool can_be_stopped(const Plan& plan, EndId end) {
   return !plan.usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)).empty() ||
-         plan.usage.ends[peer_of(end)].posts_keys();
+         plan.usage.ends[peer_of(end)].posts_keys() || outlives_death(plan.program, end);
 }
 
 // An acknowledgement after an error could as well come just before it, unless a test or a result can tell, it

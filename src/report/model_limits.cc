@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "language/crashes.h"
+#include "language/failures.h"
 #include "language/passes/dependent_loads.h"
 #include "language/tables/settings.h"
 #include "merge/failing_ends.h"
@@ -45,12 +47,9 @@ class ModelLimits {
     add_if(!program_.timers.empty(),
            "no timer expires while another thread's `start` or `stop` of it, or of one that held it back, is "
            "behind a buffered store");
-    add_if(
-        has_step(program_, Code::kReset) && posts([](const Post& post, const QueuePair& pair) {
-          return is_atomic(post.verb) && !pair.reuses;
-        }),
-        "an atomic's update, and any atomic with `atomics = ordered`, keeps its order across a fresh reset");
-    add_if(has_sequence_numbers(program_), "with `reuse = same`, no packet outlives 2^23 later ones");
+    add_if(has_sequence_numbers(program_),
+           "with `reuse = same`, no packet outlives 2^23 later ones, and no reset starts amid the numbers of "
+           "retransmitted copies");
     return std::move(phrases_);
   }
 
@@ -78,12 +77,19 @@ class ModelLimits {
     return false;
   }
 
-  // Whether the usage of some end that can fail passes `test`, which also gets its queue pair.
-  bool fails(const auto& test) const {
+  // Whether some end passes `test`, which gets its id and its usage.
+  bool an_end(const auto& test) const {
     for (EndId end = 0; end < program_.ends(); ++end) {
-      if (can_fail_[end] && test(usage_.ends[end], program_.queue_pair_of(end))) return true;
+      if (test(end, usage_.ends[end])) return true;
     }
     return false;
+  }
+
+  // Whether the usage of some end that can fail passes `test`, which also gets its queue pair.
+  bool fails(const auto& test) const {
+    return an_end([&](EndId id, const EndUsage& end) {
+      return can_fail_[id] && test(end, program_.queue_pair_of(id));
+    });
   }
 
   std::string arm_phrase() const {
@@ -165,6 +171,17 @@ class ModelLimits {
     add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
            "without a pool or a stated `notices`, no notice has to wait for a receive; `recv` posts one "
            "again as soon as its thread's stores allow");
+    const auto is_shared = [](const EndUsage& end, Condition entry) {
+      return std::ranges::any_of(end.threads(&EndUse::waits_for, of(entry)), [&](uint32_t taker) {
+        return has_other(end.threads(&EndUse::tests, of(entry)), taker) ||
+               has_other(end.threads(&EndUse::waits_for, of(entry)), taker);
+      });
+    };
+    add_if(program_.cpu != Cpu::kSc && an_end([&](EndId, const EndUsage& end) {
+             return is_shared(end, Condition::kNotice) || is_shared(end, Condition::kCompletion) ||
+                    (program_.cpu == Cpu::kArm && end.senders().size() > 1);
+           }),
+           "other threads see a `poll` or `recv` as soon as the stores before it");
     add_if(!program_.doorbells.empty(),
            "on EFA, an adapter has seen a receive once it has sent a later post or read from memory");
     const auto is_doorbell = [](const Array& array) { return array.doorbell_of != kNone; };
@@ -191,6 +208,10 @@ class ModelLimits {
     add_if(!reliable.empty(), fmt::format("with `reliable`, no fault {}ever touches {}",
                                           program_.crashes > 0 ? "but a crash " : "", reliable));
     add_if(!program_.queue_pairs.empty() && program_.crashes == 0, "no host crashes");
+    add_if(an_end([&](EndId id, const EndUsage& end) {
+             return end.posts_keys() && can_crash(program_, program_.host_of(peer_of(id)));
+           }),
+           "a region keeps its key across a crash");
     const auto suspects = [&](const Instruction& at) {
       return at.code == Code::kLoad && program_.arrays[at.word.array].is_crash_mark;
     };
@@ -210,16 +231,29 @@ class ModelLimits {
              program_.loss + program_.link_failures + program_.nic_failures > 0;
     };
     add_if(fails([](const EndUsage& end, const QueuePair&) { return end.posts_any(has_result); }),
-           "no result lands after a time-out, a refusal, an `ACCESS` or a death, or if it is served after a "
-           "`close`");
-    add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
-             return program_.nic_failures > 0 && !pair.reliable && end.posts_any(has_source);
+           "no result lands after a time-out, a refusal or an `ACCESS`, or twice, or if it is served after "
+           "an error");
+    const auto reads_a_region = [](const Post* post) { return is_read(post->verb) && post->region != kNone; };
+    add_if(an_end([&](EndId id, const EndUsage& end) {
+             return (can_fail_[id] || end.resets()) && std::ranges::any_of(end.posts, reads_a_region);
            }),
-           "a dead adapter reads no source");
-    add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
-             return program_.nic_failures > 0 && !pair.reliable && looks(end);
+           "no read is denied once it is sampled, nor once it is accepted if its requester was in error by "
+           "then or its queue pair can be reset");
+    const auto dies = [&](EndId id) {
+      return program_.nic_failures > 0 && !program_.queue_pair_of(id).reliable;
+    };
+    const auto lends = [](const EndUsage& end) {
+      return end.posts_any(has_source) || end.posts_any(has_result);
+    };
+    add_if(an_end([&](EndId id, const EndUsage& end) { return outlives_death(program_, id) && lends(end); }),
+           "a dead adapter uses a request's words only while it still owes that a completion");
+    add_if(an_end([&](EndId id, const EndUsage& end) {
+             return dies(id) && !outlives_death(program_, id) && (lends(end) || looks(end));
            }),
-           "a dead adapter makes no `OK` completion");
+           fmt::format("{}a dead adapter reads no source, lands no result and makes no `OK` completion",
+                       program_.old.death_stops_requests ? "" : "on `srd` and `ud`, "));
+    add_if(an_end([&](EndId id, const EndUsage& end) { return dies(peer_of(id)) && !end.posts.empty(); }),
+           "a dead adapter serves and places nothing more");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
            }),

@@ -142,13 +142,13 @@ def test_the_first_room_for_copies_decides_nothing(tmp_path, final, status):
 @pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])
 @pytest.mark.parametrize("poll", ["poll(q);", ""], ids=["copy", "stale packet"])
 def test_a_responder_that_resets_twice_can_still_lose_a_write(tmp_path, engine, poll):
-    """The old write can use the new one's number after the second reset."""
+    """The second reset can start above the new write's number, so it does not help to wait for strays."""
     sender = (f"write(q, rx.x, 1); {poll} wait(); reset(q); ask(); await (ready); "
               "write(q, rx.y, 1); sure = poll(q) == OK;")
     (tmp_path / "a.ring").write_text(RING % (sender, "await (asked); reset(q);", "!tx.sure || rx.y == 1"))
-    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
-    assert "after a reset of q" in result["reason"]
-    run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
+    for waits in "false", "true":
+        result, = run_json("check", tmp_path / "a.ring", *engine, f"-DWAITS={waits}", status=1)
+        assert result["violation"]["kind"] == "final"
 
 
 @pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])

@@ -157,10 +157,8 @@ TEST(SequenceNumbers, LeaveJustTheOutcomesThatAResponderAllows) {
   for (int number = 0; number < Reconnects::kQuickScripts + 2; ++number) {
     const Reconnects script(number);
     const Program program = build_program(script.variant());
-    const Memories real = memories_on_the_wire(script);
-    Memories wanted = LastMemories(merged_semantics(program, all_values)).search(false);
-    narrowed +=
-        std::erase_if(wanted, [&](const auto& memory) { return !real.contains(memory); }) != 0 ? 1 : 0;
+    Memories wanted = memories_on_the_wire(script);
+    narrowed += LastMemories(merged_semantics(program, all_values)).search(false) != wanted ? 1 : 0;
     Memories found = LastMemories(merged_semantics(program, all_values)).search(true);
     std::erase_if(wanted, [&](const auto& memory) { return found.erase(memory) != 0; });
     EXPECT_EQ(wanted, Memories()) << "lost by " << program.variant.files[0].text;

@@ -12,14 +12,18 @@ def expect_both_broken(tmp_path):
     return compare
 
 
-@known_bug("050-12-fresh-connection-keeps-order")
-def test_a_flush_of_a_fresh_connection_does_not_cover_an_old_atomic(expect_both_broken):
-    expect_both_broken("""const NEXT = %d; fabric { reuse = fresh; } host a { mem old: 0..1; }
-        host b { mem count: 0..1; } qp q[2]: a <-> b; qp side: a <-> b;
-        process p on a {
-          fetch_add(q[0], b.count, 1, old); poll(q[0]);
-          reset(q[0]); send(side, 0); recv(side);
-          flush(q[NEXT]); poll(q[NEXT]); send(side, 0);
-        }
-        process r on b { recv(side); reset(q[0]); send(side, 0); recv(side); assert(count == 1); }
-        """, caught=1, missed=0)
+@known_bug("050-new-accepted-read-is-never-denied")
+def test_an_accepted_read_can_be_denied_after_its_requesters_reset(expect_both_broken):
+    expect_both_broken("""fabric { reuse = fresh; } host a { mem got: bool; }
+        host b { mem x: bool; mem flag: bool; } region window on b { x } qp q: a <-> b; qp side: a <-> b;
+        process p on a { read(q, b.x, got); write(q, b.flag, true); %s(q); send(side, 0); }
+        service r on b { recv(side); await (flag); revoke(window); assert(!failed(q)); }
+        """, caught="close", missed="reset")
+
+
+@known_bug("050-k6-runs-that-the-model-lacks")
+def test_a_dead_adapter_can_still_place_what_it_has_accepted(expect_both_broken):
+    expect_both_broken("""fabric { nic_failures = 1; cpu = sc; } host a { } host b { mem x: 0..2; }
+        qp q: a <-> b;
+        process p on a { write(q, b.x, 1); }
+        process r on b { %s if (failed(q)) { x = 2; assert(x == 2); } }""", caught="close(q);", missed="")

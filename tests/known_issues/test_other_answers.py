@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import ROOT, check, expect, known_bug
+from known_bugs import check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -67,39 +67,3 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
-
-
-@known_bug("verdicts-new-what-the-model-assumes")
-def test_a_result_can_land_between_a_time_out_and_its_completion(tmp_path):
-    text = """fabric { loss = 1; cpu = sc; } host a { mem copy: 0..2; } host b { mem x: 0..2 = 1; }
-        qp q: a <-> b;
-        process p on a {
-          read(q, b.x, copy);
-          if (failed(q)) { copy = 2; assert(copy == 2); }
-        }"""
-    expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
-
-
-@known_bug("050-12-fresh-connection-keeps-order")
-def test_an_ordered_atomic_of_a_fresh_connection_can_pass_the_old_ones_write(tmp_path):
-    text = (ROOT / "tests/litmus/fresh-connection-passes-the-old-one.ring").read_text()
-    result = check(tmp_path, text, "-DHOW=ATOMIC", "-Dfabric.atomics=ordered")
-    expect(result["verdict"], right="violation", known="safe")
-
-
-@known_bug("050-new-minimal-beside-an-unwatched-bound")
-def test_no_default_bound_makes_a_minimal_trace_longer(tmp_path):
-    text = """fabric { } host a { } host b { mem y: mod 2; mem x: 0..2; } qp q: a <-> b; qp side: a <-> b;
-        stream messages: 1;
-        process p on a {
-          for (i in 1..6) { write(q, b.y, i); poll(q); }
-          for (j in 0..1) { send(side, 0); poll(side); recv(side); }
-          deliver(messages, 2);
-        }
-        process r on b {
-          for (j in 0..1) { recv(side); if (j == 0) { reset(q); reset(q); } send(side, 0); poll(side); }
-        }
-        invariant b.x + b.y < 4;"""
-    found = check(tmp_path, text)["violation"]
-    roomy = check(tmp_path, text, "-Dfabric.unplaced=10")["violation"]
-    expect(found["minimal"] and roomy["depth"] < found["depth"], right=False, known=True)

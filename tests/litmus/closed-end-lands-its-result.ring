@@ -1,5 +1,5 @@
-// After a `close`, or the denial of a peer's key, a result can land until its completion. A requester that has timed out
-// takes no more responses.
+// After a `close`, the denial of a peer's key or a death, a result can land until its completion. A requester that has
+// timed out takes no more responses.
 // expect with ERROR=CLOSE: violation assertion
 // expect with ERROR=DENIAL: violation assertion
 // expect with WAITS=DRAINED: violation assertion
@@ -8,7 +8,8 @@
 // expect with ERROR=DENIAL WAITS=POLL: safe
 // expect with ERROR=DENIAL WAITS=RESET: safe
 // expect with ERROR=TIME_OUT: safe
-// expect with ERROR=DEATH: safe
+// expect with ERROR=DEATH: violation assertion
+// expect with ERROR=DEATH WAITS=POLL,RESET: safe
 // expect with ORDERED=true: violation assertion
 // expect with ORDERED=true WAITS=POLL: safe
 // expect with ORDERED=true ERROR=TIME_OUT: safe

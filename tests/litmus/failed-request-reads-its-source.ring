@@ -1,5 +1,5 @@
-// A source is the adapter's until its own completion, even once an earlier request has had an error. `drained`, a reset
-// and the adapter's death end its sending too.
+// A source is the adapter's until its own completion, even once an earlier request has had an error. `drained` and a
+// reset end its sending too.
 // expect with ERROR=CLOSE: violation invariant
 // expect with ERROR=TIME_OUT: violation invariant
 // expect with ERROR=CLOSE WAITS=POLL: safe
@@ -8,7 +8,8 @@
 // expect with ERROR=TIME_OUT WAITS=POLL: safe
 // expect with ERROR=TIME_OUT WAITS=DRAINED: safe
 // expect with ERROR=TIME_OUT WAITS=RESET: safe
-// expect with ERROR=DEATH: safe
+// expect with ERROR=DEATH: violation invariant
+// expect with ERROR=DEATH WAITS=POLL,DRAINED,RESET: safe
 enum Error { CLOSE, TIME_OUT, DEATH }
 enum Waits { NOT, POLL, DRAINED, RESET }
 param ERROR: Error = CLOSE;

@@ -1,5 +1,6 @@
 // A fresh connection is another queue pair, so nothing on it waits for what the old one has accepted.
 // expect with HOW=WRITE,NOTICE,ATOMIC,READ,FLUSH: violation assertion
+// expect with HOW=ATOMIC fabric.atomics=ordered: violation assertion
 // expect with HOW=NOTICE fabric.placement=any: violation assertion
 // expect with HOW=WRITE,NOTICE,FLUSH SETTLE=1: safe
 enum How { WRITE, NOTICE, ATOMIC, READ, FLUSH }

@@ -63,6 +63,8 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
         std::array{"cpu = arm;", "cpu_fetch_add(y, 1);", "a CPU atomic"},
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "write(q, b.x, 1); reset(q);", "outlives 2^23"},
+        std::array{"", "write(q, b.x, 1); reset(q);", "numbers of retransmitted copies"},
+        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "serves and places nothing"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));
@@ -72,6 +74,26 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
   const std::string pooled = R"(fabric { } host a { } host b { } receives pool on a: 1 = 0;
     qp q: a <-> b { receives = pool; } process p on a { post_recv(pool); })";
   EXPECT_THAT(assumed_of(build_program({{{"t.ring", pooled}}, {}})), HasSubstr("`post_recv` takes effect"));
+}
+
+TEST(Grounds, WhatSharedQueuesAndCrashesLeaveOutIsNamedWhereItApplies) {
+  const auto assumed = [](const std::string& fabric, const std::string& code) {
+    const std::string text = "fabric { " + fabric + R"( } host a { }
+      host b crashes { mem x: 0..1; } region r on b { x } qp q: a <-> b;
+      process p on a { write(q, b.x, 1); poll(q); recv(q); } process other on a { )" +
+                             code + " }";
+    return assumed_of(build_program({{{"t.ring", text}}, {}}));
+  };
+  for (const auto& [fabric, code, phrase] :
+       {std::array{"", "assert(!has_notice(q));", "other threads see"},
+        std::array{"", "poll(q);", "other threads see"},
+        std::array{"cpu = arm;", "assert(has_room(q));", "other threads see"},
+        std::array{"crashes = 1;", "", "keeps its key"},
+        std::array{"crashes = 1;", "await (suspects(b));", "`suspects` is never true"}}) {
+    EXPECT_THAT(assumed(fabric, code), HasSubstr(phrase));
+    EXPECT_THAT(assumed("", ""), Not(HasSubstr(phrase)));
+  }
+  EXPECT_THAT(assumed("", ""), HasSubstr("no word is torn"));
 }
 
 TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
@@ -86,8 +108,11 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
   for (const auto& [fault, settings, code, phrase] : std::to_array<Case>({
            {"loss = 1;", "", read, "no result lands after a time-out"},
            {"loss = 1;", "landing = ordered;", read, "no result lands after a time-out"},
-           {"nic_failures = 1;", "", "write_from(q, b.x, y);", "a dead adapter reads no source"},
-           {"nic_failures = 1;", "", look, "no `OK` completion"},
+           {"nic_failures = 1;", "", "write_from(q, b.x, y);", "only while it still owes"},
+           {"nic_failures = 1;", "", read, "only while it still owes"},
+           {"nic_failures = 1;", "transport = srd;", "write_from(q, b.x, y);",
+            "a dead adapter reads no source"},
+           {"nic_failures = 1;", "transport = srd;", look, "no `OK` completion"},
            {"loss = 1;", "transport = srd;", "send(q, 0);", "no copy of a refused notice"},
            {"loss = 1;", "transport = srd;", look, "no sooner than its completion"},
        })) {

@@ -83,12 +83,13 @@ void DirectionCode::place_unordered(Value choice) {
     code_.leave_if(placing() == 0, kNotEnabled);
     return place_item(0);
   }
-  code_.leave_if(item_is(0, Item::kUpdate), kNoMoreChoices);
+  const Cell is_held = code_.cell(item_is(0, Item::kUpdate));
   const Cell words = code_.cell(0);
   const Cell chosen = code_.cell(placing());
-  const Value notice = next_notice();
   code_.for_range(1, placing(), [&](Value index) {
-    const Value can_go = item_is(index, Item::kWord) || (plan_.mixes_connections && index == notice);
+    const Value leads = item(index - 1, Part::kEndsConnection);
+    is_held.set(select(leads, item_is(index, Item::kUpdate), is_held.get()));
+    const Value can_go = leads || (item_is(index, Item::kWord) && !is_held.get());
     words.set(words.get() + can_go);
     chosen.set(select(can_go && words.get() == choice, index, chosen.get()));
   });

@@ -162,10 +162,12 @@ class DirectionCode {
   Value has_failed_requests() const { return plan_.late_errors ? error() && state_.requests.size(code_) : 0; }
   Value sending() const { return state_.sending.get(code_); }
   // In error, so many of the first entries of `requests` can still be acknowledged.
+  Value has_placed_all() const;  // Of its present connection.
   Value served() const { return plan_.late_successes ? state_.accepted.get(code_) : 0; }
   void fail_served_requests() const;
   Value oldest_is_spent() const;
   void complete_in_error() const;
+  void recall_reads() const;          // See recalls_reads().
   void stop_failed_requests() const;  // They neither send nor land any more.
 
   Value error() const { return state_.error.get(code_); }
@@ -238,11 +240,12 @@ class DirectionCode {
   void forget_marks() const;
   void place_item(Value index);
   void accept_atomic(Value at) const;
+  Value has_update() const;
   Value update_waits() const;
-  Value run_first_item() const;
+  Value run_item(Value at) const;
   void note_accepted() const;
   void fetch_item(Value index) const;
-  std::pair<Value, Value> update_of(Verb verb, Value old) const;
+  std::pair<Value, Value> update_of(Value at, Verb verb, Value old) const;
   Value first_untransmitted() const;
 
   Value first_of_connection(Value index) const;  // These three are as in reference/fabric/rules.h,

@@ -1,5 +1,6 @@
 // What an error at either end does to a direction.
 #include "compiler/code/native_rule.h"
+#include "language/failures.h"
 
 namespace ringcheck::compiler {
 
@@ -59,6 +60,7 @@ void DirectionCode::pay_for_time_out(ActionKind kind) const {
 void DirectionCode::requester_fails(int64_t first_status) {
   call(Routine::kFail, failure_code(first_status), [&] {
     code_.leave_if(error(), 0);
+    recall_reads();
     fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
     state_.forestalled.set(code_, 0);
@@ -191,11 +193,13 @@ void fire_kill(const Writing& at, Value way) {
   for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor)) {
     Value falls_silent = 0;
     if (silently) {
+      at.directions[end].recall_reads();
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
     }
     at.directions[end].note_strike();
     wakes |= fail_end(at.directions, end, kFlushed);
-    at.directions[end].stop_failed_requests();
+    at.code.when(outlives_death(at.program, end) ? falls_silent : 1,
+                 [&] { at.directions[end].stop_failed_requests(); });
     at.directions[end].fade();
     at.code.when(falls_silent, [&] { at.directions[end].fall_silent(); });
     at.directions[peer_of(end)].lose_placement_queue();

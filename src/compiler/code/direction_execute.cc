@@ -1,5 +1,7 @@
 // Atomics under `atomics = any`. Accepting one sets it aside, so that it holds up nothing. Running it puts
-// its update at the head of the placement queue, which is why it does not matter what was accepted meanwhile.
+// its update ahead of all that its connection has in the placement queue, which is why it does not matter
+// what was accepted meanwhile. One that has outlived its connection has kEndsConnection, and so has its
+// update.
 #include "compiler/code/native_rule.h"
 
 namespace ringcheck::compiler {
@@ -42,16 +44,22 @@ void DirectionCode::execute(Value index) {
                  plan_.atomics_pass || plan_.mixes_connections ? kTryNextChoice : kNoMoreChoices);
   const Value items = placing();
   const Value live = select(atomics.get(code_, index, Part::kStale), -1, index - stale_atomics_before(index));
-  state_.items.insert(code_, 0, atomic_at(code_, atomics, index, Part::kLast, 1));
+  const Value parted = atomics.get(code_, index, Part::kEndsConnection);
+  const Value at = plan_.mixes_connections ? select(parted, 0, first_of_connection(items)) : 0;
+  state_.items.insert(code_, at, atomic_at(code_, atomics, index, Part::kLast, 1));
   atomics.remove(code_, index);
   state_.abandoned.add(code_, 0 - (index < abandoned()));
-  const Value old = run_first_item();
-  const Value updates = placing() - items;  // Ahead of all that still waits.
+  const Value old = run_item(at);
+  const Value updates = placing() - items;
+  code_.when(updates && parted, [&] { state_.items.set(code_, at, Part::kEndsConnection, 1); });
+  const auto with_update = [&](Value ahead, Value must_wait) {
+    return select(updates && (must_wait || ahead > at), select(ahead > at, ahead, at) + 1, ahead);
+  };
 
   const Cell passed = code_.cell(0);
   code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
     code_.when(due_is(request, Due::kFlush) || due_is(request, Due::kSample), [&] {
-      state_.requests.set(code_, request, Part::kAhead, due(request, Part::kAhead) + updates);
+      state_.requests.set(code_, request, Part::kAhead, with_update(due(request, Part::kAhead), !parted));
     });
     const Value returns = due_is(request, Due::kExecute);
     const Value waits = returns || due_is(request, Due::kExecuteOnly);
@@ -64,13 +72,14 @@ void DirectionCode::execute(Value index) {
     });
   });
   code_.for_range(0, unexecuted(), [&](Value other) {
-    atomics.set(code_, other, Part::kAhead, atomics.get(code_, other, Part::kAhead) + updates);
+    const Value must_wait = !parted && !atomics.get(code_, other, Part::kEndsConnection);
+    atomics.set(code_, other, Part::kAhead, with_update(atomics.get(code_, other, Part::kAhead), must_wait));
   });
   for (const auto& [thread, waiting] : state_.settles) {
     const Column& awaited = state_.settle_atomics.at(thread);
     const Value noted = index < awaited.get(code_);
     awaited.add(code_, 0 - noted);
-    waiting.add(code_, updates && (noted || waiting.get(code_)));
+    waiting.set(code_, with_update(waiting.get(code_), noted));
   }
   code_.leave(wake_on_accept());
 }

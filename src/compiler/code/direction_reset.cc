@@ -115,6 +115,8 @@ void DirectionCode::responder_resets() {
   if (plan_.mixes_connections) {
     close_last_request();
     code_.when(placing() != 0, [&] { state_.items.set(code_, placing() - 1, Part::kEndsConnection, 1); });
+    code_.for_range(0, unexecuted(),
+                    [&](Value index) { state_.unexecuted.set(code_, index, Part::kEndsConnection, 1); });
     disown_unflushed(codegen_, end_);
   }
   if (!queue_pair_.reuses) {
@@ -140,8 +142,8 @@ void DirectionCode::pass_earlier_connections() const {
   if (!plan_.mixes_connections) return;
   const auto pass = [&](const Queue& queue, Value index) {
     const Value ahead = queue.get(code_, index, Part::kAhead);
-    code_.when(ahead != 0 && !queue.get(code_, index, Part::kStale), [&] {
-      const Value passes = item(ahead - 1, Part::kEndsConnection) && !item_is(0, Item::kUpdate);
+    code_.when(ahead != 0 && !queue.get(code_, index, Part::kEndsConnection), [&] {
+      const Value passes = item(ahead - 1, Part::kEndsConnection);
       queue.set(code_, index, Part::kAhead, select(passes, 0, ahead));
     });
   };
@@ -234,9 +236,10 @@ void DirectionCode::accept_alone(Value others_in_flight, Value follows_copy) {
   }
   code_.when(follows_copy, [&] { state_.precursor.set(code_, static_cast<int64_t>(Precursor::kCopy)); });
   code_.when(runs_on_accept(placing()), [&] {
-    code_.leave_if(placing() != 0 || update_waits() || item_has_wrong_key(state_.items, 0), kTryNextChoice);
-    leave_copy(copy_of(0));
-    run_first_item();
+    code_.leave_if(!has_placed_all() || update_waits() || item_has_wrong_key(state_.items, placing()),
+                   kTryNextChoice);
+    leave_copy(copy_of(placing()));
+    run_item(placing());
   });
   code_.repeat_while([&] { return state_.items.size(code_) - placing() > others_in_flight; },
                      [&] { code_.leave_if(!try_accept(true), kTryNextChoice); });
@@ -282,7 +285,10 @@ void DirectionCode::drop_oldest_packet() {
 
 void DirectionCode::discard() {
   const Value at = placing();
-  code_.leave_if(!may_be_duplicate(), kNotEnabled);
+  const Value is_below_start = peer_is_rejoining() && !codegen_.program.old.resets_start_low &&
+                               (!displaced() || queue_pair_.any_arrival) && first_untransmitted() > at &&
+                               (item_is(at, Item::kWord) || item_is(at, Item::kNotice)) && !is_refused();
+  code_.leave_if(!may_be_duplicate() && !is_below_start, kNotEnabled);
   see_earlier_doorbells(state_.items, placing());
   code_.when(item_is(at, Item::kWord) || item_is(at, Item::kNotice), [&] {
     leave_copy(copy_of(at));
@@ -336,7 +342,7 @@ namespace {
 
 Offered offers_duplicates(const Site& at) { return only_if(at.state().displaced.total_bits() != 0); }
 Value may_meet_duplicate(const Writing& at) {
-  return at.direction().displaced() && at.direction().has_packets();
+  return (at.direction().displaced() || at.direction().peer_is_rejoining()) && at.direction().has_packets();
 }
 Value has_stale_packet(const Writing& at) { return at.direction().stale() > at.action.choice; }
 

@@ -107,7 +107,7 @@ void DirectionCode::accept() {
     note_accepted();
     code_.leave(1);
   });
-  const Value updates = plan_.defers_atomics ? item_is(0, Item::kUpdate) : 0;  // Execute needs no place.
+  const Value updates = plan_.defers_atomics ? has_update() : 0;  // Execute needs no place.
   const Value requests = state_.has_long_requests ? state_.placing_requests.get(code_) : at;
   wait_if(plan_.word_places == 0
               ? requests - updates >= queue_pair_.unplaced
@@ -158,17 +158,25 @@ Value DirectionCode::item_is_atomic(Value index) const {
   return found;
 }
 
-// Whether the oldest item, if it has this verb, updates a word that holds `old`, and to what.
-std::pair<Value, Value> DirectionCode::update_of(Verb verb, Value old) const {
-  const Value operand = item(0, Part::kValue);
+// Whether that item, if it has this verb, updates a word that holds `old`, and to what.
+std::pair<Value, Value> DirectionCode::update_of(Value at, Verb verb, Value old) const {
+  const Value operand = item(at, Part::kValue);
   // clang-format off
   switch (verb) {
     case Verb::kFetchAdd: return {1, old + operand};
-    case Verb::kCompareSwap: return {old == item(0, Part::kExpected), operand};
+    case Verb::kCompareSwap: return {old == item(at, Part::kExpected), operand};
     case Verb::kWrite: case Verb::kWriteFrom: case Verb::kRead: case Verb::kFlush: case Verb::kSend: break;
   }
   // clang-format on
   return {0, 0};
+}
+
+Value DirectionCode::has_placed_all() const { return first_of_connection(placing()) == placing(); }
+
+Value DirectionCode::has_update() const {
+  if (!state_.item_kinds.has(Item::kUpdate)) return 0;
+  return plan_.mixes_connections ? count_placing(Item::kUpdate) != 0
+                                 : placing() != 0 && item_is(0, Item::kUpdate);
 }
 
 Value DirectionCode::update_waits() const {
@@ -177,53 +185,54 @@ Value DirectionCode::update_waits() const {
   for (EndId other = 0; other < program.ends(); ++other) {
     if (same_adapter(program, peer_of(other), peer_of(end_))) {
       const DirectionCode neighbour(codegen_, other);
-      waits = waits || (neighbour.placing() != 0 && neighbour.item_is(0, Item::kUpdate));
+      waits = waits || neighbour.has_update();
     }
   }
   return waits;
 }
 
-// The oldest item is an atomic. It becomes its update, if it has one. Gives the word's old value.
-Value DirectionCode::run_first_item() const {
+// That item is an atomic. It becomes its update, if it has one. Gives the word's old value.
+Value DirectionCode::run_item(Value at) const {
   const Program& program = codegen_.program;
-  const Value address = item(0, Part::kAddress);
-  see_earlier_doorbells(state_.items, 0);
+  const Value address = item(at, Part::kAddress);
+  see_earlier_doorbells(state_.items, at);
   see_doorbells(codegen_, peer_of(end_));
   const Value old = remote_memory().read(state_.targets, address);
-  code_.when(item_is(0, atomic_item(Verb::kCompareSwap)),
-             [&] { doubt_equality(codegen_, state_.targets, address, old, item(0, Part::kExpected)); });
+  code_.when(item_is(at, atomic_item(Verb::kCompareSwap)),
+             [&] { doubt_equality(codegen_, state_.targets, address, old, item(at, Part::kExpected)); });
   Value updates = 0;
   Value update = 0;
   for (const Verb verb : kVerbs) {
-    const auto [applies, value] = update_of(verb, old);
-    updates = updates || (item_is(0, atomic_item(verb)) && applies);
-    update = select(item_is(0, atomic_item(verb)), value, update);
+    const auto [applies, value] = update_of(at, verb, old);
+    updates = updates || (item_is(at, atomic_item(verb)) && applies);
+    update = select(item_is(at, atomic_item(verb)), value, update);
   }
   const auto queue_update = [&](uint32_t array, Value /*index*/) {
     state_.items.replace(
-        code_, 0,
+        code_, at,
         {{Part::kKind, state_.item_kinds.code(Item::kUpdate)},
          {Part::kLast, 1},
          {Part::kAddress, address},
-         {Part::kAwaited, item(0, Part::kAwaited)},
+         {Part::kAwaited, item(at, Part::kAwaited)},
          {Part::kValue, codegen_.fit(update, Range(INT64_MIN, INT64_MAX), program.arrays[array].type)}});
     state_.placing.add(code_, 1);
     state_.placing_requests.add(code_, 1);
   };
   code_.when(
       updates, [&] { codegen_.for_word(state_.targets, address, queue_update); },
-      [&] { state_.items.remove(code_, 0); });
+      [&] { state_.items.remove(code_, at); });
   return old;
 }
 
 void DirectionCode::run_atomic() {
-  code_.leave_if(!has_packets() || !item_is_atomic(0) || item(0, Part::kFence) || is_refused() ||
-                     update_waits() || item_has_wrong_key(state_.items, 0),
+  const Value at = first_of_connection(placing());
+  code_.leave_if(!has_packets() || !item_is_atomic(at) || item(at, Part::kFence) || is_refused() ||
+                     update_waits() || item_has_wrong_key(state_.items, at),
                  kNotEnabled);
   count_sequence_number(1);
-  leave_copy(copy_of(0));
+  leave_copy(copy_of(at));
   blur_fits(StaleFit::kEarly);
-  const Value old = run_first_item();
+  const Value old = run_item(at);
   code_.when(!error(), [&] {
     const Value index = state_.accepted.get(code_);
     code_.when(due_is(index, Due::kResult), [&] { state_.requests.set(code_, index, Part::kValue, old); });
@@ -234,6 +243,8 @@ void DirectionCode::run_atomic() {
 }
 
 void DirectionCode::remove_item(Value index) {
+  const Value leads =
+      plan_.mixes_connections && plan_.defers_atomics ? first_of_connection(index) == index : 0;
   if (state_.has_long_requests) {
     code_.when(item(index, Part::kLast), [&] {
       const Value before = select(index > 0, index - 1, 0);
@@ -255,7 +266,8 @@ void DirectionCode::remove_item(Value index) {
   });
   code_.for_range(0, unexecuted(), [&](Value atomic) {
     const Value ahead = state_.unexecuted.get(code_, atomic, Part::kAhead);
-    state_.unexecuted.set(code_, atomic, Part::kAhead, ahead - (index < ahead));
+    state_.unexecuted.set(code_, atomic, Part::kAhead,
+                          select(leads && ahead == index + 1, 0, ahead - (index < ahead)));
   });
   if (state_.item_kinds.has(Item::kProbe)) {
     code_.for_range(0, state_.accepted.get(code_), [&](Value request) {
@@ -270,7 +282,7 @@ Value DirectionCode::next_notice() const {
   const Value first = first_of_connection(placing());
   const Value is_there = first < placing();
   const Value is_notice = item_is(plan_.mixes_connections ? select(is_there, first, 0) : 0, Item::kNotice);
-  return select(is_there && is_notice && !item_is(0, Item::kUpdate), first, -1);
+  return select(is_there && is_notice, first, -1);
 }
 
 void DirectionCode::move_notice(Value index) {
@@ -290,8 +302,7 @@ void DirectionCode::remove_leading_item(Value index) {
 void DirectionCode::place(Value index) {
   code_.leave_if(placing() <= index, kNoMoreChoices);
   const bool passes_notices = queue_pair_.words_pass_notices();
-  const Value first =
-      plan_.mixes_connections ? select(item_is(0, Item::kUpdate), 0, first_of_connection(index)) : 0;
+  const Value first = first_of_connection(index);
   code_.leave_if(passes_notices && index != first && item_is(index, Item::kNotice), kTryNextChoice);
   code_.for_range(first, index, [&](Value earlier) {
     const Value passed = item_is(earlier, Item::kWord) || (passes_notices && item_is(earlier, Item::kNotice));
@@ -321,9 +332,7 @@ void DirectionCode::place_item(Value index) {
     const Value fitted = unfitted.empty ? value : codegen_.fit(value, unfitted, target.type);
     remote_memory().write(array, word, fitted, item(index, Part::kStrict));
     code_.when(target.persistent, [&] {
-      // An update goes to the head, whichever connection it is of.
-      const Value is_earlier = select(item_is(index, Item::kUpdate), item(index, Part::kEndsConnection),
-                                      index < first_of_connection(placing()));
+      const Value is_earlier = index < first_of_connection(placing());
       code_.when(!is_earlier, [&] { note_unflushed(codegen_, end_, array, word); });
     });
     code_.for_range(
@@ -357,8 +366,10 @@ Value DirectionCode::is_held_up(Value index) const {
       waits.set(waits.get() || below(word + codegen_.program.arrays[array].first - first, words));
     });
   };
+  const Value own = first_of_connection(placing());
   code_.for_range(0, select(ahead < placing(), ahead, placing()), [&](Value each) {
-    code_.when(!item_is(each, Item::kNotice), [&] { wait_if_covered(item(each, Part::kAddress)); });
+    code_.when(each >= own && !item_is(each, Item::kNotice),
+               [&] { wait_if_covered(item(each, Part::kAddress)); });
   });
   const Cell earlier = code_.cell(0);
   code_.for_range(0, plan_.defers_atomics ? index : 0, [&](Value request) {
@@ -420,6 +431,7 @@ void DirectionCode::acknowledge_oldest() const {
   state_.accepted.add(code_, -1);
   if (plan_.late_successes) {
     state_.sending.add(code_, 0 - (sending() != 0));
+    code_.when(state_.silent.get(code_), [&] { fall_silent(); });  // That may have been its last request.
   }
 }
 
@@ -587,8 +599,8 @@ constexpr auto kRequestTable = std::to_array<NativeRule>({
          },
      .may_be_enabled =
          [](const Writing& at) {
-           return at.direction().placing() == 0 && at.direction().has_packets() &&
-                  at.direction().item_is_atomic(0);
+           return at.direction().has_placed_all() && at.direction().has_packets() &&
+                  at.direction().item_is_atomic(at.direction().placing());
          },
      .fire = [](const Writing& at, Value) { at.direction().run_atomic(); },
      .is_pulled = true},

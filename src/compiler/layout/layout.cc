@@ -215,6 +215,7 @@ void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, Directi
   }
   layout.unexecuted.range(Part::kAhead) = Range(0, placeable);
   layout.unexecuted.range(Part::kStale) = Range(0, resets || abandons ? 1 : 0);
+  layout.unexecuted.range(Part::kEndsConnection) = layout.items.range(Part::kEndsConnection);
   layout.unexecuted.lay_out(most, packer, component);
   place_counter(layout.abandoned, abandons ? most : 0, packer, component);
 }
@@ -292,8 +293,10 @@ void lay_out_direction(const Plan& plan, EndId end, DirectionLayout& layout, Pac
   const EndUsage& usage = plan.usage.ends[end];
   const uint32_t notices = depth == 0 ? 0 : plan.program.notice_places(peer_of(end));
   const bool defers = plan.directions[end].defers_atomics;
+  const bool update_needs_no_room =
+      defers || (plan.directions[end].mixes_connections && usage.posts_any(is_atomic));
   const uint32_t unplaced =
-      std::min(queue_pair.unplaced + (defers ? 1 : 0),
+      std::min(queue_pair.unplaced + (update_needs_no_room ? 1 : 0),
                usage.posts_any(is_write) ? UINT32_MAX : notices + (usage.posts_any(is_atomic) ? 1 : 0));
   uint32_t longest = 1;
   uint32_t most_dues = 1;

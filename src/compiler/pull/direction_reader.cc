@@ -50,6 +50,8 @@ bool DirectionReader::needs_explicit_steps() {
       has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
+  if (queue_pair_.reuses && items_ > placing_ && layout.directions[peer_of(end_)].rejoining.read(state_) != 0)
+    return true;  // A packet could be discarded.
   for (uint32_t index = 0; plan_.mixes_connections && index < placing_; ++index) {
     if (item(index, Part::kEndsConnection) != 0) return true;
   }

@@ -1,6 +1,7 @@
 // The events that a thread's step needs, or that could not equally well come after it. A step that has no
 // rule here has the events that it might see offered, which is slow but loses no run.
 #include "compiler/pull/puller.h"
+#include "language/failures.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -49,12 +50,16 @@ void Puller::list_mistakes() {
 
 void Puller::list_commits(uint32_t thread) { events_.list_pending(events_.commits(thread), histories_.list); }
 
-// A death also loses what its responders have accepted.
+// A death cuts off what a `close` does, or at an end that falls silent what a time-out does. It also loses
+// what its responders have accepted.
 void Puller::list_for_death(EndId end) {
   std::vector<EventId>& list = histories_.list;
   const Lanes& arriving = events_.lanes(peer_of(end));
   events_.list_pending(events_.lanes(end).fetches, list);
-  events_.list_cut_off(end, false, list);
+  const bool spares_served =
+      table_.plan.directions[end].late_successes && outlives_death(table_.program, end);
+  if (!spares_served || can_fall_silent(table_.program, end)) events_.list_cut_off(end, false, list);
+  if (spares_served) events_.list_cut_off(end, true, list);
   events_.list_pending(arriving.places, list);
   std::ranges::copy(events_.updates(peer_of(end)), std::back_inserter(list));
   events_.list_pending(arriving.raises, list);
@@ -63,6 +68,7 @@ void Puller::list_for_death(EndId end) {
 // It wipes out all that has only its own host to tell of it: placed words, results, notices and completions.
 void Puller::list_for_crash(EndId end) {
   events_.list_pending(events_.lanes(end).fetches, histories_.list);
+  events_.list_passing_reads(end, histories_.list);
   events_.list_service(peer_of(end), histories_.list);
 }
 

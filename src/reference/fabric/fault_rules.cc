@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "language/failures.h"
 #include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
@@ -9,6 +10,7 @@ namespace ringcheck::rules {
 
 void go_into_error(Move& move, EndId id, Status first) {
   flush_receives(move, id);
+  recall_reads(move, id);
   abandon_atomics(move.program, move.state.ends[peer_of(id)]);
   if (EndState& peer = move.state.ends[peer_of(id)]; !peer.error) {
     lose_late_pieces(peer);
@@ -121,10 +123,9 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
       std::ranges::fill(oldest.data, Datum{});
       // As any read that has yet to be sampled, it waits for an update that Execute has made meanwhile.
       const std::vector<Pending>& queue = move.state.ends[peer_of(end)].placement;
-      oldest.ahead = !move.program.queue_pair_of(end).ordered_atomics && !queue.empty() &&
-                             queue.front().kind == Pending::kUpdate
-                         ? 1
-                         : 0;
+      const uint32_t first = first_of_connection(queue, queue.size());
+      const bool waits = first < queue.size() && queue[first].kind == Pending::kUpdate;
+      oldest.ahead = waits && !move.program.queue_pair_of(end).ordered_atomics ? first + 1 : 0;
     }
     return;
   }
@@ -163,7 +164,6 @@ void cut_off(Move& move, EndId id) {
   EndState& end = state.ends[id];
   note_strike(move, id);
   go_into_error(move, id, Status::kFlushed);
-  stop_failed_requests(end);
   drop_atomics(state, peer_of(id));
   end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
   end.revocations.clear();
@@ -183,6 +183,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
     const uint32_t ways = ways_of_end(move.program, end);
     const uint32_t answered = way == 0 ? kNone : digits % ways;
     digits /= ways;
+    recall_reads(move, id);
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
     if (answered <= end.requests.size()) {
       end.unanswered += end.requests.size() - answered;
@@ -191,6 +192,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       fall_silent(end);
     }
     cut_off(move, id);
+    if (answered <= end.requests.size() || !outlives_death(move.program, id)) stop_failed_requests(end);
   }
 }
 

@@ -9,9 +9,7 @@ namespace ringcheck::rules {
 uint32_t next_notice(const EndState& end) {
   const std::vector<Pending>& queue = end.placement;
   const uint32_t first = first_of_connection(queue, queue.size());
-  return first < queue.size() && queue[first].kind == Pending::kNotice && queue[0].kind != Pending::kUpdate
-             ? first
-             : kNone;
+  return first < queue.size() && queue[first].kind == Pending::kNotice ? first : kNone;
 }
 
 bool can_delay_notice(const Program& program, const State& state, EndId end) {

@@ -68,14 +68,14 @@ uint32_t ahead_of_atomic(const Program& program, const State& state, EndId reque
   return queue.rend() - std::find_if_not(queue.rbegin(), queue.rend(), can_pass);
 }
 
-// Gives the word's old value.
-int64_t run_atomic(Move& move, const Packet& packet, EndId end) {
+// Its update becomes that item of the placement queue. Gives the word's old value.
+int64_t run_atomic(Move& move, const Packet& packet, EndId end, uint32_t item) {
   EndState& responder = move.state.ends[end];
   see_doorbells(move, end);
   const int64_t old = adapter_reads(move.fabric, move.state, end, packet.address);
   if (const std::optional<int64_t> update = update_of(packet, old)) {
     if (const auto fitted = move.fitted(packet.address, *update, "a " + std::string(name_of(packet.verb)))) {
-      responder.placement.insert(responder.placement.begin(),
+      responder.placement.insert(responder.placement.begin() + item,
                                  {.kind = Pending::kUpdate, .address = packet.address, .value = *fitted});
     }
   }
@@ -101,8 +101,9 @@ bool is_held_up(const State& state, EndId requester, uint32_t index) {
     if (earlier > 0 && covers(atomic.packet.address)) return true;
     --earlier;
   }
+  const std::vector<Pending>& queue = state.ends[peer_of(requester)].placement;
   return std::ranges::any_of(
-      state.ends[peer_of(requester)].placement | std::views::take(request.ahead),
+      queue | std::views::take(request.ahead) | std::views::drop(first_of_connection(queue, queue.size())),
       [&](const Pending& item) { return item.kind != Pending::kNotice && covers(item.address); });
 }
 
@@ -222,7 +223,9 @@ Wait accept_wait(const Fabric& fabric, const State& state, EndId requester) {
   }
   const QueuePair& queue_pair = fabric.program().queue_pair_of(requester);
   if (is_atomic(packet.verb) && queue_pair.ordered_atomics) {
-    const bool clear = responder.placement.empty() && !update_pending(fabric, state, peer_of(requester));
+    const uint32_t items = responder.placement.size();
+    const bool clear = first_of_connection(responder.placement, items) == items &&
+                       !update_pending(fabric, state, peer_of(requester));
     return clear ? Wait::kNot : Wait::kForOthers;
   }
   if (is_atomic(packet.verb) && state.ends[requester].unexecuted.size() >= queue_pair.most_unexecuted()) {
@@ -267,7 +270,7 @@ void accept(Move& move, EndId requester) {
     note_revocation(move, peer_of(requester), packet.grant.region);
   }
   const bool runs = is_atomic(packet.verb) && move.program.queue_pair_of(requester).ordered_atomics;
-  const int64_t old = runs ? run_atomic(move, packet, peer_of(requester)) : 0;
+  const int64_t old = runs ? run_atomic(move, packet, peer_of(requester), responder.placement.size()) : 0;
   if (is_atomic(packet.verb) && !runs) {
     sender.unexecuted.push_back(
         {.packet = packet, .ahead = ahead_of_atomic(move.program, move.state, requester, packet)});
@@ -338,6 +341,7 @@ void execute(Move& move, EndId requester, uint32_t index) {
   EndState& responder = move.state.ends[peer_of(requester)];
   const Packet packet = sender.unexecuted[index].packet;
   const int64_t awaited = sender.unexecuted[index].awaited;
+  const bool parted = sender.unexecuted[index].parted;
   const auto is_live = [](const Unexecuted& atomic) { return !atomic.stale; };
   const int64_t live =
       sender.unexecuted[index].stale
@@ -346,27 +350,32 @@ void execute(Move& move, EndId requester, uint32_t index) {
   sender.unexecuted.erase(sender.unexecuted.begin() + index);
   sender.abandoned -= index < sender.abandoned ? 1 : 0;
   const size_t items = responder.placement.size();
-  const int64_t old = run_atomic(move, packet, peer_of(requester));
-  const uint32_t updates = responder.placement.size() - items;  // Ahead of all that still waits.
-  if (updates != 0) {
-    responder.placement.front().awaited = awaited;
+  const uint32_t item = parted ? 0 : first_of_connection(responder.placement, items);
+  const int64_t old = run_atomic(move, packet, peer_of(requester), item);
+  const bool updates = responder.placement.size() != items;
+  if (updates) {
+    responder.placement[item].awaited = awaited;
+    responder.placement[item].ends_connection = parted;
   }
+  const auto count_update = [&](uint32_t& ahead, bool must_wait) {
+    if (updates && (must_wait || ahead > item)) ahead = std::max(ahead, item) + 1;
+  };
   uint32_t passed = 0;
   for (Request& request : sender.requests) {
     const bool waits = request.accepted > 0 && any_at(request, Datum::kAwaited);
     if (waits && is_atomic(request.verb) && passed++ == live) {
       request.data[0] = {Datum::kHeld, old};
     }
-    request.ahead += waits && is_sampled(request.verb) ? updates : 0;
+    if (waits && is_sampled(request.verb)) count_update(request.ahead, !parted);
   }
   for (Unexecuted& atomic : sender.unexecuted) {
-    atomic.ahead += updates;
+    count_update(atomic.ahead, !parted && !atomic.parted);
   }
   for (ThreadState& thread : move.state.threads) {
     if (thread.settle_end == peer_of(requester)) {
       const bool noted = index < thread.settle_atomics;
       thread.settle_atomics -= noted ? 1 : 0;
-      thread.settle_ahead += noted || thread.settle_ahead > 0 ? updates : 0;
+      count_update(thread.settle_ahead, noted);
     }
   }
 }
@@ -409,9 +418,7 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
            (queue_pair.placement == Placement::kAny ||
             (queue_pair.placement == Placement::kMessage && !earlier.last));
   };
-  const auto leads_connection = [&](uint32_t at) {
-    return at == 0 || (queue[at - 1].ends_connection && queue[0].kind != Pending::kUpdate);
-  };
+  const auto leads_connection = [&](uint32_t at) { return at == 0 || queue[at - 1].ends_connection; };
   // This is asked of each of thousands of items in each state, so it looks no further than the first
   // obstacle.
   uint32_t reached = item;
@@ -428,10 +435,10 @@ Wait place_wait(const Program& program, const State& state, EndId end, uint32_t 
 void place(Move& move, EndId end, uint32_t item) {
   EndState& responder = move.state.ends[end];
   const Pending pending = responder.placement[item];
-  // An update goes to the head, whichever connection it is of.
-  const bool is_earlier = pending.kind == Pending::kUpdate
-                              ? pending.ends_connection
-                              : item < first_of_connection(responder.placement, responder.placement.size());
+  const bool is_earlier = item < first_of_connection(responder.placement, responder.placement.size());
+  for (Unexecuted& atomic : move.state.ends[peer_of(end)].unexecuted) {
+    if (atomic.ahead == item + 1 && first_of_connection(responder.placement, item) == item) atomic.ahead = 0;
+  }
   responder.placement.erase(responder.placement.begin() + item);
   if (item > 0) responder.placement[item - 1].ends_connection |= pending.ends_connection;
   if (pending.last && item > 0) {
@@ -461,13 +468,11 @@ uint32_t first_of_connection(const std::vector<Pending>& placement, uint32_t ite
 void pass_earlier_connections(State& state, EndId requester) {
   const std::vector<Pending>& queue = state.ends[peer_of(requester)].placement;
   const auto pass = [&](uint32_t& ahead) {
-    if (ahead != 0 && ahead <= queue.size() && queue[ahead - 1].ends_connection &&
-        queue[0].kind != Pending::kUpdate)
-      ahead = 0;
+    if (ahead != 0 && ahead <= queue.size() && queue[ahead - 1].ends_connection) ahead = 0;
   };
   for (Request& request : state.ends[requester].requests) pass(request.ahead);
   for (Unexecuted& atomic : state.ends[requester].unexecuted) {
-    if (!atomic.stale) pass(atomic.ahead);
+    if (!atomic.parted) pass(atomic.ahead);
   }
 }
 
@@ -646,8 +651,9 @@ void track_execute(Tracking& taken) {
   taken.progress().ran_late = taken.late;
   taken.end().unexecuted.erase(taken.end().unexecuted.begin() + taken.step.which);
   std::vector<uint32_t>& placement = taken.tracked.ends[responder].placement;
-  placement.insert(placement.begin(), taken.after.ends[responder].placement.size() - placement.size(),
-                   taken.request);
+  const std::vector<Pending>& queue = taken.after.ends[responder].placement;
+  if (const auto update = std::ranges::find(queue, Pending::kUpdate, &Pending::kind); update != queue.end())
+    placement.insert(placement.begin() + (update - queue.begin()), taken.request);
 }
 
 void track_dropped_atomics(Tracking& taken) {

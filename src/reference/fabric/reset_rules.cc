@@ -125,6 +125,7 @@ void reset_responder(Move& move, EndId id) {
     if (!move.program.old.connections_keep_order && !move.program.queue_pair_of(id).has_pieces()) {
       close_last_request(end.placement);
       if (!end.placement.empty()) end.placement.back().ends_connection = true;
+      for (Unexecuted& atomic : peer.unexecuted) atomic.parted = true;
       disown_unflushed(move, peer_of(id));
     }
     return peer.stale.clear();
@@ -285,6 +286,13 @@ bool may_be_duplicate(const Program& program, const State& state, EndId requeste
 
 bool can_discard(const Program& program, const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
+  // A responder that has reset first may have started from a higher number, unless it has taken one in order.
+  if (state.ends[peer_of(requester)].rejoining) {
+    const QueuePair& queue_pair = program.queue_pair_of(requester);
+    return queue_pair.reuses && !program.old.resets_start_low && (!end.displaced || queue_pair.any_arrival) &&
+           !end.in_flight.empty() && !replies(end.in_flight.front().verb) &&
+           !is_refused(program, state, requester);
+  }
   return may_be_duplicate(program, state, requester) &&
          (end.answered == 0 || !replies(end.in_flight.front().verb));
 }

@@ -104,6 +104,7 @@ struct Unexecuted {
   bool stale = false;   // No request gets its result.
   uint32_t ahead = 0;   // It waits for this many items of the placement queue.
   int64_t awaited = 0;  // The Thread::revoke_bit of each `revoke` that waits for it.
+  bool parted = false;  // Its responder has since reset to a fresh connection.
   bool operator==(const Unexecuted&) const = default;
 };
 

@@ -1,0 +1,32 @@
+# A dead adapter stopped at once
+
+State: partly fixed
+
+Found by a reading of "What the model assumes" (a model). A ring that took `failed` as leave to reuse a buffer was `safe` beside `nic_failures`.
+
+**Sources.** All are Linux drivers, read in excerpts of several versions. No adapter was tried, and the InfiniBand specification was not at hand.
+
+| claim | source | outcome |
+|---|---|---|
+| A dead adapter can still use memory. | `mlx5_enter_error_state` sets a flag, ends the firmware commands and tells its clients. It stops no DMA. `mlx5_pci_err_detected` resets and disables the device only after that call. | Nothing rules it out, so it is added. |
+| | `mlx4_enter_error_state` resets the device first, and then tells its clients. | Not on mlx4. |
+| A result lands after a time-out. | The restart routines of ipath, qib and hfi1 complete the request with `RETRY_EXC`, and only then put the end in error. So does rxe, and [it and hfi1 land nothing later](../failed-requests.md). siw's `siw_qp_llp_close` sets the error under the lock that its receive path holds while it places data, and that path tests the state. | Refuted for those drivers, and left out. There is no source on a transport in hardware. |
+
+Adding the last [breaks `faa-revoke`](../failed-requests.md#the-wrong-guess).
+
+**Fix.** On RC, a death does to an end's requests what a `close` does. Until its completion, each can read its source, land a result that was served, or succeed. A direction that can die therefore has late successes on the same terms.
+A death pulls what a `close` does, and also what a time-out does if the end can fall silent at once, since that still stops all.
+
+`Assumes` lacked these, and now names each where a variant can feel it: a `poll` or `recv` as other threads see it, keys across a crash, copies after a reset, a result that lands twice, and what is left below.
+
+**What is left.** The same source allows these, and the model does not:
+
+- A dead adapter places or serves as a responder.
+- A request that never gets a completion uses its words. So can one after its completion for a kernel client, since `mlx5_ib_poll_sw_comp` makes those up.
+- Any of this on `srd` or `ud`.
+
+**Cost.** Not measured. The `expect` lines of `cursor-rewind` and `nccl-port-failover` keep their verdicts.
+
+**What failed.** An unsignaled request that succeeded on a silent end left a count in the fast engine's state that the reference had dropped. Three of 240 random variants showed it.
+
+**Tests.** `tests/litmus/dead-adapter-finishes-its-requests.ring`, of which four cases were `safe`, and `Grounds` in `tests/report/grounds_test.cc`. `test_a_dead_adapter_can_still_place_what_it_has_accepted` is expected to fail.
