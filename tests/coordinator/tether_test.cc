@@ -15,7 +15,7 @@ enum class TetherFlaw : uint8_t {
   kPipesStayOpen,
   kWorkersForgetEnds,
   kUntiesBeforeCatchingUp,
-  // These are too rare for the seeds, so each has a history of its own.
+  // Only aimed seeds find these, and each has a history of its own too.
   kRestartedWorkerVouches,
   kIgnoresRounds,
   kPartnerForgetsEnds,
@@ -233,6 +233,38 @@ std::optional<uint32_t> seed_that_loses(TetherFlaw flaw, bool disks_return = fal
     if (world.has_lost()) return seed;
   }
   return std::nullopt;
+}
+
+// A loss takes an image that is tied to one peer, a job saved with the other, and the image's return beside
+// the first. These histories all have that spine, with random faults between its steps.
+std::optional<uint32_t> aimed_seed_that_loses(TetherFlaw flaw, uint32_t seeds) {
+  for (uint32_t seed = 0; seed < seeds; ++seed) {
+    TetherWorld world(seed, flaw);
+    const auto go_on_without = [&](int away) {
+      away == kNoMember ? world.heal() : world.isolate(away, world.draw(3) == 0 ? world.draw(8) : 0);
+      if (world.draw(3) == 0) world.hide_workers_from({0, 1, 2});
+      if (world.draw(3) == 0) world.hide_workers_from({world.draw(3)});
+      world.pass_time(world.draw(4) == 0 ? world.draw(4) : 8, 100);
+      while (world.draw(3) == 0) world.harm();
+    };
+    go_on_without(2);
+    world.take_image();
+    for (int swaps = 0; swaps < 3; ++swaps) {
+      if (world.draw(3) == 0) go_on_without(kNoMember);
+      go_on_without(1 + swaps % 2);
+      world.swap_disks();
+      go_on_without(2 - swaps % 2);
+    }
+    if (world.has_lost()) return seed;
+  }
+  return std::nullopt;
+}
+
+TEST(Tethers, LoseNothingInHistoriesOfWhichATenthExposeEachRareFlaw) {
+  EXPECT_EQ(aimed_seed_that_loses(TetherFlaw::kNone, 20000), std::nullopt);
+  for (const TetherFlaw flaw :
+       {TetherFlaw::kRestartedWorkerVouches, TetherFlaw::kIgnoresRounds, TetherFlaw::kPartnerForgetsEnds})
+    EXPECT_NE(aimed_seed_that_loses(flaw, 2000), std::nullopt) << static_cast<int>(flaw);
 }
 
 TEST(Tethers, LoseNothingToAnOldImage) { EXPECT_EQ(seed_that_loses(TetherFlaw::kNone), std::nullopt); }

@@ -17,11 +17,12 @@ namespace ringcheck::simulator {
 struct Cluster {
   Cluster(uint64_t seed, const Options& options)
       : world(seed, options),
-        scenario(options.walks         ? draw_walk(world.dice)
-                 : options.late_holder ? draw_late_holder(world.dice)
-                 : options.proofs      ? draw_proofs(seed, world.dice)
-                 : options.time_limits ? draw_limited(seed, world.dice)
-                                       : draw_scenario(seed, world.dice)) {}
+        scenario(options.walks                   ? draw_walk(world.dice)
+                 : options.late_holder           ? draw_late_holder(world.dice)
+                 : options.story != Story::kNone ? draw_story(options.story, world.dice)
+                 : options.proofs                ? draw_proofs(seed, world.dice)
+                 : options.time_limits           ? draw_limited(seed, world.dice)
+                                                 : draw_scenario(seed, world.dice)) {}
 
   World world;
   const Scenario scenario;

@@ -134,14 +134,18 @@ void Storm::cut_rack_power(const Target& target) {
   }
 }
 
-// With or without notice. Another comes under a new name, with an empty disk.
+// With or without notice. Another comes under a new name, with an empty disk. A job that is too large for
+// the fleet rightly waits for the old one, for longer than a night, unless the operator drains that.
 void Storm::reclaim(const Target& target) {
   const bool warned = dice_.chance(70);
   if (warned) target.machine.give_notice();
   world_.after(warned ? spread(dice_, 100 * kMs, 25 * kSecond) : 0, [this, target] {
     Machine& machine = target.machine;
     empty_disk(target);
+    const auto retire_name = [name = machine.name](fleet::Scheduler& to) { to.drain(name, true); };
     machine.name = fmt::format("{}-{}", machine.node, ++machine.folders);
+    if (cluster_.scenario.memory != Memory::kCramped) return;
+    world_.after(300 * kSecond, [this, retire_name] { cluster_.coordinators.back().order(retire_name); });
   });
 }
 

@@ -48,6 +48,9 @@ void Judge::see(Node node, const fleet::Assign& assign) {
   }
   world_.log("job {} has term {}.{} on {}, {} leaving", assign.job, now.term >> 32, now.term & UINT32_MAX,
              roster, now.leaving.size());
+  set_aside_.erase(assign.job);
+  if (tried_again_.contains(assign.job) && now.members.size() > before.members.size())
+    world_.count("groups grown after a second try began");
   if (before.term == 0) return on_moment(Moment::kStart, node, assign.job);
   const bool lost = leaves_out(now, before);
   if (!lost && now.members.size() > before.members.size()) world_.count("groups grown");
@@ -63,7 +66,7 @@ void Judge::see(Node node, const fleet::Report& report) {
                node, run.job, run.leader ? " as leader" : "", run.term >> 32, run.term & UINT32_MAX,
                static_cast<int>(status.phase), status.level, status.closed_levels, status.memory_bytes,
                status.suspects.size());
-    if (status.failed_checks > 0 && !flipped_.contains(run.job))
+    if (status.failed_checks > flipped_[run.job])
       fail_unless_lenient(fmt::format("job {} failed a check of its own", run.job));
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
@@ -71,6 +74,7 @@ void Judge::see(Node node, const fleet::Report& report) {
       if (status.by_stretches && run.leader) see_line(run);
       reached_[run.job] = std::max(reached_[run.job], status.level);
     }
+    if (status.phase == MemberPhase::kSuspended) set_aside_.insert(run.job);
     if (status.phase == MemberPhase::kTracing) on_moment(Moment::kTraceWalk, node, run.job);
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
     const Search& last = specimen_of(run.job).searches.back();
@@ -84,10 +88,15 @@ void Judge::see(Node node, const fleet::Report& report) {
 // However its group changes, a proof goes back only after a fault or a shortage.
 void Judge::see_line(const fleet::TaskReport& run) {
   if (faults_ || scenario_.memory != Memory::kRoomy || run.term != assignments_[run.job].term) return;
-  if (run.status.level < reached_[run.job] && !flipped_.contains(run.job)) {
+  if (run.status.level < reached_[run.job] && flipped_[run.job] == 0) {
     fail_unless_lenient(fmt::format("job {} went back from progress {} to {} with no fault", run.job,
                                     reached_[run.job], run.status.level));
   }
+}
+
+void Judge::see_outcome(Node node, JobId job) {
+  if (rosters.contains(job) && std::ranges::count(rosters.at(job), node) == 0)
+    world_.count("outcomes from outside the group");
 }
 
 void Judge::see_frame(Node from, JobId job, std::string_view frame) {
@@ -136,8 +145,8 @@ void Judge::see_worker_log(Node node, const std::string& line) {
     world_.count("checkpoints that overflow spoilt");
   } else if (mentions(line, "the trace needs a level that was not kept") && may_lack_waypoints) {
     world_.count("waypoints made again");
-  } else if (flipped_.contains(job) &&
-             std::ranges::any_of(kSignsOfAFlip, [&](auto sign) { return mentions(line, sign); })) {
+  } else if (std::ranges::any_of(kSignsOfAFlip, [&](auto sign) { return mentions(line, sign); }) &&
+             ++flips_found_[{node, line.substr(0, line.find_first_of(":,"))}] <= flipped_[job]) {
     world_.count("flipped bits found");
   } else {
     fail_unless_lenient("a rewind that no fault explains: " + line);
@@ -167,6 +176,10 @@ void Judge::see_plan(const std::string& line) {
     return std::strtoul(&line[line.find(words) + words.size()], nullptr, 10);
   };
   const JobId job = number_after("job ");
+  const uint64_t partitions = std::strtoul(&line[line.find(" of ", line.find("moving ")) + 4], nullptr, 10);
+  const uint64_t before = std::exchange(partitions_[job], partitions);
+  if (partitions < before && tried_again_.contains(job)) coarsened_.insert(job);
+  if (partitions > before) coarsened_.erase(job);
   if (line.ends_with("out of memory")) note_shortage(job);
   if (faults_ || short_of_room_.contains(job) || mentions(line, "was not kept")) reached_[job] = 0;
   if (reached_[job] > 0) world_.count("epochs planned before any fault");
@@ -176,7 +189,7 @@ void Judge::see_plan(const std::string& line) {
 
 void Judge::note_flip(Node node, JobId job) {
   world_.log("a bit of job {} flips on worker {}", job, node);
-  flipped_.insert(job);
+  ++flipped_[job];
 }
 
 void Judge::note_shortage(JobId job) {
@@ -185,10 +198,23 @@ void Judge::note_shortage(JobId job) {
   short_of_room_.insert(job);
 }
 
+void Judge::see_second_try(JobId job) {
+  tried_again_.insert(job);
+  if (!rosters.contains(job)) return;
+  const Roster& own = rosters.at(job);
+  for (const auto& [other, roster] : rosters) {
+    if (set_aside_.contains(other) && std::ranges::find_first_of(own, roster) != own.end())
+      world_.count("second tries beside another job's logs");
+  }
+  on_moment(Moment::kSecondTry, own.front(), job);
+}
+
 void Judge::see_scheduler_log(const std::string& line) {
   world_.log("scheduler: {}", line);
   if (mentions(line, "could not reach each other")) world_.count("members evicted");
-  if (mentions(line, " is out of room")) note_shortage(std::strtoul(&line[line.find(' ')], nullptr, 10));
+  const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
+  if (mentions(line, " is out of room")) note_shortage(job);
+  if (mentions(line, "tries once more")) see_second_try(job);
   if (mentions(line, " begins again, as ")) world_.count("jobs begun again");
   if (mentions(line, "is set aside")) world_.count("jobs set aside");
   // No level here takes minutes.
@@ -210,6 +236,7 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
   if (outcome.unordered && outcome.verdict == Verdict::kSafe) world_.count("proofs by stretches");
+  if (coarsened_.erase(job) > 0) world_.count("outcomes of a second try with fewer partitions");
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   if (!specimen.search_at(stage).limits.traces)
     world_.count(has_any_length(specimen.program) ? "searches of forms" : "searches of parts");

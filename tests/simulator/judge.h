@@ -21,7 +21,8 @@ enum class Moment : uint8_t {
   kNoRoom,
   kLastLevels,
   kTraceWalk,
-  kResult,  // A worker has it, and the store does not.
+  kResult,     // A worker has it, and the store does not.
+  kSecondTry,  // For room. No ambush waits for it.
 };
 inline constexpr std::array<std::string_view, 11> kMomentNames = {
     "ambush: a job's start",   "ambush: a recovery",     "ambush: a change of group", "ambush: a survey",
@@ -40,6 +41,7 @@ class Judge {
 
   void see(Node node, const fleet::Assign& assign);
   void see(Node node, const fleet::Report& report);
+  void see_outcome(Node node, JobId job);
   void see_frame(Node from, JobId job, std::string_view frame);
   void see_sync(Node node, JobId job) const { on_moment(Moment::kCheckpoint, node, job); }
   void see_worker_log(Node node, const std::string& line);
@@ -68,6 +70,7 @@ class Judge {
   const char* explained_event_of_stretches(JobId job, const std::string& line);  // Or null.
   void see_line(const fleet::TaskReport& run);
   void see_plan(const std::string& line);
+  void see_second_try(JobId job);
   void note_shortage(JobId job);
   Cause limit_that_ended(JobId job, const JobResult& result) const;
   void fail_unless_lenient(const std::string& why);
@@ -77,8 +80,13 @@ class Judge {
   std::map<JobId, Assignment> assignments_;
   std::set<JobId> saved_;
   std::set<JobId> cancelled_;
-  std::set<JobId> traced_;  // A worker has made an early trace.
-  std::set<JobId> flipped_;
+  std::set<JobId> traced_;             // A worker has made an early trace.
+  std::map<JobId, uint32_t> flipped_;  // How many bits. Each excuses one failed check.
+  std::map<std::pair<Node, std::string>, uint32_t> flips_found_;  // By the first words of the line.
+  std::set<JobId> set_aside_;
+  std::set<JobId> tried_again_;           // For room.
+  std::map<JobId, uint64_t> partitions_;  // Of the latest plan.
+  std::set<JobId> coarsened_;             // A second try has given it fewer.
   std::set<JobId> short_of_room_;
   std::map<JobId, uint32_t> reached_;  // The highest level reported since the job last had cause to go back.
   // Their identities. A member that is slow to stop may still report on one.

@@ -165,6 +165,10 @@ void Machine::reset_link_to(const Machine& peer) {
 
 void Machine::send(fleet::LinkId link, fleet::FromWorker message) {
   if (const auto* report = std::get_if<fleet::Report>(&message)) cluster_.judge.see(node, *report);
+  if (const auto* searched = std::get_if<fleet::Searched>(&message))
+    cluster_.judge.see_outcome(node, searched->job);
+  if (const auto* finished = std::get_if<fleet::Finished>(&message))
+    cluster_.judge.see_outcome(node, finished->job);
   spoken_link_ = link;
   spoken_us_ = world_.now_us();
   for (const auto& [token, uplink] : uplinks_) {

@@ -139,6 +139,8 @@ Scenario draw_late_holder(Dice& dice) {
   scenario.step_us = spread(dice, 16 * kMs, 32 * kMs);
   for (int* time_us : {&scenario.latency_us, &scenario.jitter_us, &scenario.sync_us, &scenario.store_us})
     *time_us = spread(dice, kMs, 4 * kMs);
+  scenario.strike_gap_us = 4 * kSecond;
+  scenario.longest_fault_us = 4 * kSecond;
   scenario.storm_us = 90 * kSecond;
   scenario.worker.memory_bytes = 256 << 20;
   scenario.worker.disk_bytes = 1 << 30;
@@ -180,6 +182,26 @@ Scenario draw_limited(uint64_t seed, Dice& dice) {
                      .finish_by_ms = dice.chance(40) ? spread(dice, 1000, 60'000) : 0,
                      .first_trace = dice.chance(50)};
   }
+  return scenario;
+}
+
+Scenario draw_story(Story story, Dice& dice) {
+  const auto suits = [story](const Scenario& drawn) {
+    if (story == Story::kBesideOthersLogs)
+      return drawn.memory == Memory::kCramped && drawn.workers <= 3 && drawn.jobs.size() > 2;
+    if (drawn.workers < 4 || drawn.workers > kSmallFleet) return false;
+    return story == Story::kReturnInSecondTry ||
+           (drawn.memory == Memory::kRoomy && drawn.jobs.size() == 1 && drawn.jobs[0].spec.workers == 2);
+  };
+  Scenario scenario;
+  do {
+    scenario = story == Story::kReturnInSecondTry ? draw_walk(dice) : draw_scenario(1, dice);
+  } while (!suits(scenario));
+  scenario.strikes = scenario.ambushes = 0;
+  scenario.overflows = false;
+  scenario.worker.disk_bytes = 1 << 30;
+  scenario.memory_percent.assign(scenario.workers, 100);
+  if (story == Story::kBesideOthersLogs) scenario.worker.memory_bytes /= 2;
   return scenario;
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kUsage =
     "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] "
-    "[--time-limits] [--proofs] [--late-holder] [--log]\n";
+    "[--time-limits] [--proofs] [--late-holder] [--blackouts] [--story N] [--log]\n";
 
 Campaign parse_campaign(const std::vector<std::string>& arguments) {
   Campaign campaign{.first_seed = std::stoull(arguments.at(0)),
@@ -30,6 +30,10 @@ Campaign parse_campaign(const std::vector<std::string>& arguments) {
       campaign.options.proofs = true;
     } else if (argument == "--late-holder") {
       campaign.options.late_holder = true;
+    } else if (argument == "--blackouts") {
+      campaign.options.blackouts = true;
+    } else if (argument == "--story") {
+      campaign.options.story = static_cast<Story>(std::stoul(arguments.at(++index)));
     } else if (argument == "--log") {
       campaign.options.print_log = true;
     } else if (index == 1) {

@@ -102,6 +102,31 @@ TEST(Simulator, AProofTakesUpALaterCheckpointThatComesBack) {
   }
 }
 
+TEST(Simulator, AProofTakesUpALaterCheckpointBesideOtherFaults) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 40,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.blackouts = true, .late_holder = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  EXPECT_GT(summary.total.counts["stretches dealt from a checkpoint"], 0);
+}
+
+TEST(Simulator, TheEventsOfNightsThatOnceFailedAreMetAgain) {
+  for (const auto& [story, events] : std::map<Story, std::vector<const char*>>{
+           {Story::kLateOutcome, {"outcomes from outside the group"}},
+           {Story::kReturnInSecondTry, {"groups grown after a second try began"}},
+           {Story::kHolderInCrashLoop, {"crashes of a holder that had come back"}},
+           {Story::kBesideOthersLogs,
+            {"second tries beside another job's logs", "outcomes of a second try with fewer partitions"}}}) {
+    Summary summary = simulate_nights(
+        {.first_seed = 1, .seeds = 60, .threads = kThreads, .keep_going = true, .options = {.story = story}});
+    EXPECT_THAT(summary.failures, testing::IsEmpty()) << events[0];
+    for (const char* what : events) EXPECT_GT(summary.total.counts[what], 0) << what;
+  }
+}
+
+// These seeds once drew what their comments say. See Story.
 TEST(Simulator, NightsThatOnceFailedKeepEveryPromise) {
   for (const uint64_t seed : {
            9593,    // An outcome reaches a new scheduler after it has begun the search again.

@@ -7,7 +7,7 @@ namespace ringcheck::simulator {
 
 // A night leaves out about half of the kinds, so that rare mixtures come up often.
 Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_(world_.dice) {
-  if (world_.options.blackouts)
+  if (world_.options.blackouts && !world_.options.late_holder)
     faults_.push_back(&*std::ranges::find(all_faults(), &Storm::cut_all_power, &Fault::strike));
   while (faults_.empty()) {
     for (const Fault& fault : all_faults())
@@ -23,6 +23,7 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_
     spring(moment, node, job);
     crash_large_group(moment, job);
     hold_back_holder(moment, node, job);
+    tell_story(moment, job);
   };
   strike_later(cluster.scenario.strikes);
 }
@@ -72,7 +73,8 @@ void Storm::crash_large_group(Moment moment, JobId job) {
 // See Options::late_holder. The leader's first checkpoint shows that it has begun again.
 void Storm::hold_back_holder(Moment moment, Node node, JobId job) {
   constexpr uint32_t kHeadStart = 8;  // Checkpoints.
-  if (!world_.options.late_holder || moment != Moment::kCheckpoint) return;
+  if (!world_.options.late_holder || moment != Moment::kCheckpoint || !cluster_.judge.rosters.contains(job))
+    return;
   Machine& machine = cluster_.machines[node];
   Machine& leader = cluster_.machines[cluster_.judge.rosters.at(job).front()];
   if (Machine* holder = std::exchange(late_holder_, nullptr)) {
@@ -88,6 +90,10 @@ void Storm::hold_back_holder(Moment moment, Node node, JobId job) {
       leader.crash();
       leader.disk.wipe();
       leader.boot();
+      if (!world_.options.blackouts) return;
+      for (Coordinator& coordinator : cluster_.coordinators) coordinator.stop(true);
+      cluster_.store.suspend(duration_us());
+      strike_later(4);
     });
   }
 }

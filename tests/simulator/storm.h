@@ -32,6 +32,10 @@ class Storm {
   void spring(Moment moment, Node node, JobId job);
   void crash_large_group(Moment moment, JobId job);
   void hold_back_holder(Moment moment, Node node, JobId job);
+  void tell_story(Moment moment, JobId job);
+  void hide_from_next_scheduler(const Roster& roster);
+  void crash_until_second_try(const Roster& roster);
+  void leave_one_in_crash_loop(const Roster& roster);
   void strike(Node node, JobId job);
   Node member_of(JobId job);
   int duration_us();
@@ -81,6 +85,8 @@ class Storm {
   uint32_t surveyed_ = 0;
   uint32_t held_checkpoints_ = 0;
   Machine* late_holder_ = nullptr;  // While it is down.
+  Machine* absentee_ = nullptr;     // Likewise.
+  bool has_begun_story_ = false;
   std::set<Node> destroyed_;
   size_t given_up_ = 0;
   uint32_t blamed_crashes_ = 0;

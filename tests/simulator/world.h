@@ -25,6 +25,15 @@ inline constexpr int kSecond = 1000 * kMs;
 // Each doubling is as likely as the next.
 int spread(Dice& dice, int low, int high);
 
+// The makings of a night that once failed. Its seed alone gives another night once the sources change.
+enum class Story : uint8_t {
+  kNone,
+  kLateOutcome,        // A group ends its search out of reach of a new scheduler, which begins it again.
+  kReturnInSecondTry,  // A member of a job that barely fits is away from its walk until its second try.
+  kHolderInCrashLoop,  // A new scheduler meets only one holder of a job's logs, which keeps crashing.
+  kBesideOthersLogs,   // With no fault, jobs run out of memory where others were set aside.
+};
+
 struct Options {
   bool print_log = false;
   // Lets a night pass in which the product's own checks caught a fault of its own, if the answers are right.
@@ -35,8 +44,10 @@ struct Options {
   bool proofs = false;       // Jobs try a proof, which goes by stretches.
   bool blackouts = false;    // Every strike cuts all power, and the machines come back one by one.
   // One proof has two workers, and both crash late in it. Its leader comes back with an empty disk and begins
-  // again. Only then does the other come back, with its checkpoint.
+  // again. Only then does the other come back, with its checkpoint. With `blackouts`, the coordinators
+  // lose power as the two crash, and random faults of every kind follow.
   bool late_holder = false;
+  Story story = Story::kNone;
 };
 
 struct Record {
