@@ -1,6 +1,5 @@
 """The campaign's commands. Each exits with 1 if a promise was broken."""
 import argparse
-import re
 import signal
 import subprocess
 import sys
@@ -8,8 +7,8 @@ import tempfile
 from pathlib import Path
 
 from .clients import Cluster
+from .deck import LAST_EDITION, chosen_kinds
 from .evidence import Evidence
-from .faults import KINDS
 from .figures import summary
 from .gauges import Gauges
 from .history import History, read_history
@@ -18,8 +17,6 @@ from .machines import Isolated, Loopback, enter_namespaces
 from .moments import Moments
 from .nemesis import Nemesis
 from .promises import breaches
-from .proof_faults import PROOF_KINDS
-from .store_faults import STORE_KINDS
 from .testbed import Testbed
 from .variants import CALM, find_answers, variants_to_answer
 
@@ -86,9 +83,7 @@ def run(options):
         return run_side_by_side(options, folder)
     history = History(options.histories[0])
     history.listeners.append(moments.listen)
-    kinds = [kind for kind in KINDS + STORE_KINDS + PROOF_KINDS
-             if re.search(options.kinds, kind.name) and not (options.loopback and kind.needs_isolation)
-             and (options.real_disks or not kind.needs_real_disks)]
+    kinds = chosen_kinds(options.kinds, options.edition, not options.loopback, options.real_disks)
     if not kinds:
         sys.exit(f"no kind of fault matches {options.kinds}")
     machines = Loopback() if options.loopback else Isolated(options.real_disks)
@@ -116,6 +111,8 @@ def add_faults(parser):
     parser.add_argument("--at-once", type=int, default=2, help="the most faults that are in force together")
     parser.add_argument("--gap-s", type=float, default=1, help="from a repair to the next fault")
     parser.add_argument("--kinds", default="", metavar="REGEX", help="keeps the kinds of fault that match")
+    parser.add_argument("--edition", type=int, default=LAST_EDITION, help="leaves out later kinds of fault")
+    parser.add_argument("--moment-s", type=float, default=20, help="a kind's wait for its own moment")
     parser.add_argument("--workers", type=int, default=6)
     parser.add_argument("--memory-mib", type=int, default=300, help="of each worker")
     parser.add_argument("--unequal", action="store_true", help="workers have 1, 2 and 5 times that in turn")
@@ -130,10 +127,13 @@ def add_faults(parser):
 
 def add_scale(parser):
     parser.add_argument("--scale", type=float, default=1, help="1 gives large jobs of up to 1e7 states")
+    parser.add_argument("--large-users", type=int, default=2, help="each has one large job at a time")
     parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
     parser.add_argument("--long-users", type=int, default=1, help="each has one proof by stretches at a time")
     parser.add_argument("--hand-over-users", type=int, default=1, help="their proofs go on by levels")
     parser.add_argument("--ladder-users", type=int, default=1, help="each has one ladder at a time")
+    parser.add_argument("--walk-users", type=int, default=1, help="their traces take long to walk back")
+    parser.add_argument("--hurried-users", type=int, default=1, help="their jobs have limits on time")
 
 
 def add_answers(parser, required=False):
@@ -145,7 +145,6 @@ def add_answers(parser, required=False):
 def add_load(parser):
     add_scale(parser)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--large-users", type=int, default=2, help="each has one large job at a time")
     parser.add_argument("--small-users", type=int, default=2)
     parser.add_argument("--hogs", type=int, default=1, help="each submits endless jobs, and cancels them")
     parser.add_argument("--prompt-s", type=float, default=2, help="the time for a cancel or SIGTERM to act")

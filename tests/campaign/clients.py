@@ -100,7 +100,7 @@ class ApiClient:
 
     def submit(self, entries):
         jobs = [{**api_entry(entry["variant"], entry["comment"]), "key": entry["key"],
-                 "reuse": entry["reuse"],
+                 "reuse": entry["reuse"], **entry.get("time", {}),
                  **{key: entry[key] for key in ("workers", "rung") if entry.get(key)}}
                 for entry in entries]
         return self.call("submit", {"entries": entries}, "/jobs", {"user": self.user, "jobs": jobs})

@@ -4,9 +4,12 @@ A call is *after* an event if it was sent after the answer that showed the event
 overlap prove nothing about each other.
 """
 import itertools
+import math
 from collections import defaultdict
 
 from .variants import ENDLESS
+
+OPEN_S = 10  # How long a stretch may stay open. It is planned to be a second's work.
 
 
 class Evidence:
@@ -28,10 +31,15 @@ class Evidence:
                 self.entries.setdefault((call["user"], entry["key"]), entry)
                 self.first_sent.setdefault((call["user"], entry["key"]), call["sent"])
         self.known_at, self.finished_at, self.jobs, self.results = {}, {}, {}, {}
+        self.revocations = {record["worker"]: record for record in self.records["revocation"]}
+        # By job and time of ending: each `safe` that a revocation voids. A list names no workers.
+        self.void = {(job["job"], job["finished_at"]): job for _, job in self.sightings
+                     if job["verdict"] == "safe" and self.revocations_of(job)}
+        self.last_voiders = {job["job"]: job["voided_by"] for _, job in self.sightings if "voided_by" in job}
         for call, job in self.sightings:
             self.known_at.setdefault(job["job"], call["time"])
             self.jobs.setdefault(job["job"], job)
-            if job["state"] == "finished":
+            if job["state"] == "finished" and not self.is_void(job):
                 self.finished_at.setdefault(job["job"], call["time"])
                 if "levels" not in self.results.get(job["job"], ()):
                     self.results[job["job"]] = job
@@ -40,6 +48,15 @@ class Evidence:
             if call["op"] == "cancel" and call["outcome"] in ("ok", "unknown"):
                 if call["user"] == self.jobs[call["ids"][0]]["user"]:
                     self.cancels[call["ids"][0]].append(call)
+
+    def revocations_of(self, result):
+        names = {worker["name"] for worker in result.get("searched_by", ())}
+        return [record for name, record in self.revocations.items() if name in names]
+
+    def is_void(self, job):
+        """Whether this is a `safe` that is void by the end of the history."""
+        return job["verdict"] == "safe" and ((job["job"], job["finished_at"]) in self.void
+                                             or job.get("voided_by") != self.last_voiders.get(job["job"]))
 
     def calls_of(self, op, *outcomes):
         return [call for call in self.calls if call["op"] == op and call["outcome"] in outcomes]
@@ -69,10 +86,21 @@ class Evidence:
         return (job["verdict"] != "safe" and "cancel" in (job["reason"] or "")
                 and any(call["sent"] < self.finished_at[job["job"]] for call in self.cancels[job["job"]]))
 
+    def was_out_of_time(self, job):
+        """Whether it says that a limit on time ended it, and it can have reached that limit."""
+        limits = self.entry(job).get("time", {})
+        reached = {"max_time": job["finished_at"] - self.sent_at(job) >= limits.get("max_time", math.inf),
+                   "finish_by": job["finished_at"] >= limits.get("finish_by", math.inf),
+                   "first_trace": limits.get("trace") == "first" and job["verdict"] == "violation"}
+        return job["verdict"] != "safe" and reached.get(job.get("cause"), False)
+
+    def was_stopped(self, job):
+        return self.was_cancelled(job) or self.was_out_of_time(job)
+
     def searched(self):
-        """The results that are not of a cancel, an endless variant or an unreached rung, with variants."""
+        """The results that are not of a stop, an endless variant or an unreached rung, with variants."""
         return [(job, self.variant(job)) for job in self.results.values()
-                if self.variant(job) not in (None, *ENDLESS) and not self.was_cancelled(job)
+                if self.variant(job) not in (None, *ENDLESS) and not self.was_stopped(job)
                 and job.get("cause") != "not_reached"]
 
     def rungs_below(self):
@@ -97,19 +125,38 @@ class Evidence:
     def early_sightings(self):
         return [(call, job) for call, job in self.sightings if job["violation"] and not job["verdict"]]
 
+    def lost_a_member(self, since, until):
+        return {loss["job"] for view in self.records["view"] if view["time"] < until
+                for loss in view["losses"] if view["time"] - loss["age_s"] > since}
+
+    def has_lost_states(self, job_id, counts):
+        """Whether the last of a proof's counts, each with its time, is a fall.
+
+        A new dealer counts open stretches only as it hears of them, so its count is held to an older one.
+        """
+        *earlier, (time, states) = counts
+        changes = [record["at"] - OPEN_S for record in self.records["assignment"]
+                   if record["job"] == job_id and time - OPEN_S < record["at"] < time]
+        return any(count > states for then, count in earlier if then < min(changes, default=time))
+
     def set_back(self, since, until):
         """The jobs that in this time lost a member, recovered, repeated levels or fell to a lesser depth.
 
         A job's next search begins at depth 0, which is no fall. A return to an earlier search is one.
+        Stretches have no depth, so their states are compared, also with those of levels that take over.
         """
-        found, last, searches = set(), {}, defaultdict(dict)
+        found, last, searches = self.lost_a_member(since, until), {}, defaultdict(dict)
+        counts = defaultdict(list)
         for view in (view for view in self.records["view"] if view["time"] < until):
-            found |= {loss["job"] for loss in view["losses"] if view["time"] - loss["age_s"] > since}
             for job_id, progress in view["progress"].items():
                 place = searches[job_id].setdefault(progress["search"], len(searches[job_id]))
-                before = last.get(job_id, {"reach": (0, 0), "recoveries": 0})
+                before = last.get(job_id, {"reach": (0, 0), "recoveries": 0, "depth": 0, "states": 0})
                 last[job_id] = {**progress, "reach": (place, progress["depth"] or 0)}
                 fell = last[job_id]["reach"] < before["reach"]
+                counts[job_id, place].append((view["time"], progress["states"]))
+                if before["depth"] is None and progress["states"] < before["states"]:
+                    fell |= (self.has_lost_states(job_id, counts[job_id, place])
+                             or (progress["depth"] is not None and place == before["reach"][0]))
                 if view["time"] > since and (fell or progress["recoveries"] > before["recoveries"]
                                              or "searched again" in (progress["waiting"] or "")):
                     found.add(job_id)

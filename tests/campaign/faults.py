@@ -414,6 +414,7 @@ class Kind:
     needs_real_disks: bool = False
     spoils_a_store: bool = False  # Then it needs three good copies of the job log to begin with.
     moment: str | None = None  # The only one that it waits for.
+    edition: int = 1  # See deck.py.
 
 
 def disk_kinds(who, choose, **traits):

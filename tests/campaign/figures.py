@@ -88,6 +88,8 @@ def summary(evidence):
     yield f"Faults at a last stretch: {len(aimed):,}, of which {late:,} came after the result was saved."
     yield tally("Hand-overs from stretches", (record["why"] for record in evidence.records["hand_over"]))
     yield tally("Rungs of ladders", (job["cause"] or job["verdict"] for job in results if "rung" in job))
+    yield tally("Ends at a limit on time", (job["cause"] for job in results if evidence.was_out_of_time(job)))
+    yield f"Jobs whose `safe` a revocation voided: {len(evidence.last_voiders):,}."
     early = {job["job"] for _, job in evidence.early_sightings()}
     cancelled = [job for job in results if job["job"] in early and evidence.was_cancelled(job)]
     yield f"Jobs that showed an early trace: {len(early):,}, of which {len(cancelled):,} were then cancelled."

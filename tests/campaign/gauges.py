@@ -46,7 +46,7 @@ class Gauges:
 
     def watch(self, ended):
         while not ended.wait(PERIOD_S):
-            for node in self.testbed.workers:
+            for node in self.testbed.workers + [node for node in self.testbed.spares if node.process]:
                 with contextlib.suppress(OSError):  # It is dead.
                     self.measure(node)
 

@@ -13,8 +13,8 @@ from . import COORDINATORS
 from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
 from .roles import Hog, NightlyUsers, Operator, TokenHolder
-from .variants import (COMMENTED, LADDERS, SMALL, WIDE, build_version, handed_over_variants, large_variants,
-                       long_variants)
+from .variants import (COMMENTED, ENDLESS, LADDERS, SMALL, WIDE, build_version, handed_over_variants,
+                       hurried_variants, large_variants, long_variants, walked_variants)
 
 WATCH_PERIOD_S = 0.1
 WATCHED = ("states", "depth", "recoveries", "waiting", "search")
@@ -61,7 +61,8 @@ class User:
     def submit(self, entries):
         """Some failed submissions are never sent again, so that the checker sees what became of them."""
         while not self.load.ending.is_set():
-            call = (self.api if len(entries) > 1 or entries[0]["comment"] else self.client()).submit(entries)
+            needs_api = len(entries) > 1 or entries[0]["comment"] or "time" in entries[0]
+            call = (self.api if needs_api else self.client()).submit(entries)
             if call["outcome"] == "ok":
                 self.load.acknowledged.extend(job["job"] for job in call["jobs"])
                 if self.dice.random() < 0.2:
@@ -103,6 +104,17 @@ class Climber(User):
                 for size in sizes]
 
 
+class Hurried(User):
+    """Gives each job a limit on time. Nothing else would end an endless one."""
+
+    def entry(self):
+        entry = super().entry()
+        limits = [{"max_time": self.dice.choice((1, 3))},
+                  {"finish_by": int(now()) + self.dice.choice((1, 5))},
+                  *([] if entry["variant"] in ENDLESS else [{"trace": "first"}])]
+        return {**entry, "reuse": False, "time": self.dice.choice(limits)}
+
+
 class Load:
     def __init__(self, cluster, history, options):
         self.cluster, self.history, self.options = cluster, history, options
@@ -125,6 +137,9 @@ class Load:
         handed_over = handed_over_variants(options.scale)
         users += [User(self, f"hand-over-{n}", handed_over, True) for n in range(options.hand_over_users)]
         users += [Climber(self, f"ladder-{n}", LADDERS, False) for n in range(options.ladder_users)]
+        walked, hurried = walked_variants(options.scale), hurried_variants(options.scale) + ENDLESS[:1]
+        users += [User(self, f"walk-{n}", walked, True) for n in range(options.walk_users)]
+        users += [Hurried(self, f"hurried-{n}", hurried, True) for n in range(options.hurried_users)]
         users += [Hog(self, f"hog-{n}") for n in range(options.hogs)]
         users += [Operator(self, "operator"), TokenHolder(self, "tokens"), NightlyUsers(self, "nightly")]
         self.users = [self.spawn(user.run) for user in users]

@@ -26,6 +26,11 @@ class Moments:
         self.latest = collections.defaultdict(Aim)
         self.variants, self.reported, self.groups, self.progress = {}, set(), {}, {}
         self.counted = {}  # By job: when the states of its proof last changed, and to what.
+        self.provers = set()  # The workers that have had a part in a `safe`.
+        self.run = None  # What the keys of the load's jobs begin with.
+
+    def is_busy(self, worker):
+        return any(worker in group for group in self.groups.values())
 
     def large_groups(self):
         """The jobs that are in the middle of a large search on several workers, each with its group."""
@@ -43,6 +48,8 @@ class Moments:
 
     def listen(self, record):
         with self.changed:
+            if record["type"] == "start":
+                self.run = record["run"]
             finders = {"call": self.in_call, "view": self.in_view, "overflow": self.in_overflow}
             finder = finders.get(record["type"])
             for aim in finder(record) if finder else ():
@@ -56,6 +63,8 @@ class Moments:
                 self.variants[job["job"]] = entry["variant"]
                 yield Aim("acknowledgement", job["job"], coordinator)
         for job in call.get("jobs", ()):
+            if job["verdict"] == "safe":
+                self.provers.update(worker["name"] for worker in job.get("searched_by", ()))
             moment = "violation reported" if job["verdict"] else "early trace"
             if job["violation"] and (moment, job["job"]) not in self.reported:
                 self.reported.add((moment, job["job"]))

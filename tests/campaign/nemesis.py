@@ -9,13 +9,13 @@ import random
 import threading
 import time
 
+from .deck import deck
 from .faults import pids_of, stopped
 from .history import now
 from .moments import MOMENTS, Aim
 from .testbed import wait_until
 
 AIM_TIMEOUT_S = 6
-OWN_MOMENT_TIMEOUT_S = 20
 CATCH_UP_TIMEOUT_S = 120
 ABSENCE_S = 12
 
@@ -25,13 +25,13 @@ class Strike:
 
     def __init__(self, nemesis, number, kind):
         self.testbed, self.history, self.moments = nemesis.testbed, nemesis.testbed.history, nemesis.moments
-        self.number, self.kind = number, kind
+        self.number, self.kind, self.own_moment_s = number, kind, nemesis.options.moment_s
         self.dice = random.Random(f"{nemesis.options.seed}/fault-{number}")
         self.aim, self.job, self.nodes = Aim(), None, []
 
     def take_aim(self, moment):
         """Without a moment, it aims at one of the three oldest jobs, which have the most to lose."""
-        timeout_s = OWN_MOMENT_TIMEOUT_S if self.kind.moment else AIM_TIMEOUT_S
+        timeout_s = self.own_moment_s if self.kind.moment else AIM_TIMEOUT_S
         self.aim = self.moments.wait_for(moment, timeout_s) if moment else Aim()
         running = sorted(self.moments.groups, key=int)
         self.job = self.aim.job if self.aim.job in running else self.dice.choice(running[:3] or [None])
@@ -53,13 +53,6 @@ class Strike:
 
     def hold(self, *choices_s):
         time.sleep(self.dice.choice(choices_s) * self.dice.uniform(0.8, 1.2))
-
-
-def deck(kinds, seed):
-    """The kinds for ever, in shuffled rounds that hold each as often as its weight."""
-    dice, cards = random.Random(f"{seed}/deck"), [kind for kind in kinds for _ in range(kind.weight)]
-    while True:
-        yield from dice.sample(cards, len(cards))
 
 
 class Nemesis:

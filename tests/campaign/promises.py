@@ -5,11 +5,12 @@ from collections import defaultdict
 
 from . import COORDINATORS
 from .evidence import describe, is_after
-from .variants import COVERED_KEYS, ENDLESS, EXACT_KEYS
+from .variants import COVERED_KEYS, ENDLESS, EXACT_KEYS, OUTGROWING
 
 EXIT_STATUS = {None: 0, "safe": 0, "violation": 1, "incomplete": 3}
 LATE_REQUEST_S = 60  # How long after its sender gave up a request may still be carried out.
 RECOVERY_S = 20  # How long after a fault the coordinators may still fail a request.
+EXPLANATION_S = 60  # How long a job that is out of time may take to say what made it large.
 FRUITLESS_RECOVERIES = 16  # A job insists on checkpoints from its fourth loss on.
 
 
@@ -40,7 +41,7 @@ def no_job_is_lost(evidence, answers):
 
 def every_job_ends(evidence, answers):
     for job_id, job in evidence.jobs.items():
-        if evidence.results.get(job_id, job)["verdict"] not in ("safe", "violation", "incomplete"):
+        if evidence.results.get(job_id, {}).get("verdict") not in ("safe", "violation", "incomplete"):
             yield f"job {job_id} ({evidence.variant(job)}) never ended"
 
 
@@ -105,13 +106,40 @@ LEFT_OUT_OF_LISTS = {"levels", "searched_by"}
 
 def results_never_change(evidence, answers):
     for call, job in evidence.sightings:
-        if job["state"] == "finished":
+        if job["state"] == "finished" and not evidence.is_void(job):
             result = evidence.results[job["job"]]
             keys = (job.keys() | result.keys()) - (set() if "levels" in job else LEFT_OUT_OF_LISTS)
             if changed := sorted(key for key in keys if job.get(key) != result.get(key)):
                 yield f"{describe(call)} changed {', '.join(changed)} of job {job['job']}"
         elif is_after(call, evidence.finished_at, job["job"]):
             yield f"{describe(call)} showed the finished job {job['job']} as {job['state']}"
+
+
+def only_revocations_void_results(evidence, answers):
+    shown = {}  # By job: the `safe` of its last attempt so far, and when that was first seen.
+    for call, job in evidence.sightings:
+        voider = job.get("voided_by")
+        if voider and evidence.revocations.get(voider, {}).get("since", math.inf) > call["time"]:
+            yield f"job {job['job']} is voided by {voider}, which was not revoked"
+        safe, time = shown.get(job["job"], (None, math.inf))
+        if call["sent"] > time and job.get("finished_at") != safe["finished_at"]:
+            if voider == safe.get("voided_by") or not evidence.revocations_of(safe):
+                yield f"job {job['job']} lost a `safe` that no revocation voids"
+        if evidence.is_void(job) and "searched_by" in job and job != safe:
+            shown[job["job"]] = job, call["time"]
+
+
+def revoked_workers_prove_nothing(evidence, answers):
+    for call, job in evidence.sightings:
+        safe = evidence.void.get((job["job"], job.get("finished_at")), {})
+        for revocation in evidence.revocations_of(safe):
+            if call["sent"] > revocation["time"]:
+                yield f"{describe(call)} showed job {job['job']} as safe by {revocation['worker']}"
+    for name, revocation in evidence.revocations.items():
+        for view in evidence.records["view"]:
+            for job_id in view["busy"].get(name, ()):
+                if job_id in evidence.jobs and evidence.sent_at(evidence.jobs[job_id]) > revocation["time"]:
+                    yield f"{name} was given job {job_id} after its revocation"
 
 
 def no_stale_answer(evidence, answers):
@@ -137,8 +165,8 @@ def differences(job, variant, expected, keys):
 
 def results_are_exact(evidence, answers):
     """Where only arithmetic gives the answer, all runs of the variant must agree on the rest."""
-    first = {}
-    for job, variant in evidence.searched():
+    first, void = {}, [(job, evidence.variant(job)) for job in evidence.void.values()]
+    for job, variant in evidence.searched() + void:
         if job["verdict"] == "incomplete" and answers[variant]["verdict"] != "incomplete":
             continue  # That is no_avoidable_incomplete's to report.
         expected = {**first.setdefault(variant, job), **answers[variant]}
@@ -168,7 +196,7 @@ def violations_are_reported(evidence, answers):
             continue
         met = right["kind"] in (job["reason"] or "") or (
             (job["depth"] or 0) > right["depth"] and "=any" not in variant and "with" not in right)
-        if met or not evidence.was_cancelled(job):
+        if met or not evidence.was_stopped(job):
             yield f"job {job['job']} ({variant}) hides its violation: {job['reason']}"
 
 
@@ -188,6 +216,8 @@ def ladders_are_climbed_in_order(evidence, answers):
             continue
         if is_reached and job.get("cause") == "not_reached":
             yield f"job {job_id} was left unsearched, though no rung below it failed"
+        elif below and "voided_by" in below:
+            continue  # That one was `safe` before its present result.
         elif not is_reached and (job.get("cause") != "not_reached" or job["verdict"] != "incomplete"):
             yield f"job {job_id} was searched, though job {below['job']} below it is not safe"
         elif below and job["finished_at"] < (below.get("finished_at") or math.inf):
@@ -290,10 +320,24 @@ def early_traces_are_never_lost(evidence, answers):
                 yield f"{describe(call)} showed job {job['job']} with a trace of over {depth} steps"
 
 
-def calm_costs_no_search(evidence, answers):
+def calm_setbacks(evidence, of_outgrowing_proofs):
     for calm in evidence.records["calm"]:
+        bereft = evidence.lost_a_member(calm["since"], calm["time"])
         for job_id in evidence.set_back(calm["since"], calm["time"]):
-            yield f"job {job_id} lost a worker or went back, with no fault"
+            outgrows = job_id in evidence.jobs and evidence.variant(evidence.jobs[job_id]) == OUTGROWING
+            if (outgrows and job_id not in bereft) == of_outgrowing_proofs:
+                yield job_id
+
+
+def calm_costs_no_search(evidence, answers):
+    for job_id in calm_setbacks(evidence, False):
+        yield f"job {job_id} lost a worker or went back, with no fault"
+
+
+def outgrowing_proofs_keep_their_work(evidence, answers):
+    """The same promise. It is apart so that journal/bugs/050-75, which breaks it, hides no other bug."""
+    for job_id in calm_setbacks(evidence, True):
+        yield f"job {job_id} ({OUTGROWING}) went back, with no fault"
 
 
 def short_absences_cost_no_search(evidence, answers):
@@ -343,7 +387,8 @@ def cancels_act_promptly(evidence, answers):
     for job_id, calls in evidence.cancels.items():
         for call in (call for call in calls if call["outcome"] == "ok"):
             due = call["sent"] + evidence.prompt_s
-            if evidence.was_finishing_a_trace(job_id, due):
+            met_a_void_safe = any(map(evidence.is_void, call["jobs"]))
+            if met_a_void_safe or evidence.was_finishing_a_trace(job_id, due):
                 continue
             late = evidence.results.get(job_id, {}).get("finished_at", math.inf) > due
             busy = any(job_id in jobs for view in evidence.records["view"] if view["sent"] > due
@@ -352,9 +397,19 @@ def cancels_act_promptly(evidence, answers):
                 yield f"job {job_id} went on for over {evidence.prompt_s} s after the {describe(call)}"
 
 
+def deadlines_are_kept(evidence, answers):
+    """That no job ends before its limit is for no_avoidable_incomplete to say."""
+    for job in evidence.results.values():
+        deadline = max(evidence.entry(job).get("time", {}).get("finish_by", math.inf), job["submitted_at"])
+        due = deadline + EXPLANATION_S + evidence.prompt_s
+        if job["finished_at"] > due and job["verdict"] != "violation" and "voided_by" not in job:
+            if evidence.coordinators_were_well(deadline - 5, due):
+                yield f"job {job['job']} ended {job['finished_at'] - deadline:.0f} s after its `finish_by`"
+
+
 def nodes_stop_promptly(evidence, answers):
     for stop in evidence.records["stop"]:
-        if (seconds := stop["time"] - stop["sent"]) > evidence.prompt_s:
+        if (seconds := stop["time"] - stop["sent"]) > evidence.prompt_s + stop.get("notice_s", 0):
             yield f"{stop['node']} took {seconds:.1f} s to obey the SIGTERM at {stop['sent']:.3f}"
 
 
@@ -393,7 +448,8 @@ def drains_last(evidence, answers):
         elif call["op"] == "workers" and call["outcome"] == "ok":
             for worker, draining in ordered.items():
                 state = call["states"].get(worker)
-                if state == "other build" or call["sent"] < doubtful_until.get((worker, not draining), 0):
+                is_barred = state == "other build" or (state == "revoked" and worker in evidence.revocations)
+                if is_barred or call["sent"] < doubtful_until.get((worker, not draining), 0):
                     continue
                 if (state in ("draining", "drained")) != draining:
                     yield f"{describe(call)} showed {worker} as {state}"
@@ -441,7 +497,8 @@ CHECKS = (history_is_whole, answers_are_documented, no_job_is_lost, every_job_en
           only_owners_cancel, cancels_act_promptly, nodes_stop_promptly, tokens_work_only_while_valid,
           drains_last, limits_are_kept, nothing_is_left_behind, service_returns, other_builds_get_no_work,
           nodes_stay_sound, early_traces_are_never_lost, calm_costs_no_search, short_absences_cost_no_search,
-          jobs_get_on_under_faults, ladders_are_climbed_in_order)
+          jobs_get_on_under_faults, ladders_are_climbed_in_order, only_revocations_void_results,
+          revoked_workers_prove_nothing, deadlines_are_kept, outgrowing_proofs_keep_their_work)
 
 
 def breaches(evidence, answers):

@@ -9,7 +9,7 @@ from .figures import recovery_times
 from .history import FORMAT, History, read_history
 from .moments import Moments
 from .promises import CHECKS, FRUITLESS_RECOVERIES, breaches
-from .variants import ENDLESS, lanes_answer
+from .variants import ENDLESS, OUTGROWING, lanes_answer
 
 SAFE, BROKEN = "lanes LANES=2 STATES=3", "lanes LANES=3 STATES=4 REPEAT=1"
 VIOLATION = {"kind": "duplicate", "depth": 3, "message": "again"}
@@ -29,8 +29,9 @@ def with_early_trace(job):
     return {**queued(job), "violation": EARLY, "has_trace": True}
 
 
-def at(job, depth, recoveries=0, waiting=None, search="first"):
-    return {job: {"depth": depth, "recoveries": recoveries, "waiting": waiting, "search": search}}
+def at(job, depth, recoveries=0, waiting=None, search="first", states=5):
+    return {job: {"depth": depth, "recoveries": recoveries, "waiting": waiting, "search": search,
+                  "states": states}}
 
 
 def finished(job):
@@ -167,6 +168,28 @@ def ladder(keys):
     return both(*(change_entry(key, rung={"ladder": "l", "size": size}) for size, key in enumerate(keys)))
 
 
+def revoke_a_prover(history, shown_at=96):
+    """Job 1 has an earlier `safe`, by a worker that is revoked from 97 to 98."""
+    void = {**finished("1"), "finished_at": 90, "searched_by": [{"name": "bad"}]}
+    change_result("1", voided_by="bad")(history)
+    history["void"] = {**history["status"], "jobs": [void], "sent": shown_at, "time": shown_at + 0.1}
+    history["revocation"] = {"type": "revocation", "worker": "bad", "since": 97, "time": 98}
+
+
+def change_void(**fields):
+    return both(revoke_a_prover, lambda history: history["void"]["jobs"][0].update(fields))
+
+
+def out_of_time(cause, **limits):
+    """Job 5 is sent at 65, and ends at 95."""
+    return both(add_job("5", "5", verdict="incomplete", cause=cause), change_entry("5", time=limits))
+
+
+def proof_falls(depth=None):
+    return both(change("view 31", progress=at("3", None)),
+                change("view 32", progress=at("3", depth, states=4)))
+
+
 UNREACHED = {"verdict": "incomplete", "cause": "not_reached", "states": 0}
 
 DOCTORINGS = [
@@ -264,7 +287,34 @@ DOCTORINGS = [
     (ladder("23"), "ladders_are_climbed_in_order"),
     (both(ladder("12"), change_result("2", finished_at=94)), "ladders_are_climbed_in_order"),
     (add("trouble", node="worker-0", message=""), "nodes_stay_sound"),
+    (proof_falls(), "calm_costs_no_search"),
+    (both(proof_falls(0), add("assignment", job="3", at=31.5)), "calm_costs_no_search"),
+    (both(proof_falls(), change("view 31", time=21), add("assignment", job="3", at=31.5)),
+     "calm_costs_no_search"),
+    (both(proof_falls(0), change_entry("3", variant=OUTGROWING)), "outgrowing_proofs_keep_their_work"),
+    (both(change("view 32", losses=[{"job": "3", "age_s": 1}]), change_entry("3", variant=OUTGROWING)),
+     "calm_costs_no_search"),
+    (change("stop", sent=292, notice_s=25), "nodes_stop_promptly"),
+    (change_result("1", voided_by="good"), "only_revocations_void_results"),
+    (change_void(searched_by=[{"name": "good"}]), "only_revocations_void_results"),
+    (change_void(states=8), "results_are_exact"),
+    (lambda history: revoke_a_prover(history, shown_at=99), "revoked_workers_prove_nothing"),
+    (add("revocation", worker="worker-0", since=1, time=2), "revoked_workers_prove_nothing"),
+    (out_of_time("max_time"), "no_avoidable_incomplete"),
+    (out_of_time("max_time", max_time=31), "no_avoidable_incomplete"),
+    (out_of_time("finish_by", finish_by=96), "no_avoidable_incomplete"),
+    (out_of_time("no_room", max_time=1), "no_avoidable_incomplete"),
+    (out_of_time("finish_by", finish_by=32.5), "deadlines_are_kept"),
 ]
+
+
+@pytest.mark.parametrize("doctor", [
+    revoke_a_prover, out_of_time("max_time", max_time=30), out_of_time("finish_by", finish_by=95),
+    both(proof_falls(), add("assignment", job="3", at=31.5)), change("stop", sent=294, notice_s=25)])
+def test_what_the_promises_allow_passes(doctor):
+    history = sound_history()
+    doctor(history)
+    assert broken(history.values()) == set()
 
 
 def test_a_sound_history_passes():

@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from datetime import datetime
 from pathlib import Path
 
 from . import COORDINATORS, RINGCHECK
@@ -21,7 +22,10 @@ ALARMS = re.compile("is not what was sent|not all looked up|its row in the ledge
                     "a stretch's|a stretch (has not|was closed|changed|that)|has less progress|"
                     "do not add up|successor changed|an owner is malformed")
 HAND_OVERS = re.compile(r"job (\d+) (?:ends its proof|goes on by levels), since (.*)")
+ASSIGNMENTS = re.compile(r"^\[(\S+ \S+)\] .* job (\d+): .* led by (\S+)$", re.MULTILINE)
 RACKS = 3
+SPARES = 2
+DEFAULT_NOTICE_S = 25
 
 
 def wait_until(condition, timeout_s):
@@ -60,6 +64,7 @@ class Node:
         self.data = self.folder / ("logs" if index is None else "etcd")
         self.host, self.prefix = testbed.machines.add(name, self.folder)
         self.arguments, self.process, self.limits = [], None, {}
+        self.notice_s = 0  # How much longer than others it may take to obey SIGTERM.
 
     def start(self, program=RINGCHECK, name=None, flags=()):
         named = ["--name", name or self.name] if self.index is None else flags
@@ -93,7 +98,7 @@ def kill(nodes, number=signal.SIGKILL):
     for node in sorted(living, key=lambda node: node.index is not None):  # Workers are the sooner gone.
         node.process.wait(60)
         if number == signal.SIGTERM:
-            node.history.add("stop", node=node.name, sent=sent)
+            node.history.add("stop", node=node.name, sent=sent, notice_s=node.notice_s)
     # One that was stopped before it could ask to die with its parent has to run to learn of that death.
     send(children, signal.SIGCONT)
     if not wait_until(lambda: all(thread_states(pid) <= set("ZX") for pid in children), 30):
@@ -108,18 +113,22 @@ class Testbed:
         self.coordinators = [Node(self, f"coordinator-{index}", index) for index in COORDINATORS]
         self.workers = [Node(self, f"worker-{number}") for number in range(workers)]
         self.nodes = self.coordinators + self.workers
+        # Only the faults that add workers start these.
+        self.spares = [Node(self, f"spare-{number}") for number in range(SPARES)]
         for number, node in enumerate(self.workers):
             memory_mib = options.memory_mib * ((1, 2, 5)[number % 3] if options.unequal else 1)
             node.limits = {"memory": memory_mib << 20, "disk": options.disk_mib << 20}
+        for node in self.spares:
+            node.limits, node.notice_s = self.workers[0].limits, DEFAULT_NOTICE_S
         self.ports = f"{port}-{port + 8 + workers}"
         addresses = ",".join(f"{node.host}:{port + 3 * node.index}" for node in self.coordinators)
         subprocess.run([RINGCHECK, "credentials", "--dir", folder, "--coordinators", addresses], check=True,
                        stdout=subprocess.DEVNULL)
         self.cluster = Cluster(folder / "cluster.json")
-        for place, node in enumerate(self.nodes):
+        for place, node in enumerate(self.nodes + self.spares):
             limits = [word for resource, size in node.limits.items() for word in (f"--{resource}", size)]
             role = (["coordinator", "--index", node.index] if node in self.coordinators
-                    else ["worker", "--port", port + 6 + place, *limits])
+                    else ["worker", "--port", 0 if node in self.spares else port + 6 + place, *limits])
             node.arguments = [*role, "--cluster", self.cluster.path, "--dir", node.folder,
                               "--listen", node.host]
         for node in self.workers[::2]:  # With the default, short jobs have few checkpoints to damage.
@@ -148,9 +157,9 @@ class Testbed:
 
     def group_leader(self, job):
         """The name of the worker that the schedulers' logs last gave as this job's leader."""
-        pattern = re.compile(rf"^(\S+ \S+) .* job {job}: .* led by (\S+)$", re.MULTILINE)
-        lines = [line for node in self.coordinators for line in pattern.findall(node.log.read_text())]
-        return max(lines)[1] if lines else None
+        lines = [line for node in self.coordinators for line in ASSIGNMENTS.findall(node.log.read_text())
+                 if line[1] == job]
+        return max(lines)[2] if lines else None
 
     def record_leftovers(self):
         wait_until(lambda: not any(map(leftovers, self.workers)), 30)
@@ -163,13 +172,16 @@ class Testbed:
         return self
 
     def __exit__(self, *_):
-        kill(self.nodes)
-        for node in self.nodes:
+        used = [node for node in self.spares if node.process]
+        kill(self.nodes + [node for node in used if node.process.returncode is None])
+        for node in self.nodes + used:
             log = node.log.read_text(errors="replace")
             for line in filter(ALARMS.search, log.splitlines()):
                 self.history.add("trouble", node=node.name, message=line)
             for job, why in HAND_OVERS.findall(log):
                 self.history.add("hand_over", job=job, why=why)
+            for stamp, job, _ in ASSIGNMENTS.findall(log):
+                self.history.add("assignment", job=job, at=datetime.fromisoformat(stamp).timestamp())
             if (node.folder / "etcd.log").exists():
                 shutil.copy(node.folder / "etcd.log", node.log.with_suffix(".etcd.log"))
         self.other_build.unlink()

@@ -42,6 +42,9 @@ ENDLESS = ("slow-step", "wide-choice", "wide-state")
 # The calm phase has a large job at any scale, to watch and then to pause.
 CALM = "lanes LANES=4 STATES=56 exhaustive=1"
 
+# Safe, but one value of its progress fits in no worker of 300 MiB.
+OUTGROWING = "cubes SIDE=12 BULGE=3500"
+
 # The wide night in small: 2 to 8 million states, in levels of up to a quarter of a million, with traces of
 # 38 to 394 steps. The lanes have levels of millions, and overflow a group of small workers.
 WIDE = (
@@ -117,13 +120,27 @@ def handed_over_variants(scale):
         f"cubes SIDE={side}",
         f"cubes SIDE={side} BUG=1",  # A proof that lost any of its last stretch could say `safe`.
         f"cubes SIDE={side} max_states={60 * (side + 1) ** 3}",
-        "cubes SIDE=12 BULGE=3500",  # Safe, but one value of its progress fits in no worker of 300 MiB.
+        OUTGROWING,
     )
+
+
+def walked_variants(scale):
+    """Their traces have thousands of steps, and no random run finds them."""
+    return (f"cubes SIDE={max(8, round(12 * scale ** (1 / 3)))} BUG=1 MESSAGES=128 exhaustive=1",)
+
+
+def hurried_variants(scale):
+    """A limit of a second or so may come before their verdicts, or after."""
+    return (*long_variants(scale)[:1], *walked_variants(scale), *large_variants(scale)[2:4],
+            "fetch-add-tail BUG=BLIND_RETRY")
 
 
 def variants_to_answer(options):
     rungs = tuple(f"{variant} SLOTS={size}" for variant, sizes in LADDERS for size in sizes)
-    return (SMALL + large_variants(options.scale) + (WIDE if options.wide_users else ())
+    return (SMALL + (large_variants(options.scale) if options.large_users else ())
+            + (WIDE if options.wide_users else ())
+            + (walked_variants(options.scale) if options.walk_users else ())
+            + (hurried_variants(options.scale) if options.hurried_users else ())
             + (long_variants(options.scale) if options.long_users else ())
             + (handed_over_variants(options.scale) if options.hand_over_users else ())
             + (rungs if options.ladder_users else ()))
