@@ -1,6 +1,7 @@
 """`check` keeps to its memory and disk, and stops when it is told to, whatever the variant."""
 import json
 import os
+import resource
 import signal
 import subprocess
 import time
@@ -68,7 +69,11 @@ def test_a_search_that_outgrows_its_memory_goes_on_with_the_same_answer(tmp_path
     variant = [ROOT / "bench/wide-night/cursor-rewind.ring", "-DSLOTS=8", "-DWINDOW=4", "-DMESSAGES=11",
                "--exhaustive", "--small-steps"]
     unlimited = start("check", *variant, "--workers", 2, scratch=tmp_path)
-    roomy = json.loads(unlimited.communicate()[0])
+    resource.prlimit(unlimited.pid, resource.RLIMIT_CPU, (240, 240))  # Two minutes of both threads.
+    try:
+        roomy = json.loads(unlimited.communicate(timeout=1200)[0])
+    finally:
+        unlimited.kill()
     assert unlimited.returncode == 0
     result, memory_bytes, disk_bytes = measured_check(*variant, scratch=tmp_path)
     assert [result[key] for key in ANSWER] == [roomy[key] for key in ANSWER]

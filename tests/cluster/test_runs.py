@@ -87,6 +87,22 @@ def test_a_held_request_overturns_a_later_run_only_if_its_own_records_again(clus
     assert standings(cluster, user) == ["as_expected" if route == "/runs" and not is_killed else "unexpected"]
 
 
+def test_a_refusal_does_not_end_a_run_that_was_cut_short_unseen(cluster, tmp_path):
+    nightly = ["nightly", "--user=unseen", "--night=2001-02-03"]
+    cut = request_of_killed(cluster, *nightly, manifest_of(tmp_path, "unseen", "x.ring", "y.ring"))
+    # The refusal must come in a later request than the first.
+    manifest = manifest_of(tmp_path, "unseen", *(f"{i}.ring" for i in range(100)), "wide.ring")
+    (tmp_path / "wide.ring").write_text(TOO_WIDE)
+    held, release = [], threading.Event()
+    with holding_proxy(cluster, "/jobs", held, release) as options:
+        slow = subprocess.Popen([RINGCHECK, *nightly, manifest, "--origin=other", *options, "--patience=120"])
+        eventually(lambda: held)
+        cluster.submit(0, cut[0], user="unseen")
+        release.set()
+        assert slow.wait(120) == 2
+    assert cluster.call(0, "/report?user=unseen")["counts"]["not_submitted"] == 2
+
+
 def test_a_late_request_does_not_complete_another_runs_night(cluster, tmp_path):
     requests = [request_of_killed(cluster, *nightly_of("halves"), manifest_of(tmp_path, "halves", *files))
                 for files in (["c.ring"], ["b.ring", "a.ring", "c.ring"])]

@@ -24,16 +24,17 @@ def define_flags(defines):
     return [word for define in defines.split() for word in ("-D", define)]
 
 
-def check_expected_results(cluster, files):
+def check_expected_results(cluster, files, *flags, pick=list):
     cases = {}
     for file in files:
         lines = expectations(file)
         assert lines, file
-        for line in lines:
+        for line in pick(lines):
             cases.setdefault(describe(line.defines), []).append((file, line.verdict, line.kinds))
 
     def check(defines, expected):
-        jobs = cluster.jobs("submit", *[case[0] for case in expected], *define_flags(defines), "--wait")
+        jobs = cluster.jobs("submit", *[case[0] for case in expected], *define_flags(defines), *flags,
+                            "--wait")
         results = {job["file"].split("/")[-1]: job for job in jobs}
         for file, verdict, kinds in expected:
             result = results[file.name]

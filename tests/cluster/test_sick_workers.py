@@ -18,6 +18,15 @@ process q on h { while (b < 39) { b = b + 1; } }
 process r on h { while (c < 39) { c = c + 1; } }
 invariant h.a + h.b + h.c < 117;
 """
+# A default store buffer fills only at the far end, and only a second search has the room for its violation.
+TWO_SEARCHES = """fabric { }
+host h { mem n[3]: 0..39; mem go: bool; mem x[5]: 0..1; mem y: 0..1; mem seen[2]: 0..1; }
+process count[i in 3] on h { while (n[i] < 39) { n[i] = n[i] + 1; mfence; } }
+process starter on h { for (i in 0..2) { await (n[i] == 39); } go = true; }
+process p on h { await (go); for (i in 0..4) { x[i] = 1; } seen[0] = y; }
+process q on h { await (go); y = 1; mfence; seen[1] = x[0]; }
+final h.seen[0] + h.seen[1] > 0;
+"""
 WIDE = """fabric { }
 host h { }
 stream s[6]: 19;
@@ -97,6 +106,21 @@ def test_a_violation_outlasts_a_worker_that_cannot_replay_it(start_cluster, tmp_
     [result] = cluster.jobs("wait", job["job"])
     assert (result["verdict"], result["violation"]["minimal"]) == ("violation", True)
     assert "begins" not in (cluster.dir / "logs" / "sound.log").read_text()
+
+
+def test_a_violation_outlasts_a_worker_that_falls_sick_between_two_searches(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    start_worker(cluster, "frail", "--memory", "1G", env={**os.environ, "LD_LIBRARY_PATH": str(tmp_path)})
+    (tmp_path / "late.ring").write_text(TWO_SEARCHES)
+    [job] = cluster.jobs("submit", tmp_path / "late.ring", "--exhaustive")
+    eventually(lambda: "begins" in (cluster.dir / "logs" / "frail.log").read_text())
+    (tmp_path / "libc.so.6").write_text("")
+    eventually(lambda: workers(cluster)["frail"]["state"] == "sick", 300)
+    assert cluster.call(0, f"/jobs/{job['job']}")["verdict"] is None
+    start_worker(cluster, "sound", "--memory", "1G")
+    [result] = cluster.jobs("wait", job["job"])
+    assert (result["verdict"], result["violation"]["minimal"]) == ("violation", True)
+    assert "begins" in (cluster.dir / "logs" / "sound.log").read_text()
 
 
 def test_a_profile_outlasts_a_worker_that_cannot_take_it(start_cluster, tmp_path):

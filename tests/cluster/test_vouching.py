@@ -7,10 +7,11 @@ import subprocess
 import time
 
 import pytest
+from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
 from test_bookmarks import start_worker
 from test_gate import assert_everyone_has, obey, refusal, save_job
-from test_operator import back_up, folder, notes_in, put_in, start
+from test_operator import back_up, folder, notes_in, put_in, serves_unless, start
 
 PORT = 24450
 
@@ -93,6 +94,15 @@ def test_the_one_that_crashed_first_needs_the_operators_word(cluster):
     assert_stays_out(cluster, 1)
     obey(cluster, refusal(cluster, 1, "ringcheck rejoin"))
     assert_they_serve(cluster, job, 1, 2)
+
+
+@known_bug("cluster-10-two-coordinators-wait-for-an-operator")
+def test_the_one_that_crashed_first_may_be_the_one_that_returns(cluster):
+    cluster.kill(1)
+    go_on_with(cluster, 0, 2)
+    cluster.kill(0)
+    start(cluster, 1)
+    expect(serves_unless(cluster, 1, "ringcheck rejoin"), right=True, known=False)
 
 
 @pytest.mark.parametrize("worker", ["runs", "restarts", "is gone"])
