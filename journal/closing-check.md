@@ -142,3 +142,17 @@ Which allocation went uncounted is not known. This is open, and has no test.
 | `test_late_refusals.py`, with the two cases that left the litmus file | `safe` is right, since that sender aborts only on a time-out. Of five broken variants written beside it, three were violations and two `incomplete`. The plain `abort` is not tried with `--literal`. |
 | Sweeps of 5,000 jobs | As strict. They still exceed the 2,048 results that are saved at once, and one gained an assertion. |
 | The limit on a cancel's body | As strict, at the new limit. Another test holds both sides of 30,000 ids. |
+
+## The failed seeds again
+
+A developer (a model) ran each once on a draft of 0.6.0, with `--at-once 3 --gap-s 0 --scale 0.3 --calm-s 0` and the deck with which it had failed. Up to seven clusters shared eight cores.
+
+| seed | scripts | faults | results | most memory | outcome |
+|---|---|---|---|---|---|
+| 8 | 0747c0e6 | 167 | 653 | 94.6% | 36 of 37 checks held, `limits_are_kept` among them. `nothing_is_left_behind` **failed** on all six workers, for `ringcheck-worker-host` alone. Workers now keep that file by design, and those scripts do not know it. |
+| 9 | `--edition 1` | 158 of 167 | 311 | 94.6% | All held. It was stopped early, to free the cores. |
+| 12 | `--edition 1` | 148 of 166 | 305 | 94.8% | Likewise. |
+
+A seed fixes no timing, so this does not show that K18 or K19 is fixed.
+
+In seed 8, 57 of 130 recoveries from a crash took over 5 s. Three jobs took over 100 s, and the longest 223 s. Each of those was seen queued behind other jobs, for a group of 2 or 4 workers. No further cause was looked for.

@@ -8,4 +8,4 @@ Found by a reader of the lists of promises and known issues (a model). A campaig
 
 **Fix.** Those are fixed. That this was the cause has not been shown, and the record of the levels still grows.
 
-**Test.** None for what is left.
+**Test.** None for what is left. [One repeat](../closing-check.md#the-failed-seeds-again) of that campaign stayed within 94.6% of the limit.

@@ -72,3 +72,5 @@ These have unequal workers. `no_avoidable_incomplete` already forbade an `incomp
 A `safe` that a revocation voids must still be exact, and two new checks hold when it goes. `results_never_change`, the order of a ladder and the time of a cancel pass over such a `safe`. With no revocation they are as they were.
 
 The first fault of revoking waited for its worker to have a part in a `safe` by chance, and two runs of four then voided nothing. It now submits a job of its own to the whole fleet.
+
+The campaign of last stretches **failed** `service_returns` in one run of four, while seven clusters shared eight cores. One handshake passed the client's limit of 1 s, as calls to a neighbouring cluster took over 1 s too. That limit is unchanged.
