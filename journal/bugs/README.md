@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 171 bugs of 0.5.0 or later: 132 fixed, 21 partly fixed, 17 open, 1 no fix possible.
+Of the 176 bugs of 0.5.0 or later: 139 fixed, 21 partly fixed, 15 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -15,7 +15,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [42](050-42-restore-with-damaged-key.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -32,7 +32,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | yes |
 | [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | yes |
 | [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | yes |
-| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | yes, and found a gap |
+| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | fixed | not its last fix |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
@@ -67,7 +67,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | yes |
-| [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
+| [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
 | [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
@@ -153,13 +153,13 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not yet |
-| [K6](verdicts-new-what-the-model-assumes.md) | The model leaves out runs that hardware has | open |  |
+| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed | not yet |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not yet |
-| [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | partly fixed | by its case |
+| [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
@@ -204,7 +204,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
-| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | open |  |
+| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | not yet |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | no fix possible |  |
@@ -230,6 +230,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
 | [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
 | [new](050-new-two-more-untrue-sentences.md) | Two more opening sentences of traces were untrue | fixed | not yet |
+| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | partly fixed | not yet |
+| [new](050-new-no-dashboard-after-a-founding.md) | A cluster that was founded or restored had no dashboard | fixed | not yet |
+| [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
+| [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
+| [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
 
 # Earlier entries
 
