@@ -57,7 +57,7 @@ struct TaskReport {
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
   int64_t idle_ms = 0;      // Since its member last had anything to do.
-  double denied_share = 0;  // Of the last half second: it had work, and something else had the core.
+  double denied_share = 0;  // Of the last half second: something else had the core or memory that it needed.
   bool compiled = false;    // Until then, `status` is blank.
   bool outgrown = false;    // A trial that has proved to be a large job.
   bool describes = false;   // It was started with an outcome, and does not search.

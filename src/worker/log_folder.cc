@@ -73,15 +73,11 @@ uint64_t size_of_files(const fs::path& folder) {
   return bytes;
 }
 
-// The folder itself goes only if nothing else is in it. Gives the bytes that were freed.
-uint64_t delete_own_files(const fs::path& folder) {
-  uint64_t freed_bytes = 0;
-  for (const fs::path& file : own_files(folder)) {
-    const uint64_t bytes = size_of(file);
-    if (unlink(file.c_str()) == 0) freed_bytes += bytes;
-  }
+// The folder itself goes only if nothing else is in it. Gives the part of its charge that is free again.
+uint64_t delete_own_files(const fs::path& folder, uint64_t charged_bytes = 0) {
+  for (const fs::path& file : own_files(folder)) unlink(file.c_str());
   rmdir(folder.c_str());
-  return freed_bytes;
+  return charged_bytes - std::min(charged_bytes, size_of_files(folder));
 }
 
 void save_limit(const fs::path& dir, uint64_t bytes) {
@@ -130,8 +126,13 @@ void sync_files(const fs::path& dir, const std::vector<std::string>& names) {
 
 class FolderDisk final : public MemberDisk {
  public:
-  FolderDisk(fs::path dir, DiskQuota& quota, Helper& helper, DiskFault& fault)
-      : dir_(std::move(dir)), quota_(quota), helper_(helper), fault_(fault) {}
+  FolderDisk(fs::path dir, DiskQuota& quota, std::shared_ptr<uint64_t> charged_bytes, Helper& helper,
+             DiskFault& fault)
+      : dir_(std::move(dir)),
+        quota_(quota),
+        charged_bytes_(std::move(charged_bytes)),
+        helper_(helper),
+        fault_(fault) {}
   ~FolderDisk() override { close_all(); }
 
   std::vector<std::string> list() override {
@@ -157,11 +158,12 @@ class FolderDisk final : public MemberDisk {
 
   bool append(const std::string& name, std::string_view bytes) override {
     if (!quota_.take(bytes.size(), spare_bytes())) return false;
+    *charged_bytes_ += bytes.size();
     const int file = descriptor(name, O_CREAT);
     for (ssize_t count = 0; !bytes.empty() && (count = write(file, bytes.data(), bytes.size())) > 0;) {
       bytes.remove_prefix(count);
     }
-    quota_.give_back(bytes.size());
+    give_back(bytes.size());
     return file >= 0 && bytes.empty();
   }
 
@@ -188,7 +190,7 @@ class FolderDisk final : public MemberDisk {
   void remove(const std::string& name) override {
     const int file = descriptor(name, 0);
     const uint64_t bytes = size_bytes(name);
-    quota_.give_back(unlink((dir_ / name).c_str()) == 0 ? bytes : 0);
+    give_back(unlink((dir_ / name).c_str()) == 0 ? bytes : 0);
     files_.erase(name);
     helper_.add([file] {
       if (file >= 0) ::close(file);
@@ -198,6 +200,12 @@ class FolderDisk final : public MemberDisk {
  private:
   // Logs only save time, so they leave an eighth of the disk free for searches to overflow into.
   uint64_t spare_bytes() const { return quota_.limit_bytes() / 8; }
+
+  void give_back(uint64_t bytes) {
+    bytes = std::min(bytes, *charged_bytes_);
+    *charged_bytes_ -= bytes;
+    quota_.give_back(bytes);
+  }
 
   int descriptor(const std::string& name, int flags) {
     if (const auto found = files_.find(name); found != files_.end()) return found->second;
@@ -216,6 +224,7 @@ class FolderDisk final : public MemberDisk {
 
   fs::path dir_;
   DiskQuota& quota_;
+  std::shared_ptr<uint64_t> charged_bytes_;
   Helper& helper_;
   DiskFault& fault_;
   std::map<std::string, int> files_;
@@ -236,7 +245,8 @@ LogFolder::LogFolder(const fs::path& dir, uint64_t limit_bytes)
   }
   for (const auto& [number, folder] : own_folders(trash_)) delete_own_files(folder);
   uint64_t used_bytes = 0;
-  for (const auto& [job, folder] : own_folders(logs_)) used_bytes += size_of_files(folder);
+  for (const auto& [job, folder] : own_folders(logs_))
+    used_bytes += *(charged_bytes_[job] = std::make_shared<uint64_t>(size_of_files(folder)));
   quota_.emplace(limit_bytes > 0 ? limit_bytes : default_limit_bytes(dir, used_bytes));
   quota_->count(used_bytes);
   scratch_ = scratch_in(dir, *quota_);
@@ -265,7 +275,11 @@ std::unique_ptr<MemberDisk> LogFolder::open(JobId job) {
   const fs::path folder = logs_ / std::to_string(job);
   std::error_code ignored;  // Each write tries again.
   fs::create_directories(folder, ignored);
-  return std::make_unique<FolderDisk>(folder, *quota_, helper_, fault_);
+  std::shared_ptr<uint64_t>& charged =
+      charged_bytes_.try_emplace(job, std::make_shared<uint64_t>(0)).first->second;
+  quota_->give_back(std::exchange(*charged, size_of_files(folder)));
+  quota_->count(*charged);
+  return std::make_unique<FolderDisk>(folder, *quota_, charged, helper_, fault_);
 }
 
 std::string LogFolder::test_disk() const {
@@ -283,14 +297,16 @@ std::string LogFolder::test_disk() const {
 void LogFolder::remove(JobId job) {
   const fs::path folder = logs_ / std::to_string(job);
   const fs::path doomed = trash_ / std::to_string(net::random_id());
+  const auto charged = charged_bytes_.extract(job);
+  const uint64_t bytes = charged ? std::exchange(*charged.mapped(), 0) : 0;
   std::error_code error;
   const bool all_own = own_files(folder).size() == entries_of(folder).size() &&
                        !fs::is_symlink(folder, error) && fs::is_directory(folder, error);
   if (all_own) fs::create_directories(trash_, error);
   if (all_own) fs::rename(folder, doomed, error);
   if (!all_own || error)
-    return quota_->give_back(delete_own_files(folder));  // A full disk can refuse a rename.
-  helper_.add([doomed, &quota = *quota_] { quota.give_back(delete_own_files(doomed)); });
+    return quota_->give_back(delete_own_files(folder, bytes));  // A full disk can refuse a rename.
+  helper_.add([doomed, bytes, &quota = *quota_] { quota.give_back(delete_own_files(doomed, bytes)); });
 }
 
 }  // namespace ringcheck::fleet

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -67,6 +68,8 @@ class LogFolder {
   const bool has_default_limit_;
   int lock_ = -1;
   std::optional<DiskQuota> quota_;
+  // What the quota counts for each job. Its files may be gone or cut short since.
+  std::map<JobId, std::shared_ptr<uint64_t>> charged_bytes_;
   std::unique_ptr<Scratch> scratch_;
   DiskFault fault_;
   Helper helper_;

@@ -257,6 +257,7 @@ void Task::review() {
   // Time during which this process did not run is not time spent waiting.
   const uint64_t before_us = std::exchange(reviewed_us_, host_.now_us());
   idle_us_ += std::min<uint64_t>(reviewed_us_ - before_us, kBeatMs * 1000);
+  if (yields_memory && !worked_) denied_us_ += reviewed_us_ - std::max(before_us, started_us_);
   if (std::exchange(worked_, false) || attempts_ > 0 || yields_memory) idle_us_ = 0;
   if (const uint64_t passed_us = reviewed_us_ - denied_since_us_; passed_us >= kDeniedWindowUs) {
     denied_since_us_ = reviewed_us_;

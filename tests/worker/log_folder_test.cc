@@ -45,6 +45,17 @@ TEST_F(RealFolder, KeepsFilesAcrossARestart) {
   EXPECT_EQ(disk->size_bytes(run(0)), 0);
 }
 
+TEST_F(RealFolder, LogsThatSomebodyElseDeletedAreNoLongerCharged) {
+  LogFolder folder(dir, 1 << 20);
+  for (const JobId job : {7, 8}) ASSERT_TRUE(folder.open(job)->append(run(0), std::string(1000, 'x')));
+  std::filesystem::remove_all(dir / "logs" / "7");
+  std::filesystem::resize_file(dir / "logs" / "8" / run(0), 10);
+  folder.remove(7);
+  EXPECT_EQ(folder.quota().used_bytes(), 1000);
+  folder.open(8);
+  EXPECT_EQ(folder.quota().used_bytes(), 10);
+}
+
 TEST_F(RealFolder, FindsAProofsCheckpointAgainAndDeletesItWithItsJob) {
   const auto with_vault = [&](const auto& use) {
     LogFolder folder(dir);
