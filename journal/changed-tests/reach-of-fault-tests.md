@@ -1,7 +1,7 @@
 # The fault tests that had lost reach in 0.5.0
 
 A reader (a model) compared the tests of 0.4.0 and 0.5.0, and listed 13 losses of reach. A developer (a model) restored what could be restored.
-**No second reader has confirmed any row yet.** The first three campaigns of CI deal the faults that they dealt before.
+[A second reader](#the-second-reading) agrees with most rows, but not with 1, 3, 4 and 5, nor with the simulator's drain. The first three campaigns of CI deal the faults that they dealt before.
 
 | | what was lost | state | now |
 |---|---|---|---|
@@ -74,3 +74,45 @@ A `safe` that a revocation voids must still be exact, and two new checks hold wh
 The first fault of revoking waited for its worker to have a part in a `safe` by chance, and two runs of four then voided nothing. It now submits a job of its own to the whole fleet.
 
 The campaign of last stretches **failed** `service_returns` in one run of four, while seven clusters shared eight cores. One handshake passed the client's limit of 1 s, as calls to a neighbouring cluster took over 1 s too. That limit is unchanged.
+
+## The second reading
+
+By a second reader (a model) who wrote none of it, from the diffs of ab813803, fd9e0799 and 27854a27 and the histories of the developer's runs. The C++ tests were read and not run, and no bug was planted again.
+
+| | judgement | why |
+|---|---|---|
+| 1 | restored in part | The load and the faults are back. But a proof that reaches `max_states` also starts again, once from 107,014 states. That counts as its next search, so no check sees it and no test is expected to fail for it. The excuse covers any setback of its one variant but a lost worker. |
+| 2 | not restored | As its row says. |
+| 3 | restored in part | See [below](#the-allowance-of-10-s). A cancelled proof is still judged by its reason alone. |
+| 4 | restored for two | 201886 and 204250 catch their bugs. The stories of 9593 and 3693 meet an event but miss the bug, so only the scheduler's own tests guard those. 1406 and 3248 meet their event, and may or may not catch their bug. The last two have a direct test. |
+| 5 | restored in part | The decks are back. Seed 11 was not repeated, and 9 and 12 were stopped early. |
+| 6 | as strict | The argument holds, losses are still checked at the old timing, and the old demand is a strict expected failure. |
+| 7 | restored | It is a strict expected failure. |
+| 8 | restored | The seeds must find each flaw, and the real rules get ten times as many. |
+| 9 | restored | The excuses are counted. |
+| 10 | restored | A worker with `--notice 1` has 3 s, where it had 7. |
+| 11 | restored | The event must be met in 40 nights, all of which must pass. |
+| 12 | restored | One of its cases also runs in a group with a worker of 512 MiB. |
+| 13 | as its rows say, but for two | 240 s of CPU is as strict as the old limit only for more work: a search that waits, or loses a thread, has longer. The story of the refusal is told only across two origins. |
+
+### The allowance of 10 s
+
+It is stricter than 0.5.0, but hides more than it seems to. A count is held to one that is 10 s older than the assignment, and a younger proof has none. Most proofs of this load are that young.
+A fall to one state was put at each view of a proof in the calm phases of three runs of `test_time.py`. **`has_lost_states` saw 132 of those 262.** A restart that counts a recovery, or says so, is still seen.
+A limit on the size of the fall would not do, since one sound count fell by 51%. The check needs the states of final stretches, which the API does not give.
+
+### The simulator's drain
+
+**It is not as strict.** The old demand was wrong for a job that is too large, and `Spot.ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes` holds that wait.
+But the operator drains after every replacement on a cramped fleet, even if no job is short of room. So a job that fits, and wrongly waits for the old machine, is freed after 5 minutes and passes.
+Roomy and tight fleets would still show it, and answers are checked as before. To be as strict, drain only while an unfinished job has run out of room.
+The order is also dropped if no scheduler leads at that moment, so a later change of the sources can still draw a night that never ends.
+
+### A voided `safe`
+
+The three checks are as strict for every history that was possible before: with no revocation, `is_void` is false, or `only_revocations_void_results` fails.
+More than those three pass over such a `safe`, since it is left out of `results`. Its verdict and counts are compared, but not its caveats, its reuse or its probability of a collision. It may also change unseen before the revocation, in anything but its time of ending.
+
+### The rest
+
+The excuses for a limit on time, a revoked worker's drain and a spare's notice apply only to jobs and workers that the old campaign lacked. Nothing else got looser.
