@@ -23,6 +23,7 @@ class Rings {
  public:
   explicit Rings(const Program& program) : program_(program) {
     for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+      if (program.threads[thread].is_clock) continue;
       for (const Instruction& at : program.threads[thread].code) join_step({kThread, thread}, at);
     }
     for (uint32_t timer = 0; timer < program.timers.size(); ++timer) {
