@@ -105,7 +105,7 @@ A name could not serve as that word, since the third pair already has one. The l
 That is many more than the 12 of the logs. Most are tests of hangs, in which one thread serves a weak lane beside a `reliable` one. We then let a queue pair that nobody posts on count only up to two, which gave 4 lines back.
 Each of the others is `safe` again with `failover = false`. Without the logs, `nccl-port-failover` has 8,012 states in place of 8,617, and with two faults 86,123 in place of 94,565.
 
-`cursor-rewind` truly gives up after one fault, when its receiver's adapter dies with acknowledged data. So that death excuses a plain `abort` on a host that only receives. A failover that never works is still found, since the sender's adapter can die instead.
+`cursor-rewind` truly gives up after one fault, when its receiver's adapter dies with acknowledged data. So that death excuses a plain `abort` on a host that only receives. A sender's failover that never works is still found, since its adapter can die instead. [A receiver's is not](bugs/050-02-standby-on-the-same-path.md).
 To ask whether the death really lost something would be exact. We did not build that, since the reductions drop dead words from the placement queue, and a replay could then disagree.
 
 **What it leaves.**

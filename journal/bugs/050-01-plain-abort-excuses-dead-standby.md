@@ -15,3 +15,6 @@ Found by a reader of the project's lists (a model). The receiver closed the stan
 **Test.** `tests/litmus/abort-of-a-failover-in-any-spelling.ring`, `abort-of-a-failover-by-other-means.ring` and `abort-of-a-receiver-that-lost-data.ring`.
 
 **Left.** A standby on which only the peer posts is taken for credits. From the second fault on, a third rail with a verb of its own is taken for a probe. `tests/known_issues/test_rails.py` is expected to fail.
+
+A tester of the last fix (a model) found more standbys that are no rail: a remote one beside a loopback, one that only `quiet()` links to the ring, and three that are never tried. Those have a server of their own, are the third path, or lose their place to a control channel.
+That test has two of them. [Two faults of one rail](050-new-two-faults-on-one-rail.md) also pay for two rails.

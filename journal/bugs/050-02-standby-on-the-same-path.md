@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: fixed
+State: partly fixed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 
@@ -13,3 +13,6 @@ Found by a tester who wrote variants as a user would (a model). A standby with n
 **Test.** `tests/litmus/abort-needs-a-fault-for-each-rail.ring`, and `abort-of-a-failover-in-any-spelling.ring` with `NAMES=STANDBY`.
 
 **What failed.** The budgets cannot serve as the count, since dead values and the search for `stuck` both blank them. And the first fix counted only names, so a tester of it (a model) passed `abort(standby)`.
+
+**Left.** A tester of the last fix (a model) found that on a host that only receives, one dead adapter excuses a plain `abort` though it carries both rails. It also excuses a receiver whose own recovery is broken.
+`test_a_receiver_with_both_rails_on_one_adapter_has_no_excuse` is expected to fail.

@@ -1,6 +1,6 @@
 # A fresh connection stayed behind the old one's writes
 
-State: fixed
+State: partly fixed
 
 Found by a tester with protocols from the field (a model). A ring that reconnects with no `settle` was `safe` if written with `reset`, and broken if written with a second queue pair.
 
@@ -25,3 +25,5 @@ Found by a tester with protocols from the field (a model). A ring that reconnect
 That allows one run too many: a later write of the old connection can fall within it. To rule that out, each item would need the number of its connection. The cost was not measured.
 
 **Its tests.** `atomics-of-two-connections-keep-no-order.ring`, which demands the same verdicts of a reset and of a second queue pair, and `ranged-flush-passes-the-old-connection.ring`. Six of their cases were `safe`.
+
+**Left.** That one run too many gives a false violation. `test_no_write_falls_within_an_atomic_of_its_own_old_connection` is expected to fail.

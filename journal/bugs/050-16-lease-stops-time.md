@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: fixed
+State: partly fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -23,3 +23,7 @@ As with any hang, a state from which some process can still give up with an excu
 The test is `tests/litmus/timer-that-is-held-back-for-ever-is-stuck.ring`.
 
 **Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.
+
+**Left.** A tester of the clock (a model) found two false `safe`s. If every host can crash, all clocks die, and a holder in a `recover` block stops time unseen.
+And any excused `abort`, or an `assume`, is a way out for the clock, so what follows the expiry goes unchecked. With a spin that resets its counter, 0.5.0 said `stuck` of that.
+`test_anothers_abort_hides_no_timer_that_is_held_back` is expected to fail. The clock also gives [false violations](050-new-clock-gives-false-violations.md).

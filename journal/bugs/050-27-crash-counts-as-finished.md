@@ -1,6 +1,6 @@
 # Allowing a crash turned "no run finishes" into a pass
 
-State: fixed
+State: partly fixed
 
 Found by a tester who modelled protocols from the field (a model). An `assume` cut every real run, and a crash at the start counted as a finished one.
 
@@ -12,3 +12,5 @@ The first fix left out only crashes that excused a stream or struck a process. A
 **Cost.** A variant that assumes a crash in every run now has status 3. Let the run without one end too.
 
 **Test.** `tests/cli/test_empty_passes.py`.
+
+**Left.** A tester of the last fix (a model) found the same for `progress`: a variant passes though only a `recover` block makes any. `test_progress_that_takes_a_crash_does_not_pass` is expected to fail.

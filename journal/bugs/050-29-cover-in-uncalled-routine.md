@@ -1,6 +1,6 @@
 # A cover in a routine that nothing calls was not required
 
-State: fixed
+State: partly fixed
 
 Found by a tester who modelled protocols from the field (a model). A lost call took the only assertion with it, and "every statement" was covered.
 
@@ -11,3 +11,5 @@ Found by a tester who modelled protocols from the field (a model). A lost call t
 An import with no thread is a library. Its uncalled routines are there for other variants, and nothing tells a lost call from those.
 
 **Test.** `tests/cli/test_empty_passes.py`.
+
+**Left.** So a lost call into a library still passes with no caveat. It has the same text as a variant that needs no such call, so there is no answer to demand, and no test is expected to fail.

@@ -13,3 +13,5 @@ Found by a reader of the project's lists (a model). A plain `abort` beside a rou
 **Test.** `tests/cli/test_giving_up.py` checks the messages, and `tests/litmus/abort-on-what-another-thread-saw.ring` has another ring's error.
 
 **Left.** A routine error within the ring still needs a name. To overlook it would pass a recovery whose handshake is always refused.
+
+A tester of the last rules (a model) found that a `reliable` second queue pair makes a sound plain `abort` a violation at a budget of one fault, even if no run posts on it first. Until it has its word, that can mask a `duplicate` or a `corrupt`.

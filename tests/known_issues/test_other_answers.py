@@ -67,3 +67,12 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
+
+
+@known_bug("050-12-fresh-connection-keeps-order")
+def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
+    text = """fabric { reuse = fresh; } host tx { mem old: 0..5; } host rx { mem x: 0..5; } qp q: tx <-> rx;
+        process sender on tx { fetch_add(q, rx.x, 1, old); write(q, rx.x, 4); }
+        process owner on rx { %s(q); if (x == 4) { assert(x != 1); } }"""
+    assert check(tmp_path, text % "close")["verdict"] == "safe"
+    expect(check(tmp_path, text % "reset")["verdict"], right="safe", known="violation")

@@ -1,0 +1,17 @@
+# The advice at an `abort` can hide a bug, or do nothing
+
+State: open
+
+**Found by** a tester of [the rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) (a model).
+
+**How it showed.**
+
+- A correct failover of two lanes is offered `failover = false` or one name. Each also passes a broken one. The right step, one name for each path, is not shown.
+- `failover = false` is advised where it is set already, and does nothing for two names.
+- Where one routine has the `abort` of a sure arm and of an optional probe, the advised `fair abort` also passes a ring that has lost the sure one.
+
+**Cause.** `explain_abort` goes by the count of queue pairs, and not by their paths or settings. `fair` belongs to a statement, and not to its call.
+
+**Fix.** None yet.
+
+**Test.** `test_no_setting_is_advised_that_is_there_already` is expected to fail.
