@@ -23,3 +23,6 @@ That left a bounded `while` with a body ahead of a closed wait, and a closed wai
 **The last fix** replaces all those rules by [one for every wait](050-22-switched-off-lane-is-a-goal.md). Beside a wait that constants close, a loop makes a process endless only if no run can leave it, and it either has no way out in its text, or leads to a `progress`.
 A first try asked that of every loop. An existing test showed that it made a watchdog `stuck` that spins until it aborts.
 The test now has a bounded `while` too, and fails without this fix. Two of its loops were `while (THEN == ...)` with no `progress`, and expected `safe`. That is the very shape of a closed spin, so they are now a `loop` and a `while (true)`. `RUNS_ON` is `safe` only with a `progress`.
+
+A tester of that fix (a model) found one more: `var sent: 0..N = 0; while (sent < N) { ...; progress; }` with no `sent += 1` was endless, where 0.5.0 says `stuck`. The rule for variables that start at a literal now holds for every process beside a `progress` too.
+`variable-that-nothing-moves-excuses-no-hang.ring` shows it. Two of the tester's variants stay `safe`, since the manual calls them endless in any spelling: one is in a `loop` with no way out, and one in a loop that an argument closes and that serves a shared goal.

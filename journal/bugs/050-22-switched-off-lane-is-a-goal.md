@@ -35,3 +35,6 @@ Our own attack on that rule found five more lanes that 0.5.0 calls `stuck`, such
 
 **Left.** So a lane whose credit starts at a parameter, and is never granted, is `safe`, and there is no other answer to demand. A tester of the last fix (a model) found the same for a start at a member of an `enum`, or at a record, where there is.
 That tester also found a cost: a correct service whose `progress` lies behind a `choose` or a loop that a parameter closes is now `stuck`. It needs an `if` around the lane, but the violation advises a shared goal.
+
+A tester of this fix (a model) showed that only a number counted as a literal. A member of an enum, a record of literals and any operator on those now do too (`variable-that-nothing-moves-excuses-no-hang.ring`).
+The same tester showed a further cost: a service whose `progress` lies behind a wait that a parameter closes is now `stuck`. `if (SPARE) { ... }` around the lane mends that.

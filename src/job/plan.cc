@@ -553,7 +553,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   if (!shortens && outcome.verdict == Verdict::kSafe) {
     verdict.outcome.cause = Cause::kMissed;
     verdict.outcome.reason = kMissedReason;
-  } else if (!shortens) {
+  } else if (!shortens || is_for_want_of_means(outcome.cause)) {
     verdict.outcome.cause = outcome.cause;
     verdict.outcome.reason = outcome.reason;
   }

@@ -12,7 +12,8 @@ struct Gist {
   uint64_t states = 0;
   uint64_t violation_depth = 0;
   bool is_minimal = false;
-  bool not_reached = false;  // As Cause::kNotReached.
+  bool not_reached = false;    // As Cause::kNotReached.
+  bool was_cut_short = false;  // With more room or time, the same job might have got further.
 
   // Whether it has no violation, or a deeper one than was shown while its search went on. A minimal one
   // is deeper only if it counts smaller steps.

@@ -276,9 +276,12 @@ Result result_of(JobVerdict verdict, double seconds) {
   const uint64_t depth = verdict.violations.empty() ? 0 : verdict.violations.front().depth;
   const bool is_minimal =
       !verdict.violations.empty() && verdict.violations.front().doubt == Violated::kNoDoubt;
-  return {std::move(line),
-          std::move(verdict.trace),
-          {verdict.outcome.verdict, verdict.outcome.states, depth, is_minimal}};
+  const Gist gist{.verdict = verdict.outcome.verdict,
+                  .states = verdict.outcome.states,
+                  .violation_depth = depth,
+                  .is_minimal = is_minimal,
+                  .was_cut_short = is_for_want_of_means(verdict.outcome.cause)};
+  return {std::move(line), std::move(verdict.trace), gist};
 }
 
 Result make_result(const Program& program, const Trace& trace) {

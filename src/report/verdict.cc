@@ -12,6 +12,10 @@ bool is_of_the_variant(Cause cause) {
          cause == kMaybeExcused;
 }
 
+bool is_for_want_of_means(Cause cause) {
+  return cause == Cause::kNoRoom || cause == Cause::kStopped || is_time_limit(cause);
+}
+
 std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>& reached) {
   std::vector<BoundWait> waits;
   if (reached[Points::kStoresFull]) waits.push_back({.setting = "stores", .value = program.stores});

@@ -24,6 +24,8 @@ using Bounds = std::map<std::string, uint32_t>;
 
 // Whether an `incomplete` comes from the variant and its limits, and not from what befell the job.
 bool is_of_the_variant(Cause cause);
+// Whether the same job might get further with more room or time.
+bool is_for_want_of_means(Cause cause);
 
 // A bound that made a step wait, or a test fail.
 struct BoundWait {

@@ -84,6 +84,18 @@ def test_a_part_that_does_not_fit_hides_no_violation_in_another(start_cluster, t
     assert job["states"] > 50_000
 
 
+def test_a_deep_trace_that_a_lack_of_room_left_is_not_reused(start_cluster, tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { cpu = sc; } host a { mem at[8]: 0..200; } stream s[8]: 200;
+        process lane[i in 8] on a { for (m in 1..200) { deliver(s[i], m == 200 + i ? 1 : m); at[i] = m; } }
+        invariant a.at[0] + a.at[1] + a.at[2] + a.at[3] + a.at[4] + a.at[5] + a.at[6] + a.at[7] < 1600;""")
+    small = start_cluster(0, port_offset=50)
+    start_worker(small, "small", "--memory", "256M", "--disk", "16M")
+    [job] = small.jobs("submit", tmp_path / "a.ring", "--wait")
+    assert (job["verdict"], job["cause"]) == ("violation", "no_room")
+    [again] = small.jobs("submit", tmp_path / "a.ring")
+    assert again["reused_from"] is None
+
+
 def test_a_job_that_is_cancelled_in_a_part_claims_no_depth_past_a_violation(cluster, tmp_path):
     (tmp_path / "a.ring").write_text(GUESSER)
     [whole] = cluster.jobs("check", tmp_path / "a.ring", "--exhaustive", "--workers", 2)

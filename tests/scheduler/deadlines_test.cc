@@ -91,6 +91,16 @@ TEST_F(Deadlines, NorIsTheTimeInWhichAllMembersWait) {
   EXPECT_EQ(explained(), Cause::kNone);
 }
 
+TEST_F(Deadlines, NorIsTheTimeInWhichOthersHaveItsCore) {
+  add_workers({4});
+  submit({.max_ms = 10'000});
+  task().denied_share = 0.75;
+  run_for(38'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(3000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
 TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   add_workers({4, 4});
   submit({.max_ms = 60'000});

@@ -472,9 +472,10 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
                      .attempt = result.attempt,
                      .elapsed_ms = result.elapsed_ms};
   const Job record = log_.read([&](const JobIndex& index) { return *index.find(job); });
-  ending.cut_short = !record.ending && record.early && result.gist.is_behind(record.early->depth);
+  const bool is_behind = !record.ending && record.early && result.gist.is_behind(record.early->depth);
+  ending.cut_short = is_behind || (result.gist.verdict == Verdict::kViolation && result.gist.was_cut_short);
   json object;
-  if (ending.cut_short) {
+  if (is_behind) {
     object = parse_result(result.json);
     // If it cannot be read now, it is added when the result is.
     if (add_early_violation(blobs_, compiling_, *record.early, object))
@@ -489,7 +490,7 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
       spdlog::warn("job {} keeps the weakenings that another build listed: {}", job, error.what());
     }
   }
-  ending.result = batch.add(without_params(ending.cut_short ? json_line(object) : result.json));
+  ending.result = batch.add(without_params(is_behind ? json_line(object) : result.json));
   ending.not_reached = !ending.cut_short && result.gist.not_reached;
   return ending;
 }

@@ -6,35 +6,42 @@
 #include "language/lowering/clock.h"
 
 #include <map>
-#include <set>
 
 #include "language/crashes.h"
 #include "language/lowering/emitter.h"
+#include "language/passes/passes.h"
 
 namespace ringcheck::language {
 namespace {
 
 // Those that outlast another, each with a place where a thread waits for it.
-std::map<uint32_t, Location> awaited_longer_timers(const Program& program) {
+std::map<uint32_t, Location> awaited_longer_timers(Program& program) {
   std::map<uint32_t, Location> timers;
   for (const Thread& thread : program.threads) {
-    for (const Instruction& at : thread.code) {
-      if (at.code == Code::kExpired && !program.timers[at.number].outlasts.empty())
+    const std::vector<bool> is_on = on_for_goals(program, thread);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      if (is_on[pc] && at.code == Code::kExpired && !program.timers[at.number].outlasts.empty())
         timers.emplace(at.number, at.where);
     }
   }
   return timers;
 }
 
-// A crash ends a clock like any process. It should do so just if it ends the timer's host for good.
-std::set<uint32_t> hosts_that_watch(const Program& program, const DeclaredTimer& timer) {
-  if (can_crash(program, timer.host) && !restarts(program, timer.host)) return {timer.host};
-  std::set<uint32_t> hosts;
+struct Clock {
+  uint32_t host = 0;
+  bool recovers = false;  // As in Thread.
+
+  auto operator<=>(const Clock&) const = default;
+};
+
+// A crash ends a clock like any process. None should be left just if it ends the timer's host for good.
+std::vector<Clock> clocks_for(const Program& program, const DeclaredTimer& timer) {
+  if (can_crash(program, timer.host) && !restarts(program, timer.host)) return {{timer.host}};
   for (uint32_t host = 0; host < program.hosts.size(); ++host) {
-    if (!can_crash(program, host)) return {host};
-    if (hosts.size() <= program.crashes) hosts.insert(host);
+    if (!can_crash(program, host)) return {{host}};
   }
-  return hosts;
+  return {{timer.host}, {timer.host, true}};
 }
 
 void await_release(Emitter& out, uint32_t timer, Location where) {
@@ -55,15 +62,17 @@ void await_release(Emitter& out, uint32_t timer, Location where) {
 
 void add_clock(ProgramBuilder& builder) {
   Program& program = builder.program;
-  if (program.old.timers_hold_for_ever) return;
-  std::map<uint32_t, std::map<uint32_t, Location>> watched;
+  if (program.timers.empty() || program.old.timers_hold_for_ever) return;
+  std::map<Clock, std::map<uint32_t, Location>> watched;
   for (const auto& timer : awaited_longer_timers(program)) {
-    for (const uint32_t host : hosts_that_watch(program, program.timers[timer.first]))
-      watched[host].insert(timer);
+    for (const Clock clock : clocks_for(program, program.timers[timer.first])) watched[clock].insert(timer);
   }
-  for (const auto& [host, timers] : watched) {
+  for (const auto& [clock, timers] : watched) {
     program.threads.push_back(
-        {.name = "(clock of " + program.hosts[host] + ")", .host = host, .is_clock = true});
+        {.name = (clock.recovers ? "(restarted clock of " : "(clock of ") + program.hosts[clock.host] + ")",
+         .host = clock.host,
+         .recovers = clock.recovers,
+         .is_clock = true});
     Emitter out(builder, program.threads.back());
     for (const auto& [timer, where] : timers) await_release(out, timer, where);
     out.finish({.code = Code::kEnd, .where = timers.begin()->second});

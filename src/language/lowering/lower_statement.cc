@@ -4,6 +4,21 @@
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
+namespace {
+
+// No parameter, constant or variable has a part in it.
+bool is_spelt_out(const Node& node, const Scope& scope) {
+  if (node.kind == Node::kReference || node.kind == Node::kCall) {
+    const Symbol* symbol = node.owner.empty() ? scope.find(node.name.text) : nullptr;
+    if (symbol == nullptr) return false;
+    const auto is_it = [&](const Name& member) { return member.text == node.name.text; };
+    const bool is_member = symbol->members != nullptr && std::ranges::any_of(symbol->members->members, is_it);
+    if (!is_member && symbol->kind != Symbol::kRecord) return false;
+  }
+  return std::ranges::all_of(node.children, [&](const Node& child) { return is_spelt_out(child, scope); });
+}
+
+}  // namespace
 
 void Lowering::lower_thread(ProgramBuilder& builder, const Declaration& declaration, const Scope& scope,
                             Thread& thread) {
@@ -143,9 +158,9 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   symbol.type = builder_.stored_type(*binding.type, *scope_, binding.name.text);
   add_variable(symbol, binding.name.text);
   using enum Variable::Given;
-  const auto given = !binding.value                         ? kNothing
-                     : binding.value->kind == Node::kNumber ? kLiteral
-                                                            : kExpression;
+  const auto given = !binding.value                          ? kNothing
+                     : is_spelt_out(*binding.value, *scope_) ? kLiteral
+                                                             : kExpression;
   for (uint32_t id = symbol.id; id < thread_.variables.size(); ++id) thread_.variables[id].given = given;
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {

@@ -6,8 +6,9 @@
 // that waits for it is dead, not switched off. So is a result that is returned from within a wait. No step
 // gives a constant, so every dependency on a load is kept.
 //
-// For goals, a variable that starts at a literal is also state wherever a wait reads it. No parameter can be
-// meant to switch anything by it, and the statement that should move it may be the one that is missing.
+// For goals, and for whether a process is endless, a variable that starts at a literal is also state wherever
+// a wait reads it. No parameter can be meant to switch anything by it, and the statement that should move it
+// may be the one that is missing.
 #include <functional>
 #include <optional>
 #include <queue>
@@ -24,7 +25,7 @@ namespace {
 // It takes the instructions that it can reach in the order of the text, in which only loops lead back.
 class ConstantSettler {
  public:
-  ConstantSettler(Program& program, Thread& thread, bool is_for_goals)
+  ConstantSettler(Program& program, Thread& thread, bool polls_literals)
       : program_(program),
         thread_(thread),
         cells_(thread.variables.size()),
@@ -40,7 +41,7 @@ class ConstantSettler {
           !thread.variables[variable].name.empty();
       cell.last_set = pc;
     }
-    for (const WaitInCode& wait : waits_of(program, thread)) note(wait, is_for_goals);
+    for (const WaitInCode& wait : waits_of(program, thread)) note(wait, polls_literals);
   }
 
   void run() {
@@ -157,7 +158,8 @@ class ConstantSettler {
 }  // namespace
 
 void settle_constants(Program& program) {
-  for (Thread& thread : program.threads) ConstantSettler(program, thread, false).run();
+  for (Thread& thread : program.threads)
+    ConstantSettler(program, thread, program.has_progress && !thread.is_service).run();
 }
 
 std::vector<bool> on_for_goals(Program& program, Thread thread) {

@@ -3,6 +3,8 @@
 // says where a thread has *left* a timer. Where the code does not tell, lowering/clock.cc finds it from the
 // runs.
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "language/flow_graph.h"
 #include "language/lowering/apart.h"
@@ -22,16 +24,32 @@ bool waits_for_its_adapter(const Program& program, const Instruction& at) {
          (at.code == Code::kPost && std::ranges::any_of(at.pick.ids, can_lack_room));
 }
 
-// Whether it adds to a variable that cannot wrap, or takes from one, as a `for` does.
-bool counts(const Program& program, const Instruction& at) {
-  if (at.code != Code::kAssign) return false;
+// kAdd or kSub if it so changes a variable that cannot wrap, and otherwise kConst.
+Op way_of_counting(const Program& program, const Instruction& at) {
+  if (at.code != Code::kAssign) return Op::kConst;
   const Expr* value = &program.exprs[at.value];
   if (value->op == Op::kFit) value = &program.exprs[value->a];
-  const auto is_own = [&](ExprId id) {
-    return program.exprs[id].op == Op::kVar && program.exprs[id].value == at.variable;
+  const auto steps = [&](ExprId own, ExprId by) {
+    return program.exprs[own].op == Op::kVar && program.exprs[own].value == at.variable &&
+           program.exprs[by].range.low > 0;
   };
-  return at.text == kCounts || (value->op == Op::kSub && is_own(value->a)) ||
-         (value->op == Op::kAdd && (is_own(value->a) || is_own(value->b)));
+  const bool counts = (value->op == Op::kSub && steps(value->a, value->b)) ||
+                      (value->op == Op::kAdd && (steps(value->a, value->b) || steps(value->b, value->a)));
+  return counts ? value->op : Op::kConst;
+}
+
+// Unmarks what counts as a `for` does: all the marked instructions that set its variable move that the same
+// way.
+void unmark_counting(const Program& program, const Thread& thread, std::vector<bool>& marked) {
+  std::map<uint32_t, Op> ways;
+  for (Pc pc = 0; pc < marked.size(); ++pc) {
+    if (!marked[pc]) continue;
+    const Op way = way_of_counting(program, thread.code[pc]);
+    Op& common = ways.try_emplace(thread.code[pc].variable, way).first->second;
+    if (common != way) common = Op::kConst;
+  }
+  for (Pc pc = 0; pc < marked.size(); ++pc)
+    marked[pc] = marked[pc] && ways.at(thread.code[pc].variable) == Op::kConst;
 }
 
 // Unmarks the instructions to which no cycle of marked ones leads, by the edges that `for_each_next` gives.
@@ -82,11 +100,16 @@ bool mark_where_left(const Program& program, Thread& thread, uint32_t timer) {
   std::vector<bool> spins(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     const Instruction& at = thread.code[pc];
-    spins[pc] = !can_heed[pc] && !changes(at) && !counts(program, at);
+    spins[pc] = !can_heed[pc] && !changes(at) && (at.code != kAssign || at.text != kCounts);
   }
   const std::vector<std::vector<Pc>> before = predecessors(thread);
-  keep_those_behind_loops(spins, forwards);
-  keep_those_behind_loops(spins, [&](Pc pc, const auto& visit) { std::ranges::for_each(before[pc], visit); });
+  const auto backwards = [&](Pc pc, const auto& visit) { std::ranges::for_each(before[pc], visit); };
+  // Once an outer loop is seen to count, it no longer resets the counter of an inner one.
+  for (std::vector<bool> earlier; std::exchange(earlier, spins) != spins;) {
+    keep_those_behind_loops(spins, forwards);
+    keep_those_behind_loops(spins, backwards);
+    unmark_counting(program, thread, spins);
+  }
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     Instruction& at = thread.code[pc];
     if (loops_on[pc] || spins[pc] || (has_forgotten[pc] && waits_for_its_adapter(program, at)) ||
