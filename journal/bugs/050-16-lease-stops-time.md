@@ -24,14 +24,11 @@ The test is `tests/litmus/timer-that-is-held-back-for-ever-is-stuck.ring`.
 
 **Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.
 
-**Left.** A tester of the clock (a model) found two false `safe`s. If every host can crash, all clocks die, and a holder in a `recover` block stops time unseen.
-And any excused `abort`, or an `assume`, is a way out for the clock, so what follows the expiry goes unchecked. With a spin that resets its counter, 0.5.0 said `stuck` of that.
-`test_anothers_abort_hides_no_timer_that_is_held_back` is expected to fail. The clock also gives [false violations](050-new-clock-gives-false-violations.md).
-
 **A tester of the clock** (a model) found four gaps. Three are mended, and their cost was not measured:
 
 - A `while` that added to a variable was taken to end, though it might also reset it. That made a new false `safe`. Now all that sets the variable in the loop must move it one way, by more than 0 (`timer-is-left-by-a-spin-whose-count-never-ends.ring`).
 - If every host could crash, so could every clock. The timer's host then has a second clock, which each crash starts (`timer-is-watched-though-every-host-crashes.ring`).
 - An `expired` that a parameter switched off still got a clock.
 
-The fourth is left: any thread's excused `abort`, or a false `assume`, is a way out for the clock too.
+The fourth is left: any thread's excused `abort`, or a false `assume`, is a way out for the clock too. What follows the expiry then goes unchecked, which is a false `safe`.
+`test_anothers_abort_hides_no_timer_that_is_held_back` is expected to fail.

@@ -33,8 +33,7 @@ No run can decide this instead: `while (FOR_EVER) { write... }` and a closed spi
 Our own attack on that rule found five more lanes that 0.5.0 calls `stuck`, such as `var credits: 0..1 = 0; loop { if (credits > 0) { progress; } }`. So for goals, a variable that starts at a literal is state wherever a wait reads it.
 `A_FORGOTTEN_GRANT` in the first test shows it. A `progress` within an `if` or an arm is still switched off by a variable that starts at a parameter or a `const`, or by an argument. That cannot be told from this bug itself.
 
-**Left.** So a lane whose credit starts at a parameter, and is never granted, is `safe`, and there is no other answer to demand. A tester of the last fix (a model) found the same for a start at a member of an `enum`, or at a record, where there is.
-That tester also found a cost: a correct service whose `progress` lies behind a `choose` or a loop that a parameter closes is now `stuck`. It needs an `if` around the lane, but the violation advises a shared goal.
-
 A tester of this fix (a model) showed that only a number counted as a literal. A member of an enum, a record of literals and any operator on those now do too (`variable-that-nothing-moves-excuses-no-hang.ring`).
 The same tester showed a further cost: a service whose `progress` lies behind a wait that a parameter closes is now `stuck`. `if (SPARE) { ... }` around the lane mends that.
+
+**Left.** A lane whose credit starts at a parameter or a `const`, and is never granted, is `safe`. It has the text of one that is switched off, so no test is expected to fail.

@@ -1,13 +1,15 @@
-# A process that forgets to count is taken to be endless
+# A process that forgets to count was taken to be endless
 
-State: open
+State: partly fixed
 
 **Found by** a tester of the fix of [bug 15](050-15-bounded-loop-excuses-deadlock.md) (a model). 0.5.0 rightly says `stuck`.
 
-**How it showed.** `var sent: 0..N = 0; while (sent < N) { ...; progress; }` is `safe` without its `sent += 1`. With a shared goal, so is such a process that is dead in an `await`.
+**How it showed.** `var sent: 0..N = 0; while (sent < N) { ...; progress; }` was `safe` without its `sent += 1`. With a shared goal, so was such a process that was dead in an `await`.
 
-**Cause.** `is_endless` takes a variable that starts at a literal for a constant, and any `progress` for work, even one that another thread serves.
+**Cause.** `is_endless` took a variable that starts at a literal for a constant. It takes any `progress` for work, even one that another thread serves.
 
-**Fix.** None yet.
+**Fix.** Beside a `progress`, such a variable is state wherever a wait of a process reads it. The cost was not measured.
 
-**Test.** None yet.
+**Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
+
+**Left.** Two of the tester's dead processes stay `safe`: one in a `loop` with no way out, and one with a shared goal, in a loop that an argument closes. The manual calls both endless, so no test is expected to fail.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 184 bugs of 0.5.0 or later: 133 fixed, 30 partly fixed, 20 open, 1 no fix possible.
+Of the 185 bugs of 0.5.0 or later: 134 fixed, 31 partly fixed, 19 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -15,7 +15,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a wait for memory](050-new-wait-for-memory-spends-time.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [29](050-29-cover-in-uncalled-routine.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -35,30 +35,30 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | not its last fix |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
-| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | yes, and found a gap |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | yes, and found a gap |
+| [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | yes, and found a gap |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | not its last fix |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed | yes, and found a gap |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed | not its last fix |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed | yes |
 | [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
-| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | not its last fix |
+| [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
 | [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
-| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | not its last fix |
+| [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | yes |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
 | [40](050-40-hidden-words-count.md) | Hidden words counted against the user's limit | fixed | by its case |
 
@@ -200,7 +200,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | fixed | not its last fix |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
-| [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | not yet |
+| [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | yes |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
@@ -211,7 +211,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
 | [new](050-new-placing-walks-the-whole-queue.md) | Asking whether a queue is endless took minutes | fixed | by reading |
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
-| [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | not yet |
+| [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
@@ -237,12 +237,13 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
 | [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | open |  |
 | [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | open |  |
-| [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | partly fixed | not yet |
+| [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
-| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count is taken to be endless | open |  |
+| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed | not yet |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | open |  |
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | open |  |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | partly fixed | not yet |
+| [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | partly fixed | not yet |
 
 # Earlier entries
 
