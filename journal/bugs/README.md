@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 185 bugs of 0.5.0 or later: 134 fixed, 31 partly fixed, 19 open, 1 no fix possible.
+Of the 186 bugs of 0.5.0 or later: 134 fixed, 31 partly fixed, 20 open, 1 no fix possible.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -244,6 +244,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | open |  |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | partly fixed | not yet |
 | [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | partly fixed | not yet |
+| [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | open |  |
 
 # Earlier entries
 

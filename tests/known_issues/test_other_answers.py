@@ -76,3 +76,27 @@ def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
         process owner on rx { %s(q); if (x == 4) { assert(x != 1); } }"""
     assert check(tmp_path, text % "close")["verdict"] == "safe"
     expect(check(tmp_path, text % "reset")["verdict"], right="safe", known="violation")
+
+
+@known_bug("050-new-engines-count-differently")
+def test_both_engines_count_alike_behind_a_fence_and_a_close(tmp_path):
+    text = """fabric { } host a { mem old: 0..3; } host b { mem x: 0..3; mem y: 0..1; } qp q: a <-> b;
+        service s on a { fetch_add(q, b.x, 1, old); write(q, b.y, 1, fence = true); close(q); }
+        process idle on b { }"""
+
+    def agree(*options):
+        engines = "--reference", "--small-steps"
+        return len({check(tmp_path, text, engine, *options)["states"] for engine in engines}) == 1
+
+    assert agree("--without=dead-values")
+    expect(agree(), right=True, known=False)
+
+
+@known_bug("050-new-trace-left-by-no-room-is-reused")
+def test_a_violation_at_a_limit_counts_the_states_of_its_last_search(tmp_path):
+    text = """fabric { cpu = sc; } host h { mem at[8]: 0..50; } stream s[8]: 50;
+        process lane[i in 8] on h { for (m in 1..50) { deliver(s[i], m == 50 ? 1 : m); at[i] = m; } }
+        invariant h.at[0] + h.at[1] + h.at[2] + h.at[3] + h.at[4] + h.at[5] + h.at[6] + h.at[7] < 400;"""
+    result = check(tmp_path, text, "--max-states=500000")
+    assert (result["verdict"], result["cause"]) == ("violation", "max_states")
+    expect(result["states"] >= 250_000, right=True, known=False)
