@@ -106,6 +106,9 @@ A limit on the size of the fall would not do, since one sound count fell by 51%.
 **It is not as strict.** The old demand was wrong for a job that is too large, and `Spot.ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes` holds that wait.
 But the operator drains after every replacement on a cramped fleet, even if no job is short of room. So a job that fits, and wrongly waits for the old machine, is freed after 5 minutes and passes.
 Roomy and tight fleets would still show it, and answers are checked as before. To be as strict, drain only while an unfinished job has run out of room.
+The operator now does so.
+
+The three new campaigns, which strike only workers, first ran beside the sanitizers' builds. One failed once, beside six other clusters on eight cores, since a handshake took over 1 s. They now run among the other checks of time, with the same limits, loads and seeds.
 The order is also dropped if no scheduler leads at that moment, so a later change of the sources can still draw a night that never ends.
 
 ### A voided `safe`

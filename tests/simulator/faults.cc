@@ -145,7 +145,11 @@ void Storm::reclaim(const Target& target) {
     const auto retire_name = [name = machine.name](fleet::Scheduler& to) { to.drain(name, true); };
     machine.name = fmt::format("{}-{}", machine.node, ++machine.folders);
     if (cluster_.scenario.memory != Memory::kCramped) return;
-    world_.after(300 * kSecond, [this, retire_name] { cluster_.coordinators.back().order(retire_name); });
+    world_.after(300 * kSecond, [this, retire_name] {
+      world_.every(10 * kSecond, [this, retire_name] {
+        if (cluster_.judge.some_job_lacks_room()) cluster_.coordinators.back().order(retire_name);
+      });
+    });
   });
 }
 

@@ -301,6 +301,10 @@ void Judge::see_saved(JobId job, const JobResult& result) {
   }
 }
 
+bool Judge::some_job_lacks_room() const {
+  return std::ranges::any_of(short_of_room_, [&](JobId job) { return !saved_.contains(job); });
+}
+
 std::string Judge::unsaved() const {
   std::vector<JobId> jobs;
   for (const Submission& job : scenario_.jobs) {

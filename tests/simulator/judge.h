@@ -61,6 +61,7 @@ class Judge {
 
   bool all_saved() const { return saved_.size() == scenario_.jobs.size(); }
   std::string unsaved() const;
+  bool some_job_lacks_room() const;  // It has run out, and has no saved result.
 
   std::map<JobId, Roster> rosters;  // Of the jobs that have started and have no saved result.
   std::function<void(Moment, Node, JobId)> on_moment;
