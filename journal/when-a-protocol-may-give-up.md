@@ -105,11 +105,30 @@ A name could not serve as that word, since the third pair already has one. The l
 That is many more than the 12 of the logs. Most are tests of hangs, in which one thread serves a weak lane beside a `reliable` one. We then let a queue pair that nobody posts on count only up to two, which gave 4 lines back.
 Each of the others is `safe` again with `failover = false`. Without the logs, `nccl-port-failover` has 8,012 states in place of 8,617, and with two faults 86,123 in place of 94,565.
 
-`cursor-rewind` truly gives up after one fault, when its receiver's adapter dies with acknowledged data. So that death excuses a plain `abort` on a host that only receives. A sender's failover that never works is still found, since its adapter can die instead. [A receiver's is not](bugs/050-02-standby-on-the-same-path.md).
+`cursor-rewind` truly gives up after one fault, when its receiver's adapter dies with acknowledged data. So that death excuses a plain `abort` on a host that only receives. A sender's failover that never works is still found, since its adapter can die instead. [A receiver's was not](bugs/050-02-standby-on-the-same-path.md).
 To ask whether the death really lost something would be exact. We did not build that, since the reductions drop dead words from the placement queue, and a replay could then disagree.
+
+## A third reading
+
+A tester (a model) found broken failovers that the logs had caught and the rails passed, and correct variants that the rails failed. Each new rule below only asks for more, but for the last.
+
+| what went wrong | rule |
+|---|---|
+| Two faults on the primary paid for the standby, and a crash for another ring's link. | [Each rail must have been struck](bugs/050-new-two-faults-on-one-rail.md). |
+| A receiver's dead adapter excused its broken failover. | It does so only if the host never looks for the errors of some standby. |
+| A hedge that only `quiet()` links was another ring. | Such a ring is blamed for all mistakes. To join all that use `quiet()` would make rails of independent lanes. |
+| A loopback had no remote standby. | It has if the host posts alike on both. Without that test, each loopback that flushes would be a rail. |
+| A standby that is never tried was dropped if it came third, or if a server waited on it. | It counts. So does a rail that a parameter has switched off, as in 4 litmus lines. |
+| A third rail by another verb was a probe, and the peer's standby was credits. | They count if the thread cannot give up without trying the first, or finding the second failed. |
+| A `reliable` channel for refusals or a goodbye was a standby. | It is none if the thread gives up whatever becomes of it. |
+
+The last two rows go by the thread's flow, which we had wanted to avoid. A rule on runs, such as a fault for each queue pair that was struck, would let a strike take an excuse away, and pulled steps need the opposite.
+
+We did not exempt a `reliable` channel that carries only a constant, though it would give back alarms and managers. A standby whose resend is dead code, but whose greeting is not, looks the same. Nor did we exempt lanes that write other words, since a standby often has its own mailbox.
 
 **What it leaves.**
 
 - `abort(primary)` passes a broken standby on another path. It states that the primary's loss is reason enough, and a correct teardown has the same text and runs.
-- From the second fault on, a plain `abort` takes a third rail for a probe if it has no verb in common with the others, and is `reliable` or shares a path. The logs found that if its error was seen. Names find it.
-- A queue pair that is posted on only from the other side, with no read or atomic, is taken for credits and not for a standby.
+- From the second fault on, a plain `abort` takes a third rail for a probe if it has no verb in common with the others, is `reliable` or shares a path, and only variables tell that it comes last. The logs found that if its error was seen. Names find it.
+- A queue pair that is posted on only from the other side, with no read or atomic, is taken for credits and not for a standby, unless the flow shows that the thread must find it failed.
+- A sender that posts on a `reliable` standby by another verb, and then gives up without waiting, has said goodbye.

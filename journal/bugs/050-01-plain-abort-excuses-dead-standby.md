@@ -12,9 +12,9 @@ Found by a reader of the project's lists (a model). The receiver closed the stan
 
 **Cost.** A correct ring with a second queue pair can need `failover = false`, as 54 of 201 `safe` litmus lines did. [The decision](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) has the options, and what no rule on runs can tell apart.
 
-**Test.** `tests/litmus/abort-of-a-failover-in-any-spelling.ring`, `abort-of-a-failover-by-other-means.ring` and `abort-of-a-receiver-that-lost-data.ring`.
+A tester of the rails (a model) found standbys that were none: beside a loopback, linked only by `quiet()`, with a verb of their own, posted on only by the peer, or never tried. [The decision](../when-a-protocol-may-give-up.md#a-third-reading) has their rules.
+[Two faults of one rail](050-new-two-faults-on-one-rail.md) also paid for two rails.
 
-**Left.** A standby on which only the peer posts is taken for credits. From the second fault on, a third rail with a verb of its own is taken for a probe. `tests/known_issues/test_rails.py` is expected to fail.
+**Test.** `tests/litmus/abort-of-a-failover-in-any-spelling.ring`, `abort-of-a-failover-by-other-means.ring`, `abort-beside-an-unlike-standby.ring` and `abort-of-a-receiver-that-lost-data.ring`.
 
-A tester of the last fix (a model) found more standbys that are no rail: a remote one beside a loopback, one that only `quiet()` links to the ring, and three that are never tried. Those have a server of their own, are the third path, or lose their place to a control channel.
-That test has two of them. [Two faults of one rail](050-new-two-faults-on-one-rail.md) also pay for two rails.
+**Left.** A standby on which only the peer posts is taken for credits, unless the thread must find it `failed`. From the second fault on, a third rail with a verb of its own is taken for a probe, unless the thread's flow shows that it comes last. `tests/known_issues/test_rails.py` is expected to fail.

@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: partly fixed
+State: fixed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 
@@ -14,5 +14,5 @@ Found by a tester who wrote variants as a user would (a model). A standby with n
 
 **What failed.** The budgets cannot serve as the count, since dead values and the search for `stuck` both blank them. And the first fix counted only names, so a tester of it (a model) passed `abort(standby)`.
 
-**Left.** A tester of the last fix (a model) found that on a host that only receives, one dead adapter excuses a plain `abort` though it carries both rails. It also excuses a receiver whose own recovery is broken.
-`test_a_receiver_with_both_rails_on_one_adapter_has_no_excuse` is expected to fail.
+A tester of the next fix (a model) found that on a host that only receives, one dead adapter excused a plain `abort` though it carried both rails, or though the receiver's own recovery was broken.
+That excuse now needs a standby that outlives the adapter, and whose errors the host never looks for. `abort-of-a-receiver-that-fails-over.ring` shows it.

@@ -1,6 +1,6 @@
 # The advice at an `abort` can hide a bug, or do nothing
 
-State: open
+State: partly fixed
 
 **Found by** a tester of [the rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) (a model).
 
@@ -12,6 +12,10 @@ State: open
 
 **Cause.** `explain_abort` goes by the count of queue pairs, and not by their paths or settings. `fair` belongs to a statement, and not to its call.
 
-**Fix.** None yet.
+**Fix.** The message first asks for one name for each path. It offers `failover = false` last, only where the `abort` has rails that it does not name, and says that this ends the check.
 
-**Test.** `test_no_setting_is_advised_that_is_there_already` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_report_advises_no_setting_that_would_do_nothing` and `test_a_report_names_the_rails_and_how_to_say_that_they_are_none`.
+
+**Left.** `fair abort` in a routine still holds for all of its calls.

@@ -12,3 +12,6 @@
 | Four tests of `Parts` with another part's mistake | Their threads share a transparent queue pair, so that the mistake is in their ring and still counts. |
 | `test_replay_on_a_fix`, `test_a_proof_for_any_length_judges_the_names_of_an_abort` | The first names its queue pair, and the second gives its spare a path. |
 | The random variants of `--excuses` | Three in four say `failover = false`, so that their aborts are still excused. |
+
+Two more changed with the third reading, and nobody else has checked them. `abort-of-a-timer-after-a-failover.ring` had four `safe` lines with a third rail that is never tried. It now says `failover = false` there, and a new line expects the violation without.
+`abort-does-not-hide-earlier-harm.ring` no longer needs that setting.

@@ -174,6 +174,7 @@ struct QueuePair {
   bool notes_mistakes = false;
   bool errs_without_close = false;  // Some mistake that it notes needs no `close`.
   bool notes_closes = false;        // Some post `reuses` it. Then it notes the other two.
+  bool is_witness = false;          // It is among some Failover::witnesses.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -363,10 +364,12 @@ struct BufferedCall {
 
 // The queue pairs by which a thread's `abort` is judged, though it does not name them. See passes/rails.cc.
 struct Failover {
-  std::vector<uint32_t> foreign;       // Those of other rings, whose mistakes are nothing to it.
+  std::vector<uint32_t> foreign;       // Those of other rings, whose errors are nothing to it.
   std::vector<uint32_t> rails;         // Those that a plain one gives up for.
   std::map<uint32_t, uint32_t> twins;  // One on the same path, by the queue pair that is named alone.
   bool may_lose_data = false;          // A plain one needs only the death of an adapter of the thread's host.
+  // By rail that a fault must have struck, the queue pairs whose strike counts for it.
+  std::map<uint32_t, std::vector<uint32_t>> witnesses;
 };
 
 struct Thread {

@@ -176,7 +176,18 @@ def test_a_report_names_the_rails_and_how_to_say_that_they_are_none(names):
     path = ROOT / "tests/litmus/abort-of-a-failover-in-any-spelling.ring"
     summary = " ".join(check(path, "-DPATH=0", f"-DNAMES={names}", status=1)["violation"]["summary"])
     assert "2 queue pairs: rail[0], rail[1]" in summary and "`failover = false;`" in summary
-    assert ("`abort(q);` at" in summary) == (names == "NONE")
+    first_advice = summary.split("`failover = false;`")[0]
+    assert ("for each path: `abort(q, ...);` at" in first_advice) == (names == "NONE")
+
+
+def test_a_report_advises_no_setting_that_would_do_nothing(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; } host a { } host b { } qp q[2]: a <-> b;
+        process p on a {
+          for (i in 0..1) { send(q[i], 0); if (poll(q[i]) == OK) { return; } }
+          abort(q[0], q[1]);
+        }""")
+    summary = " ".join(check(tmp_path / "a.ring", status=1)["violation"]["summary"])
+    assert "one for each path" in summary and "failover = false" not in summary
 
 
 @pytest.mark.parametrize("names, status", [("data", 0), ("data, spare", 1)])

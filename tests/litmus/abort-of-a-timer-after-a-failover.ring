@@ -11,11 +11,13 @@
 // expect with BROKEN=true HAS_A_THIRD=true: violation abort
 // expect with BROKEN=true HAS_A_THIRD=true NAMES=true: safe
 // expect with BROKEN=true HAS_A_THIRD=true ONLY_TIMERS=true NAMES=true: safe
+// expect with FORGETS_THE_THIRD=true: violation abort
 enum Ends { IN_AN_ARM, AFTER_A_DELAY, BY_A_NEIGHBOUR }
 param ENDS: Ends = IN_AN_ARM;
 param BROKEN = false;
 param ONLY_TIMERS = false;
 param HAS_A_THIRD = false;
+param FORGETS_THE_THIRD = false;
 param NAMES = false;
 
 fabric { link_failures = 2; }
@@ -24,7 +26,7 @@ host rx { mem flag: bool = true; }
 region window on rx { flag }
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { path = 1; }
-qp third: tx <-> rx { path = 2; }
+qp third: tx <-> rx { path = 2; failover = HAS_A_THIRD || FORGETS_THE_THIRD; }
 
 fn give_up() { if (NAMES) { abort(primary, third); } abort; }
 

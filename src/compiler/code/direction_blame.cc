@@ -12,6 +12,7 @@ void DirectionCode::note_strike() const {
     each.retired.set(code_, 0);
   }
   erred().set(code_, 0);
+  codegen_.layout.was_struck[end_ / 2].set(code_, 1);
 }
 
 void DirectionCode::note_mistake_if(Value is_mistake) const { erred().set(code_, has_erred() || is_mistake); }

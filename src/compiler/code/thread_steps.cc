@@ -277,9 +277,14 @@ Value ThreadWriter::has_enough_faults(const Instruction& abort) const {
     }
     needed = needed + counts;
   }
-  const Value suffice = layout.fault_count.get(code_) >= needed;
-  if (!abort.named.empty() || !failover.may_lose_data) return suffice;
-  return suffice || layout.adapter_died[thread_.host].get(code_);
+  Value suffice = layout.fault_count.get(code_) >= needed;
+  if (!abort.named.empty()) return suffice;
+  for (const auto& [rail, witnesses] : failover.witnesses) {
+    Value was_struck = 0;
+    for (const uint32_t pair : witnesses) was_struck = was_struck || layout.was_struck[pair].get(code_);
+    suffice = suffice && was_struck;
+  }
+  return failover.may_lose_data ? suffice || layout.adapter_died[thread_.host].get(code_) : suffice;
 }
 
 Value ThreadWriter::is_excused(const Instruction& abort) const {
@@ -294,11 +299,11 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
   if (!abort.named.empty()) return excused;
   Value in_error = 0;
   for (EndId end = 0; end < directions_.size(); ++end) {
+    if (std::ranges::count(thread_.failover.foreign, end / 2) != 0) continue;
     const DirectionCode& direction = directions_[end];
     const bool notes_strikes = codegen_.program.queue_pair_of(end).notes_strikes;
     in_error = in_error || (direction.has_failed() && (!notes_strikes || direction.is_struck()));
-    if (std::ranges::count(thread_.failover.foreign, end / 2) == 0)
-      excused = excused && !direction.has_erred();
+    excused = excused && !direction.has_erred();
   }
   return excused && in_error;
 }

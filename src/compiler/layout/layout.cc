@@ -686,10 +686,11 @@ Layout::Layout(const Plan& plan)
   const std::vector<SignalPlace> places = signals_of(program);
   signals.resize(places.size());
   for (size_t id = 0; id < places.size(); ++id) place_counter(signals[id], places[id].most, packer, faults);
-  erred.resize(program.queue_pairs.size());
+  erred = was_struck = std::vector<Column>(program.queue_pairs.size());
   for (size_t pair = 0; pair < erred.size(); ++pair) {
     const QueuePair& queue_pair = program.queue_pairs[pair];
     place_counter(erred[pair], queue_pair.notes_mistakes ? 1 : 0, packer, faults);
+    place_counter(was_struck[pair], queue_pair.is_witness ? 1 : 0, packer, faults);
     for (const size_t end : {2 * pair, 2 * pair + 1}) {
       place_counter(directions[end].struck, queue_pair.notes_strikes ? 1 : 0, packer, faults);
       place_counter(directions[end].retired, queue_pair.notes_closes ? 1 : 0, packer, faults);

@@ -247,6 +247,7 @@ struct Layout {
   Column fault_fired;                // Only where that can excuse an `abort`.
   Column fault_count;                // How many of them were no crashes, up to Program::counted_faults.
   std::vector<Column> adapter_died;  // By host, if it notes_deaths().
+  std::vector<Column> was_struck;    // By queue pair, if it is a witness.
   std::vector<Column> erred;         // By queue pair.
   std::vector<Column> signals;       // See language/signals.h.
   Column failed_paths;

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "language/passes/last_steps.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -22,19 +23,13 @@ std::vector<bool> find_breakable(const Program& program, bool counts_close) {
   return breakable;
 }
 
-bool can_follow(const Thread& thread, const Instruction& first, const auto& is_wanted) {
-  bool follows = false;
-  walk(thread, first.next, [&](Pc pc) { return !(follows |= is_wanted(thread.code[pc])); });
-  return follows;
-}
-
 // A process that can neither end nor work on behind its `close` has given up whatever becomes of a last post,
 // such as the marker of a drain.
 bool has_given_up(const Thread& thread, const Instruction& close) {
-  return !thread.is_service && !can_follow(thread, close, [&](const Instruction& at) {
+  return !thread.is_service && !can_reach(thread, close.next, [&](const Instruction& at) {
     return at.code == Code::kEnd || at.code == Code::kProgress ||
            (at.code == Code::kPost &&
-            can_follow(thread, at, [&](const Instruction& next) { return &next == &at; }));
+            can_reach(thread, at.next, [&](const Instruction& next) { return &next == &at; }));
   });
 }
 

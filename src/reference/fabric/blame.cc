@@ -33,24 +33,42 @@ std::set<uint32_t> given_up(const Failover& failover, const std::vector<EndId>& 
   return pairs;
 }
 
-bool may_be_struck(const Program& program, const State& state, EndId end) {
-  return state.ends[end].struck || !program.queue_pair_of(end).notes_strikes;
+bool is_set(const std::vector<uint8_t>& flags, uint32_t id) { return id < flags.size() && flags[id] != 0; }
+
+void set(std::vector<uint8_t>& flags, uint32_t id) {
+  flags.resize(std::max<size_t>(flags.size(), id + 1));
+  flags[id] = 1;
+}
+
+bool is_foreign(const Failover& failover, EndId end) {
+  return std::ranges::count(failover.foreign, end / 2) != 0;
 }
 
 std::optional<std::string> lack_of_strike(const Program& program, const State& state,
-                                          const std::vector<EndId>& named) {
+                                          const Failover& failover, const std::vector<EndId>& named) {
   for (const EndId end : named) {
-    if (!may_be_struck(program, state, end))
+    if (!state.ends[end].struck)
       return fmt::format("no fault has struck this connection of {}", program.queue_pair_of(end).name);
   }
   if (!named.empty()) return std::nullopt;
   if (std::ranges::none_of(state.ends, &EndState::has_failed)) return "no queue pair is in error";
   if (!state.fault_fired) return "no fault has fired";
   for (EndId end = 0; end < state.ends.size(); ++end) {
-    if (state.ends[end].has_failed() && (may_be_struck(program, state, end) || program.old.one_fault_excuses))
-      return std::nullopt;
+    const bool by_a_fault =
+        state.ends[end].struck || !program.queue_pair_of(end).notes_strikes || program.old.one_fault_excuses;
+    if (state.ends[end].has_failed() && by_a_fault && !is_foreign(failover, end)) return std::nullopt;
   }
-  return "no fault has struck a connection that is in error";
+  return fmt::format("no fault has struck a connection {}that is in error",
+                     failover.foreign.empty() ? "" : "of its ring ");
+}
+
+std::optional<std::string> unstruck_rail(const Program& program, const State& state,
+                                         const Failover& failover) {
+  for (const auto& [rail, witnesses] : failover.witnesses) {
+    if (std::ranges::none_of(witnesses, [&](uint32_t id) { return is_set(state.was_struck, id); }))
+      return fmt::format("no fault has struck {}, which it gives up for", program.queue_pairs[rail].name);
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> lack_of_faults(const Program& program, const State& state,
@@ -73,6 +91,7 @@ std::optional<std::string> lack_of_faults(const Program& program, const State& s
 }  // namespace
 
 void note_strike(const Move& move, EndId end) {
+  if (move.program.queue_pair_of(end).is_witness) set(move.state.was_struck, end / 2);
   for (const EndId each : {end, peer_of(end)}) {
     move.state.ends[each].struck = move.program.queue_pair_of(end).notes_strikes;
     move.state.ends[each].erred = move.state.ends[each].retired = false;
@@ -86,10 +105,7 @@ void note_mistake(const Move& move, EndId end) {
 }
 
 void note_death(const Move& move, uint32_t host) {
-  if (!notes_deaths(move.program, host)) return;
-  std::vector<uint8_t>& died = move.state.adapter_died;
-  died.resize(std::max<size_t>(died.size(), host + 1));
-  died[host] = 1;
+  if (notes_deaths(move.program, host)) set(move.state.adapter_died, host);
 }
 
 // To use a new connection before the peer has joined it is a mistake, whatever broke the old one.
@@ -133,11 +149,13 @@ std::optional<std::string> lack_of_excuse(const Fabric& fabric, const State& sta
     return fmt::format("the last error on {} came from the protocol, and not from a fault",
                        program.queue_pair_of(end).name);
   }
-  if (auto lack = lack_of_strike(program, state, named)) return lack;
   const Thread& quitter = program.threads[thread];
-  const bool adapter_died = quitter.host < state.adapter_died.size() && state.adapter_died[quitter.host] != 0;
-  if (named.empty() && quitter.failover.may_lose_data && adapter_died) return std::nullopt;
-  return lack_of_faults(program, state, given_up(quitter.failover, named));
+  const Failover& failover = quitter.failover;
+  if (auto lack = lack_of_strike(program, state, failover, named)) return lack;
+  if (named.empty() && failover.may_lose_data && is_set(state.adapter_died, quitter.host))
+    return std::nullopt;
+  if (auto lack = lack_of_faults(program, state, given_up(failover, named))) return lack;
+  return named.empty() ? unstruck_rail(program, state, failover) : std::nullopt;
 }
 
 }  // namespace ringcheck::rules

@@ -10,8 +10,8 @@
 //
 // An `abort` needs one fault for each queue pair that it *gives up for*, but none for those of a host that
 // has crashed. Those are the ones that it names, and those of Thread::failover. Each named end must be struck
-// and not have erred. For a plain one, some struck end must have failed, and no queue pair of its ring may
-// have erred.
+// and not have erred. For a plain one, some struck end of its ring must have failed, and none may have erred.
+// Each of its rails must also have been struck at some time, or else two faults on one would pay for two.
 #pragma once
 
 #include <optional>

@@ -312,6 +312,7 @@ struct State {
   bool fault_fired = false;           // Only where that can excuse an `abort`.
   uint32_t faults = 0;                // How many of them were no crashes, up to Program::counted_faults.
   std::vector<uint8_t> adapter_died;  // By host, if it notes_deaths(). It ends at the last that is set.
+  std::vector<uint8_t> was_struck;    // Likewise by queue pair, if it is a witness.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.
   std::vector<StreamState> streams;
   std::vector<std::vector<EndId>>

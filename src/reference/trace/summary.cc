@@ -147,6 +147,33 @@ std::string_view what_happened(Fate fate) {
   return "never ran";
 }
 
+// Names come first, since `failover = false` also passes a broken failover.
+void advise_on_rails(const Program& program, const Failover& failover, const Instruction& abort,
+                     std::vector<std::string>& texts) {
+  const auto has_twin = [&](EndId end) { return failover.twins.contains(end / 2); };
+  const bool by_rails = abort.named.empty()
+                            ? !failover.rails.empty()
+                            : abort.named.size() == 1 && std::ranges::any_of(abort.named[0].ids, has_twin);
+  if (by_rails || abort.named.size() > 1) {
+    texts.emplace_back(
+        "Each queue pair that an `abort` gives up for needs a fault of its own, so a standby must work, and "
+        "have its own `path`.");
+  }
+  if (abort.named.empty()) {
+    texts.push_back(
+        fmt::format("If the protocol is right to give up here, name what it has lost, one queue pair for "
+                    "each path: `abort(q, ...);` at {}.",
+                    file_and_line(program.variant, abort.where)));
+  } else if (abort.named.size() > 1) {
+    texts.emplace_back("Name only one for each path.");
+  }
+  if (by_rails) {
+    texts.emplace_back(
+        "On a queue pair that is no primary or standby, write `failover = false;`, which ends this check for "
+        "it.");
+  }
+}
+
 }  // namespace
 
 Summary::Summary(const Fabric& fabric, const History& history)
@@ -357,16 +384,9 @@ void Summary::explain_abort(const State& last, std::vector<std::string>& texts) 
   const EndId end = rules::end_to_blame(fabric_, last, last_step_.actor);
   if (!last.fault_fired) return;
   if (end == kNone) {
-    if (program.old.one_fault_excuses) return;
-    const Instruction& at = fabric_.instruction(last, last_step_.actor);
-    texts.emplace_back(
-        "Each queue pair that an `abort` gives up for needs a fault of its own, so a standby must work, and "
-        "have its own `path`. If this is no failover, write `failover = false;` in `fabric { }`, or on each "
-        "queue pair that has no part in it.");
-    if (is_plain_abort(at)) {
-      texts.push_back(fmt::format("Or name those whose loss is reason enough: `abort(q);` at {}.",
-                                  file_and_line(program.variant, at.where)));
-    }
+    if (!program.old.one_fault_excuses)
+      advise_on_rails(program, program.threads[last_step_.actor].failover,
+                      fabric_.instruction(last, last_step_.actor), texts);
     return;
   }
   const auto& [step, code, where] = mistakes_.at(end / 2);
