@@ -1,6 +1,6 @@
 # One pause made a night with a violation pass
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester of the clients (a model).
 
@@ -19,3 +19,5 @@ The other choice was that `max_time` never counts as an expected `incomplete`. T
 **Test.** The tests of `Deadlines` on silences, pauses, waits and losses, and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`. Also `OneWorker.TellsHowLongOtherJobsAndProgramsHadTheCore` and `test_pauses_are_not_among_the_seconds_that_max_time_limits`.
 
 A slower machine still gets less far in the same time, as the manual says. So does a `check` that shares its cores, and a search in a child process, such as that for starvation.
+
+**Left.** A tester of the last fix (a model) passed a night with a violation in two more ways. One was such a `check`, beside four busy programs. The other paused two members in turn, for 0.4 s each: `granted_share` takes the greatest denied share, but members wait for each other, so their pauses add up.

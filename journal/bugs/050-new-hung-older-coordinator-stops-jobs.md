@@ -1,6 +1,6 @@
 # In a rolling upgrade, one hung etcd made the cluster refuse jobs
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the operator's tools (a model). Two coordinators were upgraded, and the etcd of the third was paused.
 
@@ -11,3 +11,5 @@ Found by a tester of the commands and the operator's tools (a model). Two coordi
 **Cost.** If it is not ready for 10 s while the other two take a job, it must be upgraded before it serves again.
 
 **Test.** `Peers.AnOlderOneThatTakesNoJobsCountsAsAway`. The whole case needs the program of 0.5.0, which CI lacks.
+
+**Left.** One moment of `ready` renews the 10 s. A tester of the fix (a model) paused that etcd for 8 s in every 8.5. Submissions took up to 16 s, and one of 22 ended with its fate unknown.

@@ -1,12 +1,12 @@
 # The `report` of 0.4.0 passes a night that was cut short
 
-State: no fix possible
+State: open
 
 Found by a tester of the commands and the operator's tools (a model). A newer `nightly` saved 50 of 60 jobs, and the old `report` said "50 as expected".
 
 **Cause.** That release knows a cut night only by a tag, and later ones save a record.
 
-**Why no fix exists.** The program is released, so only the coordinators' answers could change its status. It sends no version, and asks only for documented lists of jobs and their counts, as any script may. The API fixes each answer, and each way to make it fail breaks a promise to today's callers:
+**Why no coordinator can mend it.** The program is released, so only the coordinators' answers could change its status. It sends no version, and asks only for documented lists of jobs and their counts, as any script may. The API fixes each answer, and each way to make it fail breaks a promise to today's callers:
 
 | way | breaks |
 |---|---|
@@ -15,6 +15,7 @@ Found by a tester of the commands and the operator's tools (a model). A newer `n
 | Make up a `to_follow` tag, a job or a total. | Jobs and tags come back as submitted. |
 
 Today's `nightly` could write that tag again. That would be code for one old program alone, and would cover neither the nights of 0.5.0 nor one that stops before its first job.
+This entry first said that no fix is possible. A tester (a model) added the tag by a proxy, and the old `report` then failed a cut night and passed a resumed one. So for nights of 0.6.0 it is open by choice.
 
 The changelog says to upgrade the commands before the next night.
 

@@ -1,6 +1,6 @@
 # `test` skipped several misspelt `// expect` lines
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the operator's tools (a model). `// expect violaton`, `// Expect: assertion` and `// expect=violation` were among them.
 
@@ -18,3 +18,6 @@ After a colon or a define it is an expectation, whatever follows. Straight after
 **Cost.** A few more comments must be reworded.
 
 **Test.** `test_expect_lines`.
+
+**Left.** A tester of that rule (a model) found that `// expect stuck: no credit comes`, `// expect deadlock` and `// - expect: violation` are skipped. Sound comments such as `// except on overflow` and `// exact range 0..3` are refused, which 0.5.0 took.
+`test_comments_are_told_from_misspelt_expectations` is expected to fail.

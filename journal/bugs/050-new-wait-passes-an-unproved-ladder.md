@@ -1,6 +1,6 @@
 # `wait` and `status` passed a ladder that lacked its top rungs
 
-State: fixed
+State: partly fixed
 
 Found by a tester of the commands and the operator's tools (a model). They printed "asked for N=8; proved for N=1 and 2", with status 0.
 
@@ -16,3 +16,6 @@ So `submit` now saves an error for a rung that does not compile or is refused, a
 **Cost.** `submit` prints an id for each such rung. Ladders that earlier releases saved stay as they are.
 
 **Test.** `test_rungs_that_fall_short_of_the_size_that_was_asked_for_do_not_pass` and `test_a_ladder_with_a_gap_does_not_pass`.
+
+**Left.** A tester of that fix (a model) found that `nightly` saves no error for a top rung that a `require` excludes. So `wait` on its one id gives 0, where `report` gives 3. `test_wait_does_not_pass_a_nights_ladder_whose_top_is_excluded` is expected to fail.
+The saved errors also [break the promises of keys](050-new-error-rungs-break-keys.md).

@@ -1,7 +1,7 @@
 # The fault tests that had lost reach in 0.5.0
 
 A reader (a model) compared the tests of 0.4.0 and 0.5.0, and listed 13 losses of reach. A developer (a model) restored what could be restored.
-[A second reader](#the-second-reading) agrees with most rows, but not with 1, 3, 4 and 5, nor with the simulator's drain. The first three campaigns of CI deal the faults that they dealt before.
+[A second reader](#the-second-reading) agrees with most rows, but not with 1, 3, 4 and 5, nor with all of 13. The first three campaigns of CI deal the faults that they dealt before.
 
 | | what was lost | state | now |
 |---|---|---|---|
@@ -103,13 +103,17 @@ A limit on the size of the fall would not do, since one sound count fell by 51%.
 
 ### The simulator's drain
 
-**It is not as strict.** The old demand was wrong for a job that is too large, and `Spot.ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes` holds that wait.
+**At first it was not as strict.** The old demand was wrong for a job that is too large, and `Spot.ATooLargeJobWaitsForAReplacedSpotMachineOnlyAsLongAsARebootTakes` holds that wait.
 But the operator drains after every replacement on a cramped fleet, even if no job is short of room. So a job that fits, and wrongly waits for the old machine, is freed after 5 minutes and passes.
 Roomy and tight fleets would still show it, and answers are checked as before. To be as strict, drain only while an unfinished job has run out of room.
-The operator now does so.
+The order was also dropped if no scheduler led at that moment.
 
-The three new campaigns, which strike only workers, first ran beside the sanitizers' builds. One failed once, beside six other clusters on eight cores, since a handshake took over 1 s. They now run among the other checks of time, with the same limits, loads and seeds.
-The order is also dropped if no scheduler leads at that moment, so a later change of the sources can still draw a night that never ends.
+**Since 1d741d7d it is as strict**, but for a night in which another job lacks room too. The operator drains only then, and repeats the order. The second reader read that change, and seed 1186 passes.
+
+### The new campaigns run apart
+
+They first ran beside the sanitizers' builds. Two of them strike no coordinator, so nothing excuses a handshake of over 1 s, and one had failed so. Since 1d741d7d they are in `test_aimed.py`, which runs with the other checks of time.
+The second reader found their limits, loads, seeds and assertions unchanged, but had also proposed the move. It follows a failure, and takes away the timings of a crowded machine from these faults.
 
 ### A voided `safe`
 

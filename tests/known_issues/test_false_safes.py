@@ -39,3 +39,15 @@ def test_anothers_abort_hides_no_timer_that_is_held_back(expect_both_broken):
         process heir on b { recv(q); start(grace); await (expired(grace)); owns = true; }
         process client on c { send(data, 0); if (poll(data) != OK) { %s; } }
         invariant !a.owns || !b.owns;""", caught="return", missed="abort(data)")
+
+
+@known_bug("050-new-recalled-read-blocks-later-writes")
+def test_a_write_can_pass_an_accepted_read_after_a_revoke_and_a_close(expect_both_broken):
+    expect_both_broken("""fabric { } host a { mem got: bool; mem source: bool; }
+        host b { mem x: bool; mem y: bool; mem z: bool; mem early: bool; } region window on b { x }
+        qp q: a <-> b; qp side: a <-> b;
+        process p on a {
+          write(q, b.y, true); read(q, b.x, got); write_from(q, b.z, source); recv(side); %s source = true;
+        }
+        process owner on b { revoke(window); early = !y; send(side, 0); }
+        final !(b.early && b.z);""", caught="", missed="close(q);")

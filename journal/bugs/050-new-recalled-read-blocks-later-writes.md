@@ -1,0 +1,13 @@
+# A read that an error puts back in flight blocks the writes behind it
+
+State: open
+
+**Found by** a tester of [the fix that caused it](050-new-accepted-read-is-never-denied.md) (a model). 0.5.0 rightly gives a violation.
+
+**How it showed.** A read is accepted, the owner revokes its region, and the requester closes and refills the source of a later `write_from`. That write can pass the read, but the variant is `safe`. `Assumes` does not say so.
+
+**Cause.** `recall_reads` puts the read ahead of all that is in flight. Its key is wrong by then, so it can only be denied or vanish, and each ends the packets behind it.
+
+**Fix.** None yet. To accept a recalled read whatever its key, with no effect, has not been tried.
+
+**Test.** `test_a_write_can_pass_an_accepted_read_after_a_revoke_and_a_close` is expected to fail.
