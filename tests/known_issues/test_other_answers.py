@@ -87,20 +87,6 @@ def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
     expect(check(tmp_path, text % "reset")["verdict"], right="safe", known="violation")
 
 
-@known_bug("050-new-engines-count-differently")
-def test_both_engines_count_alike_behind_a_fence_and_a_close(tmp_path):
-    text = """fabric { } host a { mem old: 0..3; } host b { mem x: 0..3; mem y: 0..1; } qp q: a <-> b;
-        service s on a { fetch_add(q, b.x, 1, old); write(q, b.y, 1, fence = true); close(q); }
-        process idle on b { }"""
-
-    def agree(*options):
-        engines = "--reference", "--small-steps"
-        return len({check(tmp_path, text, engine, *options)["states"] for engine in engines}) == 1
-
-    assert agree("--without=dead-values")
-    expect(agree(), right=True, known=False)
-
-
 @known_bug("050-new-trace-left-by-no-room-is-reused")
 def test_a_violation_at_a_limit_counts_the_states_of_its_last_search(tmp_path):
     text = """fabric { cpu = sc; } host h { mem at[8]: 0..50; } stream s[8]: 50;

@@ -58,12 +58,14 @@ class PacketForgetter {
   void forget_unread_words() const {
     code_.repeat_while([&] { return direction_.placing() && is_unread_word(0); },
                        [&] { DirectionCode(codegen_, end_).remove_item(0); });
-    code_.when(rules_.late_unread_words && direction_.error() && direction_.has_packets(), [&] {
-      const Cell all = code_.cell(1);
-      code_.for_range(direction_.placing(), state_.items.size(code_),
-                      [&](Value index) { all.set(all.get() && is_unread_word(index)); });
-      code_.when(all.get(), [&] { direction_.drop_packets(); });
-    });
+    code_.when(
+        rules_.late_unread_words && direction_.error() && direction_.has_packets() && !direction_.sending(),
+        [&] {
+          const Cell all = code_.cell(1);
+          code_.for_range(direction_.placing(), state_.items.size(code_),
+                          [&](Value index) { all.set(all.get() && is_unread_word(index)); });
+          code_.when(all.get(), [&] { direction_.drop_packets(); });
+        });
   }
 
   // They can only get completions. If nothing could tell which, they time out.

@@ -188,7 +188,7 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
                                 : plan.directions[end].can_be_refused ? failure_code(kRnrExceeded)
                                 : can_fail && depth > 0               ? 1
                                                                       : 0);
-  const bool sends_late = usage.posts_any(has_source) || queue_pair.is_srd();
+  const bool sends_late = usage.posts_any(has_source) || plan.directions[end].fences || queue_pair.is_srd();
   counter(layout.sending, plan.directions[end].late_errors && sends_late ? depth : 0);
   counter(layout.vanished,
           plan.directions[end].late_errors && queue_pair.is_srd() && has_step(plan.program, Code::kDrained)
