@@ -5,6 +5,7 @@ State: open
 **Found by** a tester of [the fix that caused it](050-new-accepted-read-is-never-denied.md) (a model). 0.5.0 rightly gives a violation.
 
 **How it showed.** A read is accepted, the owner revokes its region, and the requester closes and refills the source of a later `write_from`. That write can pass the read, but the variant is `safe`. `Assumes` does not say so.
+A trace can also say that such a read arrived after the error, though it was accepted before.
 
 **Cause.** `recall_reads` puts the read ahead of all that is in flight. Its key is wrong by then, so it can only be denied or vanish, and each ends the packets behind it.
 

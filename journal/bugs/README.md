@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 190 bugs of 0.5.0 or later: 132 fixed, 36 partly fixed, 22 open.
+Of the 191 bugs of 0.5.0 or later: 133 fixed, 36 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -16,13 +16,13 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [time zones](050-new-coordinators-time-zones.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | Its test has yet to be written. | [a failing job](050-new-failing-job-awaits-an-absent-worker.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [a `fair abort` in a routine](050-new-advice-on-aborts-misleads.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
 | [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
@@ -149,11 +149,11 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | yes, and found a gap |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
-| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | yes, and found a gap |
+| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not its last fix |
 | [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed | not yet |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
@@ -205,7 +205,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
-| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | not yet |
+| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | yes, and found a gap |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
@@ -245,11 +245,12 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | open |  |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | partly fixed | not yet |
 | [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | partly fixed | not yet |
-| [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | open |  |
+| [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | fixed | not yet |
 | [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | open |  |
 | [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | open |  |
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | open |  |
+| [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | open |  |
 
 # Earlier entries
 

@@ -95,3 +95,15 @@ def test_a_violation_at_a_limit_counts_the_states_of_its_last_search(tmp_path):
     result = check(tmp_path, text, "--max-states=500000")
     assert (result["verdict"], result["cause"]) == ("violation", "max_states")
     expect(result["states"] >= 250_000, right=True, known=False)
+
+
+@known_bug("050-new-heartbeat-makes-minimal-slow")
+def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
+    text = """fabric { } host a { } host b { mem beat: mod 2; mem x: 0..8; } qp side: a <-> b; qp q: a <-> b;
+        service heart on a { var t: mod 2; loop { t += 1; write(side, b.beat, t); poll(side); } }
+        process p on a { for (i in 1..8) { write(q, b.x, i); poll(q); recv(q); } }
+        process r on b { for (i in 1..8) { await (x == i); send(q, 0); poll(q); } assert(x != 8); }"""
+    stated, plain = (check(tmp_path, text, "--reference", *bound)["violation"]
+                     for bound in (["-Dfabric.unplaced.side=32"], []))
+    assert stated["minimal"] and stated["depth"] == plain["depth"]
+    expect(plain["minimal"], right=True, known=False)
