@@ -421,6 +421,17 @@ def test_an_edit_that_was_removed_can_be_had_back(page):
     assert drafted(page) == ["// an hour's work"]
 
 
+def test_so_can_a_changed_setting_whose_last_file_was_removed(page, cluster):
+    page.go("submit?from=" + finished(cluster, {"variant": variant_of()}))
+    page.expect("#send", ["Submit 1 job"])
+    page.type("[name=max_depth]", "80")
+    page.click(".file button")
+    page.browser.refresh()
+    page.expect("#drafts", "another draft")
+    page.click("#drafts button")
+    assert page.browser.execute_script("return document.querySelector('[name=max_depth]').value") == "80"
+
+
 def test_a_form_that_was_submitted_before_says_so_and_can_go_anew(page, cluster, tmp_path):
     fill_in(page, tmp_path, "anew", "N=2,2")
     page.click("#send")
@@ -434,12 +445,23 @@ def test_a_form_that_was_submitted_before_says_so_and_can_go_anew(page, cluster,
     assert cluster.call(0, "/jobs?user=anew")["total"] == 2
 
 
-@pytest.mark.parametrize("error", ['"late"', '{ code: "GatewayTimeout", message: "late" }'])
+@pytest.mark.parametrize("error", ['"late"', '{ code: "GatewayTimeout", message: "late" }',
+                                   '{ code: "unavailable", message: "late" }'])
 def test_a_proxys_error_leaves_the_fate_of_a_submission_unknown(page, tmp_path, error):
     fill_in(page, tmp_path, "proxied", "N=2")
     intercept(page, "jobs", f"response = Response.json({{ error: {error} }}, {{ status: 504 }});")
     page.click("#send")
     page.expect("#outcome", "may or may not be saved")
+
+
+def test_a_proxys_own_200_is_no_receipt_and_the_draft_stays(page):
+    begin_draft(page, "// an hour's work")
+    intercept(page, "jobs", 'response = Response.json({ status: "maintenance" });')
+    page.click("#send")
+    page.expect("#outcome", "The answer is not a coordinator's")
+    page.browser.refresh()
+    page.expect("#send", ["Submit 1 job"])
+    assert drafted(page) == ["// an hour's work"]
 
 
 def test_a_users_backticks_stay(page, cluster):

@@ -4,6 +4,11 @@ const TOKEN = "ringcheck-token";
 // How long a coordinator may be silent. An answer that keeps coming may take any time.
 const [READ_SILENCE_MS, WORK_SILENCE_MS] = [8000, 60000];
 const NO_ANSWER = { code: "unreachable", message: "the coordinator does not answer" };
+const STATUS_OF_CODE = {
+  bad_request: 400, bad_variant: 400, unauthorized: 401, forbidden: 403, not_found: 404, key_conflict: 409,
+  overtaken: 412, too_large: 413, busy: 429, internal: 500, unavailable: 503, tls_required: 503,
+  fate_unknown: 504, store_full: 507,
+};
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 // `code` is the API's, or "unreachable" if there was no answer.
@@ -80,13 +85,14 @@ async function call(route, { body, headers, token = savedToken(), silenceMs = RE
     if (key) keepBookmark(key, response.headers.get("Bookmark"));
     const text = await new Response(response.body.pipeThrough(watch)).text();
     if (response.ok) return text;
-    refusal = JSON.parse(text).error;
+    refusal = { ...JSON.parse(text).error, status: response.status };
   } catch {
     refusal = null;
   } finally {
     clearTimeout(timer);
   }
-  const isTheApis = typeof refusal?.code === "string" && typeof refusal.message === "string";
+  const isTheApis = refusal && STATUS_OF_CODE[refusal.code] === refusal.status &&
+    typeof refusal.message === "string";
   throw new ApiError(isTheApis ? refusal : NO_ANSWER);
 }
 

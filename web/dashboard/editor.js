@@ -13,11 +13,11 @@ async function readFile(file) {
 }
 
 export class Editor {
-  // `changed` is called with what the user should know of the change, if anything. `losing` is called
-  // before a text goes that no file or job has.
-  constructor(changed, losing) {
+  // `changed` is called with what the user should know of the change, if anything. Before that, `removed` is
+  // called if a text has gone, with whether no file or job has it.
+  constructor(changed, removed) {
     this.changed = changed;
-    this.losing = losing;
+    this.removed = removed;
     this.cards = html("div", {});
     this.asRead = new WeakMap();      // For each text area, the text that it had from a file on disk.
     this.replaceable = new WeakMap(); // And the text that it could lose, since it is done with.
@@ -87,8 +87,8 @@ export class Editor {
     const card = html("div", { class: "file" }, html("p", { class: "actions" },
       html("input", { value: name, required: "", "aria-label": "File name" }), remove), area);
     remove.addEventListener("click", () => {
-      if (![this.asRead.get(area), this.replaceable.get(area), ""].includes(area.value)) this.losing();
       card.remove();
+      this.removed(![this.asRead.get(area), this.replaceable.get(area), ""].includes(area.value));
       this.root.querySelector("button").focus();
       this.changed();
     });

@@ -12,7 +12,7 @@ import { assignments, counted, moment, sentence } from "./words.js";
 const input = (name, attributes) => html("input", { name, autocomplete: "off", ...attributes });
 const count = (name, placeholder) => input(name, { type: "number", min: 1, step: 1, placeholder });
 
-const editor = new Editor(edited, () => drafts.fork());
+const editor = new Editor(edited, (isEdited) => (isEdited || !hasDraft()) && drafts.fork());
 const plan = html("div", { id: "plan", "aria-live": "polite" });
 const outcome = html("div", { id: "outcome", role: "alert" });
 const send = html("button", { class: "primary", id: "send" }, "Submit");
@@ -166,6 +166,15 @@ function request() {
   return { attempt, body: { user: owner, sweep: true, jobs: keyed } };
 }
 
+// A proxy may answer 200 in the cluster's place.
+async function submit(body) {
+  const answer = await post("jobs", body);
+  if (Array.isArray(answer?.jobs) && answer.jobs.length + answer.skipped?.length === body.jobs.length) {
+    return answer;
+  }
+  throw new ApiError({ code: "unreachable", message: "the answer is not a coordinator's" });
+}
+
 function showRefusal(error, jobs, attempt) {
   // A later refusal says nothing of an earlier try.
   attempt.inDoubt ||= !error.savedNothing;
@@ -218,7 +227,7 @@ form.addEventListener("submit", async (event) => {
   send.ariaDisabled = true;
   patch(outcome, html("p", {}, "Submitting\u2026"));
   try {
-    const { jobs, skipped } = await post("jobs", body);
+    const { jobs, skipped } = await submit(body);
     if (drafts !== sender) return;
     attempt.inDoubt = false;
     kept = sent;
