@@ -12,4 +12,6 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 
 **Test.** `Store.ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers`, and `test_nor_does_a_restore_under_a_new_key_and_at_new_addresses`.
 
-**Left.** A founding under a new key still forgets revocations. A tester of the fix (a model) found that `revoke` then refuses the worker until it has joined, and that a restart drops the trouble. `test_nor_does_a_founding_under_a_new_key` is expected to fail.
+**Second fix.** Two testers (models) found that `revoke` refused a worker that the trouble named until it had joined, and that a restart dropped the trouble. Each coordinator now keeps its accusations in a file, written within 200 ms, and `revoke` takes an id that any of them has accused. Taking any id would hide a typing mistake. A list with more workers than the 16 that can be accused at once stays with its holder. Its cost was not measured. Test: `test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it`.
+
+**Left.** A founding under a new key still forgets revocations. Nothing in the new cluster can check the old list, so the operator must confirm each id. `test_nor_does_a_founding_under_a_new_key` is expected to fail.

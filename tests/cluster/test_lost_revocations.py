@@ -1,5 +1,6 @@
 """A worker stays revoked, and its `safe`s void, though the job log loses the entry that says so."""
 import random
+import re
 import shutil
 import subprocess
 
@@ -110,9 +111,7 @@ def test_nor_does_a_restore_under_a_new_key_and_at_new_addresses(start_cluster, 
     assert_still_void(cluster, first)
 
 
-@known_bug("050-45-new-key-discards-revocations")
-def test_nor_does_a_founding_under_a_new_key(start_cluster):
-    cluster = start_cluster(1)
+def revoke_and_found_under_a_new_key(cluster):
     revoke(cluster, "worker-0")
     lose_all_disks(cluster)
     for name in "coordinator.key", "token":
@@ -123,7 +122,30 @@ def test_nor_does_a_founding_under_a_new_key(start_cluster):
     found(cluster, 0)
     await_new_token(cluster)
     assert cluster.run("status").returncode == 0  # It shows its list of revoked workers.
+
+
+@known_bug("050-45-new-key-discards-revocations")
+def test_nor_does_a_founding_under_a_new_key(start_cluster):
+    cluster = start_cluster(1)
+    revoke_and_found_under_a_new_key(cluster)
     expect(cluster.call(0, "/workers")["revoked"]["names"], right=["worker-0"], known=[])
+
+
+def test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it(start_cluster):
+    def accused():
+        return [(index, worker) for index in COORDINATORS for worker in
+                re.findall(r"\((\w+)\) may have been revoked", str(cluster.call(index, "/cluster")))]
+    cluster = start_cluster(1)
+    revoke_and_found_under_a_new_key(cluster)
+    index, worker = eventually(accused)[0]
+    eventually((folder(cluster, index) / "accused").exists)
+    cluster.kill(*COORDINATORS)
+    cluster.up("--workers", 0)
+    eventually(lambda: (index, worker) in accused())
+    cluster.await_ready()
+    cluster.call((index + 1) % 3, "/revoke", {"workers": [worker]})
+    assert cluster.call(0, "/workers")["revoked"]["ids"] == [worker]
+    eventually(lambda: not accused())
 
 
 def test_nor_does_the_loss_of_its_entry(start_cluster):

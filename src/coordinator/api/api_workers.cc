@@ -11,9 +11,10 @@ namespace {
 
 using nlohmann::json;
 
-// `known` has those that the scheduler knows. A word is a name if any worker has had it for one.
-WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdentity>& known,
-                               const std::string& word, bool undo) {
+// `known` has those that the scheduler knows. A word is a name if any worker has had it for one. Nothing, if
+// it is no id either.
+std::optional<WorkerRevocation> revocation_of(const JobIndex& index, const std::set<WorkerIdentity>& known,
+                                              const std::string& word, bool undo) {
   const RevokedWorkers& revoked = index.revoked_workers();
   WorkerRevocation order{.undo = undo};
   bool is_id = revoked.ids.contains(word);
@@ -27,10 +28,8 @@ WorkerRevocation revocation_of(const JobIndex& index, const std::set<WorkerIdent
     }
   }
   if (!order.name.empty()) return order;
-  if (!is_id || word.empty())
-    throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", json(word).dump()));
-  if (undo) throw Refusal(kBadRequest, "an id stays revoked; a worker gets a new one with an empty folder");
-  return {.ids = {word}};
+  if (!is_id || word.empty()) return std::nullopt;
+  return WorkerRevocation{.ids = {word}};
 }
 
 }  // namespace
@@ -43,9 +42,15 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
   std::set<WorkerIdentity> known;
   for (const json& worker : told.at("identities")) known.insert({worker.at(0), worker.at(1)});
   std::vector<WorkerRevocation> orders;
-  log_.read([&](const JobIndex& index) {
-    for (const std::string& word : words) orders.push_back(revocation_of(index, known, word, undo));
-  });
+  for (const std::string& word : words) {
+    const auto order =
+        log_.read([&](const JobIndex& index) { return revocation_of(index, known, word, undo); });
+    if (!order && !revocations_.is_accused(word))
+      throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", json(word).dump()));
+    orders.push_back(order.value_or(WorkerRevocation{.ids = {word}}));
+    if (undo && orders.back().name.empty())
+      throw Refusal(kBadRequest, "an id stays revoked; a worker gets a new one with an empty folder");
+  }
   request.check_wanted();
   store_.revoke(orders, given_ms);
   const auto voided = log_.read([](const JobIndex& index) {

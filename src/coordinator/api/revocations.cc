@@ -14,6 +14,21 @@ std::optional<std::string> revocations_text(const JobIndex& index) {
   return encode_entry({.change = index.revocations()});
 }
 
+std::string accusations_text(const BarLists::Accusations& accusations) {
+  nlohmann::json rows = nlohmann::json::array();
+  for (const auto& [worker, holder] : accusations) rows.push_back({worker.name, worker.id, holder});
+  return rows.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// None, if the file is missing or damaged.
+std::vector<std::array<std::string, 3>> read_accusations(const std::filesystem::path& file) {
+  try {
+    return nlohmann::json::parse(std::ifstream(file));
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
 }  // namespace
 
 Revocations::Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_lists, const Peers& peers,
@@ -23,6 +38,10 @@ Revocations::Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_
     log.sync();
     return nlohmann::json(before_ms(user));
   });
+  port.handle("accused", 1, [this](const nlohmann::json& id) {
+    return nlohmann::json(std::ranges::any_of(
+        bar_lists_.accusations(), [&](const auto& accusation) { return id == accusation.first.id; }));
+  });
   std::ifstream input(file_, std::ios::binary);
   const std::string copy(std::istreambuf_iterator<char>(input), {});
   if (head_of_entry(copy)) {
@@ -30,6 +49,7 @@ Revocations::Revocations(std::filesystem::path file, JobLog& log, BarLists& bar_
     log_has_remembered_bars();  // So the first sync saves those that it lacks.
   }
   keeper_ = std::jthread([this](const std::stop_token& stop) { keep_copy(stop); });
+  accusations_keeper_ = std::jthread([this](const std::stop_token& stop) { keep_accusations(stop); });
 }
 
 bool Revocations::log_has_remembered_bars() const {
@@ -49,6 +69,31 @@ int64_t Revocations::ask_others(const std::string& user, int self) const {
       return *answer;
   }
   return 0;
+}
+
+bool Revocations::is_accused(const std::string& id) const {
+  return std::ranges::any_of(std::array{0, 1, 2}, [&](int member) {
+    return peers_.status(member).reachable &&
+           port_.call(member, "accused", id, 2s).value_or(false).get<bool>();
+  });
+}
+
+void Revocations::keep_accusations(const std::stop_token& stop) const {
+  const std::filesystem::path file = file_.parent_path() / "accused";
+  const std::string trouble = "the list of accused workers cannot be saved";
+  BarLists::Accusations kept;
+  for (const auto& [name, id, holder] : read_accusations(file)) kept[{name, id}] = holder;
+  for (const auto& [worker, holder] : kept) bar_lists_.accuse(worker, holder);
+  while (rest(stop, 200ms)) {
+    const BarLists::Accusations present = bar_lists_.accusations();
+    try {
+      if (present != kept) write_durably(file, accusations_text(present), 0600);
+      kept = present;
+      log_.troubles().clear(trouble);
+    } catch (const std::system_error& error) {
+      log_.troubles().note(trouble, error.what());
+    }
+  }
 }
 
 void Revocations::keep_copy(const std::stop_token& stop) const {

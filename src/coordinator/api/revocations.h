@@ -1,6 +1,6 @@
 // Which tokens are void. A coordinator that starts without a majority cannot read the job log, so it keeps a
 // copy of the revocations in a file, and goes by that too until it has caught up. The copy also has those of
-// workers, in case the log loses one. Thread-safe.
+// workers, in case the log loses one. A second file keeps the accusations (store/bar_lists.h). Thread-safe.
 #pragma once
 
 #include <filesystem>
@@ -20,10 +20,13 @@ class Revocations {
   int64_t before_ms(const std::string& user) const;
   // The same, as another coordinator has it that is ready; 0 if none answers. It may take a second.
   int64_t ask_others(const std::string& user, int self) const;
+  // Whether any coordinator in reach has accused the worker with this id. It may take seconds.
+  bool is_accused(const std::string& id) const;
 
  private:
   bool log_has_remembered_bars() const;
   void keep_copy(const std::stop_token& stop) const;
+  void keep_accusations(const std::stop_token& stop) const;
 
   const std::filesystem::path file_;
   const JobLog& log_;
@@ -32,6 +35,7 @@ class Revocations {
   PeerPort& port_;
   JobIndex remembered_;
   std::jthread keeper_;
+  std::jthread accusations_keeper_;
 };
 
 }  // namespace ringcheck::coordinator

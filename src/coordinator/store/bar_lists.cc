@@ -75,9 +75,11 @@ const std::string& BarLists::refresh() {
   log_.read([&](const JobIndex& index) {
     if (std::exchange(present_count_, index.bars().size()) == index.bars().size()) return;
     present_ = list_of(index.bars());
-    for (const WorkerIdentity& worker : accused_) {
-      if (index.revoked_workers().covers(worker)) log_.troubles().clear(accusation_of(worker));
-    }
+    std::erase_if(accused_, [&](const auto& accusation) {
+      const bool is_revoked = index.revoked_workers().covers(accusation.first);
+      if (is_revoked) log_.troubles().clear(accusation_of(accusation.first));
+      return is_revoked;
+    });
   });
   return present_;
 }
@@ -103,6 +105,28 @@ bool BarLists::is_genuine(std::string_view list) const {
   });
 }
 
+// Call it with the mutex locked.
+void BarLists::note_accusation(const WorkerIdentity& worker, const std::string& holder) {
+  const std::string& first = accused_.emplace(worker, holder).first->second;
+  log_.troubles().note(
+      accusation_of(worker),
+      printable(first) +
+          " has a list that says so, under a key that the job store lacks; if it is right, revoke that id",
+      0s);
+}
+
+void BarLists::accuse(const WorkerIdentity& worker, const std::string& holder) {
+  const std::lock_guard lock(mutex_);
+  if (!log_.read([&](const JobIndex& index) { return index.revoked_workers().covers(worker); }))
+    note_accusation(worker, holder);
+}
+
+BarLists::Accusations BarLists::accusations() {
+  const std::lock_guard lock(mutex_);
+  if (!accused_.empty()) refresh();
+  return accused_;
+}
+
 // Gives whether the list may tell of a revocation that matters, and that a restore has lost.
 bool BarLists::note_strange(std::string_view list, const std::string& holder) {
   if (log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) == 0) return false;
@@ -112,22 +136,17 @@ bool BarLists::note_strange(std::string_view list, const std::string& holder) {
   }
   const std::lock_guard lock(mutex_);
   return log_.read([&](const JobIndex& index) {
-    const auto accuse = [&](const WorkerIdentity& worker) {
-      if (index.revoked_workers().covers(worker)) return false;
-      accused_.insert(worker);
-      log_.troubles().note(accusation_of(worker),
-                           printable(holder) +
-                               " has a list that says so, under a key that the job store lacks; if it is "
-                               "right, revoke that id",
-                           0s);
-      return true;
-    };
     bool matters = false;
     for (const WorkerIdentity& worker : index.known_workers()) {
-      if (name_of_id.erase(worker.id) > 0) matters |= accuse(worker);
+      if (name_of_id.erase(worker.id) == 0 || index.revoked_workers().covers(worker)) continue;
+      note_accusation(worker, holder);
+      matters = true;
     }
     for (const auto& [id, name] : name_of_id) {
-      if (accused_.size() < kMostAccusedWithoutResults) accuse({name, id.substr(0, 100)});
+      const WorkerIdentity worker{name, id.substr(0, 100)};
+      if (index.revoked_workers().covers(worker)) continue;
+      if (accused_.size() < kMostAccusedWithoutResults) note_accusation(worker, holder);
+      matters |= !accused_.contains(worker);
     }
     return matters;
   });

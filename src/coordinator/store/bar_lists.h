@@ -7,7 +7,8 @@
 //
 // The seal's key comes from coordinator.key, and each tenure records it. So a restored log can check the
 // lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody, but
-// after a restore it is a trouble. Its holder keeps it if it names a worker with results here. Thread-safe.
+// after a restore it is a trouble. Its holder keeps it if it names a worker with results here, or more
+// workers than can be accused at once. Thread-safe.
 #pragma once
 
 #include <map>
@@ -37,12 +38,19 @@ class BarLists {
 
   bool has_doubts() const;
 
+  // The workers that only a list which cannot be checked calls revoked, with who showed it. Each is a
+  // trouble.
+  using Accusations = std::map<WorkerIdentity, std::string>;
+  Accusations accusations();
+  void accuse(const WorkerIdentity& worker, const std::string& holder);
+
   // Call it after a sync. Throws as JobLog::append() does.
   void save_missing();
 
  private:
   const std::string& refresh();
   bool is_genuine(std::string_view list) const;
+  void note_accusation(const WorkerIdentity& worker, const std::string& holder);
   bool note_strange(std::string_view list, const std::string& holder);
 
   const std::string coordinator_key_;  // It sealed the lists of 0.5.0.
@@ -51,7 +59,7 @@ class BarLists {
   mutable std::mutex mutex_;
   std::string present_;
   size_t present_count_ = 0;
-  std::set<WorkerIdentity> accused_;             // By lists that cannot be checked.
+  Accusations accused_;
   std::map<std::string, std::string> in_doubt_;  // With who showed each.
   std::set<std::string, std::less<>> held_;      // By their seals. A whole fleet shows the same list.
 };
