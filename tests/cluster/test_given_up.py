@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 from local_cluster import COORDINATORS, eventually
-from test_bookmarks import await_refusal, back_up_all
+from test_bookmarks import await_refusal, back_up_all, bookmark_of
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
@@ -130,3 +130,72 @@ def test_a_job_that_a_disk_got_in_its_last_moment_is_named_and_kept(start_cluste
         cluster.up()
     kept = given_up(cluster, 1)
     assert len(kept) == 1 and (kept[0] / "member/wal" / log.name).read_bytes() == entries
+
+
+def blank_the_logs_first_sector(data):
+    overwrite(min(data.glob("member/wal/*.wal")), 0, bytes(512))
+
+
+def save_in_the_database(cluster, index):
+    """A write to that file is whole once a later one has begun."""
+    database = folder(cluster, index) / "etcd/member/snap/db"
+    jobs = []
+    for _ in range(2):
+        jobs.append(save_job(cluster, *COORDINATORS))
+        key = b"log/%012d" % int(bookmark_of(cluster).split(".")[2])
+        eventually(lambda key=key: key in database.read_bytes())
+    return jobs[0]
+
+
+def files_of(data):
+    return {path.relative_to(data): hash(path.read_bytes()) for path in data.glob("member/*/*")}
+
+
+def test_a_restore_keeps_the_jobs_of_three_disks_with_damaged_logs(start_cluster):
+    cluster = start_cluster(0)
+    jobs = [save_in_the_database(cluster, 1)]
+    cluster.kill(0)
+    jobs.append(save_job(cluster, 1, 2))
+    cluster.kill(1, 2)
+    for index in COORDINATORS:
+        blank_the_logs_first_sector(folder(cluster, index) / "etcd")
+    damaged = files_of(folder(cluster, 1) / "etcd")
+    start(cluster, *COORDINATORS)
+    message = refusal(cluster, 0, f"restore --dir {folder(cluster, 1)}")
+    assert files_of(folder(cluster, 1) / "etcd") == damaged
+    obey(cluster, message)
+    await_restore(cluster)
+    assert [files_of(data) for data in given_up(cluster, 1)] == [damaged]
+    jobs.append(save_job(cluster, *COORDINATORS))
+    cluster.kill(*COORDINATORS)
+    cluster.up()
+    for job in jobs:
+        assert_everyone_has(cluster, job)
+
+
+@pytest.mark.parametrize("harm", [blank_the_logs_first_sector, lose_the_log])
+def test_the_only_backup_is_restored_as_far_as_its_database_and_its_damaged_log_go(start_cluster, tmp_path,
+                                                                                   harm):
+    """The second job is only in the log."""
+    cluster = start_cluster(0)
+    first = save_in_the_database(cluster, 1)
+    back_up_all(cluster, tmp_path)
+    second = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, second)
+    cluster.kill(*COORDINATORS)
+    data = folder(cluster, 1) / "etcd"
+    shutil.copy(tmp_path / "1/etcd/member/snap/db", data / "member/snap/db")
+    harm(data)
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    cluster.kill(2)  # A sound disk from before is of the same cluster, and is refilled.
+    put_in(cluster, 2, tmp_path / "2")
+    cluster.up()
+    assert_everyone_has(cluster, first)
+    if harm is lose_the_log:
+        eventually(lambda: "log/" in str(cluster.call(1, "/cluster")["troubles"]))
+    else:
+        assert_everyone_has(cluster, second)

@@ -9,6 +9,7 @@
 
 #include "coordinator/common/small_file.h"
 #include "coordinator/etcd/high_water.h"
+#include "coordinator/gate/wal_salvage.h"
 
 namespace ringcheck::coordinator {
 namespace {
@@ -82,6 +83,24 @@ TEST_F(Wal, CountsASnapshotOnlyOnceItIsCommitted) {
   EXPECT_EQ(read(), (DiskReport{77, 2, 8}));
   record(3, number_field(1, 4) + number_field(3, 500));
   EXPECT_EQ(read(), (DiskReport{77, 4, 500}));
+}
+
+TEST_F(Wal, IsSalvagedAcrossDamageUnlessThatMayHideANewLeadersEntry) {
+  const auto commit = [&](uint64_t index) { record(3, number_field(1, 2) + number_field(3, index)); };
+  const auto salvaged = [&] { return read().damaged ? salvage_entries_after(7, folder_).size() : 0; };
+  const auto damaged_entry = [&](uint64_t term, uint64_t index) {
+    entry(term, index);
+    files_[0][files_[0].size() - 100] = 'y';
+  };
+  damaged_entry(2, 7);
+  entry(2, 8);
+  commit(8);
+  entry(2, 9);
+  EXPECT_EQ(salvaged(), 2);
+  damaged_entry(3, 9);
+  commit(9);
+  entry(3, 10);
+  EXPECT_EQ(salvaged(), 1);
 }
 
 TEST_F(Wal, DropsATornLastRecord) {

@@ -65,13 +65,35 @@ class BoltFile {
 
   // Where the value of this key begins, if it exists.
   std::optional<uint64_t> find(std::string_view bucket, std::string_view key) {
+    const std::optional<uint64_t> page = root_of(bucket);
+    return page ? find_below(*page, key) : std::nullopt;
+  }
+
+  // All of a bucket that fits one page.
+  std::map<std::string, std::string> list(std::string_view bucket) {
+    const std::optional<uint64_t> page = root_of(bucket);
+    if (!page || read<BoltPage>(*page).kind != kBoltLeafPage) throw std::out_of_range("no small bucket");
+    std::map<std::string, std::string> items;
+    for (size_t i = read<BoltPage>(*page).items; i-- > 0;) {
+      const uint64_t item = *page + sizeof(BoltPage) + i * sizeof(BoltLeaf);
+      const auto leaf = read<BoltLeaf>(item);
+      const uint64_t bytes = uint64_t{leaf.key_bytes} + leaf.value_bytes;
+      if (bytes > head_->page_bytes) throw std::out_of_range("no small bucket");
+      std::string both;
+      while (both.size() < bytes) both += read<char>(item + leaf.distance + both.size());
+      items[both.substr(0, leaf.key_bytes)] = both.substr(leaf.key_bytes);
+    }
+    return items;
+  }
+
+  std::optional<uint64_t> root_of(std::string_view bucket) {
     read_head(0);
     read_head(head_ ? head_->page_bytes : getpagesize());
     if (!head_) throw std::out_of_range("no sound head");
     const std::optional<uint64_t> place = find_below(head_->buckets.root * head_->page_bytes, bucket);
     if (!place) return std::nullopt;
     const uint64_t root = read<BoltBucket>(*place).root;
-    return find_below(root == 0 ? *place + sizeof(BoltBucket) : root * head_->page_bytes, key);
+    return root == 0 ? *place + sizeof(BoltBucket) : root * head_->page_bytes;
   }
 
   template <typename Plain>
@@ -129,6 +151,15 @@ std::optional<uint64_t> read_applied_index(const std::filesystem::path& data_dir
     return place ? be64toh(file.read<uint64_t>(*place)) : 0;
   } catch (const std::out_of_range&) {
     return std::nullopt;
+  }
+}
+
+std::map<std::string, std::string> read_members(const std::filesystem::path& data_dir) {
+  BoltFile file(data_dir / "member" / "snap" / "db");
+  try {
+    return file.list("members");
+  } catch (const std::out_of_range&) {
+    return {};
   }
 }
 

@@ -318,7 +318,7 @@ void GateRound::plan_cold_start(int heir) {
                .moved_ms = moved_ms},
               partner, is_lost(partner));
   } else {
-    plan_restore(is_usable(best) && disk(best).has_had_a_leader() ? best : kNoMember);
+    plan_restore(is_usable(best) && disk(best).has_had_a_leader() ? best : best_to_rebuild());
   }
 }
 
@@ -348,10 +348,20 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
   plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
+int GateRound::best_to_rebuild() const {
+  const int best = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
+    const GateReport& one = members_.at(member);
+    const LogPosition last = one.unsettled.empty() ? one.saved : one.unsettled[0];
+    return std::tuple(one.can_rebuild, one.disk.restored_ms, last.length, one.restore_ms != 0, -member);
+  });
+  return members_.at(best).can_rebuild ? best : kNoMember;
+}
+
 void GateRound::plan_restore(int source) {
   source_ = source;
   for (int member = 0; source != kNoMember && member < kCoordinatorCount; ++member) {
-    if (may_go_on(member) && members_.at(source).may_lack_a_job_of(members_.at(member)))
+    if ((may_go_on(member) || !is_usable(source)) &&
+        members_.at(source).may_lack_a_job_of(members_.at(member)))
       sole_holders_.push_back(member);
   }
   if (source == kNoMember || members_.at(source).restore_ms == 0) {

@@ -10,6 +10,7 @@
 #include "coordinator/gate/barrier.h"
 #include "coordinator/gate/database.h"
 #include "coordinator/gate/gate_json.h"
+#include "coordinator/gate/rebuild.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -428,6 +429,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
   const HighWaterMark mark = high_water_.on_disk();
+  self_.can_rebuild = self_.disk.damaged && read_log(mark).disk.damaged && can_rebuild(folder_.data(), mark);
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -494,6 +496,19 @@ void Gatekeeper::move_data_to(const fs::path& aside) {
   condemned_ = false;
 }
 
+void Gatekeeper::rebuild(const GateOrder& order) {
+  const fs::path aside = folder_.given_up_data() / std::to_string(order.round_ms);
+  spdlog::warn("this disk's log is damaged, so its database gets a new one; the old files move to {}",
+               aside.string());
+  HighWaterMark mark = high_water_.on_disk();
+  mark.restored_ms = order.restored_ms;
+  mark.standing = {.round_ms = order.round_ms, .cold_ms = order.cold_ms, .asked_ms = order.asked_ms};
+  rebuild_store(folder_.data(), index_, mark, aside);
+  process_.forget_failures();
+  condemned_ = false;
+  self_.disk = read_disk().disk;
+}
+
 void Gatekeeper::read_words() {
   const auto read = [&](const char* name) -> int64_t {
     const std::optional<int64_t> asked_ms = time_of_word_ms(folder_.path() / name);
@@ -522,6 +537,8 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   unwritable_ = true;  // Until etcd has been started.
   if (!unreadable_.empty()) throw std::runtime_error(unreadable_);
   if (order.kind != kStartFirst || order.spends_word) spend_founding_words();
+  const bool rebuilt = order.kind == kStartRestore && self_.can_rebuild;
+  if (rebuilt) rebuild(order);
   const bool restored = self_.disk.restored_ms < order.restored_ms;
   const bool discard = self_.disk.damaged || (restored && order.kind != kStartRestore);
   // etcd would take a log without entries for that of a member with no peers, so that goes too. So does the
@@ -537,7 +554,7 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   // The index in memory is ahead of a restored log, unless that log is this member's own.
   const HighWaterMark remembered = high_water_.mark();
   if (remembered.entries > 0 && remembered.restored_ms < order.restored_ms &&
-      (discard || self_.disk.index < remembered.raft_index)) {
+      (discard || rebuilt || self_.disk.index < remembered.raft_index)) {
     ask_for_restart("the cluster was restored from a disk that may lack jobs which this coordinator knew");
     throw std::runtime_error("this coordinator is starting afresh");
   }

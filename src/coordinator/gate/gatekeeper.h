@@ -80,6 +80,7 @@ class Gatekeeper {
   void compare(const std::vector<LogPosition>& wanted, bool is_lost);
   void give_way(const GateOrder& order);
   void move_data_to(const std::filesystem::path& aside);
+  void rebuild(const GateOrder& order);
   void read_words();
   bool has_new_keys() const;
   void spend_founding_words();

@@ -1,70 +1,20 @@
-// A log file is a run of frames: 8 bytes of length, then a protobuf record {1: type, 2: crc, 3: data}, padded
-// to 8 bytes. The crc is CRC-32C over the data of all records so far, carried from file to file by a crc
-// record. Zeros follow the last frame.
-//
-// The crc does not cover the type. One flipped bit turns a vote into an entry whose term is a member's id,
-// which etcd accepts and which would win every election. So each record must also have the shape of its type.
 #include "coordinator/gate/wal.h"
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <fstream>
 #include <stdexcept>
 #include <string>
 
-#include "base/varint.h"
 #include "coordinator/common/small_file.h"
+#include "coordinator/gate/wal_record.h"
 
 namespace ringcheck::coordinator {
 namespace {
 
 namespace fs = std::filesystem;
 
-enum WalRecordType : uint64_t { kWalMetadata = 1, kWalEntry, kWalState, kWalCrc, kWalSnapshot };
-constexpr uint64_t kMaxTerm = uint64_t{1} << 32;  // Ids are hashes of 64 bits, and so above it.
 constexpr size_t kSectorBytes = 512;
-constexpr uint64_t kMaxWalRecordBytes = 10 << 20;
-
-uint32_t extend_crc32c(uint32_t crc, std::string_view bytes) {
-  static constexpr auto kTable = [] {
-    std::array<uint32_t, 256> table{};
-    for (uint32_t byte = 0; byte < table.size(); ++byte) {
-      table[byte] = byte;
-      for (int bit = 0; bit < 8; ++bit) table[byte] = (table[byte] >> 1) ^ ((table[byte] & 1) * 0x82f63b78);
-    }
-    return table;
-  }();
-  crc = ~crc;
-  for (const unsigned char byte : bytes) crc = kTable[(crc ^ byte) & 0xff] ^ (crc >> 8);
-  return ~crc;
-}
-
-// The numbers in fields 1 to 3 of a protobuf message, and its last field of bytes.
-struct WalMessage {
-  std::array<uint64_t, 4> number{};
-  std::string_view bytes;
-  uint64_t last_field = 0;
-};
-
-std::optional<WalMessage> parse_wal_message(std::string_view input) {
-  WalMessage message;
-  while (!input.empty()) {
-    const auto tag = read_varint(input);
-    const auto value = read_varint(input);
-    if (!tag || !value || *tag >> 3 == 0) return std::nullopt;
-    message.last_field = *tag >> 3;
-    if ((*tag & 7) == 2 && *value <= input.size()) {
-      message.bytes = input.substr(0, *value);
-      input.remove_prefix(*value);
-    } else if ((*tag & 7) != 0) {
-      return std::nullopt;
-    } else if (*tag >> 3 < message.number.size()) {
-      message.number[*tag >> 3] = *value;
-    }
-  }
-  return message;
-}
 
 // etcd's own test for a write that a power cut tore: the record's part of some sector is all zeros.
 bool has_blank_sector(std::string_view record, size_t offset) {
@@ -88,7 +38,7 @@ class WalReader {
     uint64_t header = 0;
     for (size_t offset = 8; file.read(reinterpret_cast<char*>(&header), 8) && header != 0;
          offset += frame.size() + 8) {
-      const uint64_t size = header & ((uint64_t{1} << 56) - 1);
+      const uint64_t size = header & kWalLengthMask;
       if (size >= kMaxWalRecordBytes) throw std::runtime_error("bad length");
       frame.resize(size + (header >> 63 != 0 ? header >> 56 & 7 : 0));
       const bool whole = !file.read(frame.data(), std::ssize(frame)).fail();
@@ -125,23 +75,12 @@ class WalReader {
 
   bool take(uint64_t type, const WalMessage& data) {
     const auto [none, first, second, third] = data.number;
-    switch (type) {
-      case kWalCrc:
-        return data.last_field == 0;
-      case kWalMetadata:  // Member, cluster.
-        return data.last_field == 2 && (cluster_ == 0 || cluster_ == second) && (cluster_ = second) != 0;
-      case kWalEntry:  // Kind (0 or 1), term, index, data.
-        last_entry_ = {second, third};
-        return data.last_field >= 3 && first <= 1 && second > 0 && second < kMaxTerm;
-      case kWalState:  // Term, vote, commit.
-        commit_ = third;
-        return data.last_field == 3 && first > 0 && (second == 0 || second >= kMaxTerm);
-      case kWalSnapshot:  // Index, term.
-        snapshots_.emplace_back(second, first);
-        return data.last_field == 2 && second < kMaxTerm;
-      default:
-        return false;
-    }
+    if (!has_shape_of(type, data)) return false;
+    if (type == kWalMetadata) return (cluster_ == 0 || cluster_ == second) && (cluster_ = second) != 0;
+    if (type == kWalEntry) last_entry_ = {second, third};
+    if (type == kWalState) commit_ = third;
+    if (type == kWalSnapshot) snapshots_.emplace_back(second, first);
+    return true;
   }
 
   bool check_crc_ = true;
@@ -154,15 +93,20 @@ class WalReader {
 
 }  // namespace
 
+std::vector<fs::path> wal_files(const fs::path& data_dir) {
+  const fs::path folder = data_dir / "member" / "wal";
+  if (!fs::exists(folder)) return {};
+  std::vector<fs::path> files;
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == ".wal") files.push_back(entry.path());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
 WalReport read_wal(const fs::path& data_dir) {
   try {
-    const fs::path folder = data_dir / "member" / "wal";
-    if (!fs::exists(folder)) return {};
-    std::vector<fs::path> files;
-    for (const auto& entry : fs::directory_iterator(folder)) {
-      if (entry.path().extension() == ".wal") files.push_back(entry.path());
-    }
-    std::ranges::sort(files);
+    const std::vector<fs::path> files = wal_files(data_dir);
     // etcd starts a new file only after 64 MB of records, so the last entry is in one of the last two. The
     // checksums of the others are left to etcd.
     WalReader reader;

@@ -14,6 +14,9 @@ struct WalReport {
   bool operator==(const WalReport&) const = default;
 };
 
+// Oldest first. Throws std::system_error.
+std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data_dir);
+
 // The last entry that etcd 3.4 would find in `data_dir`. A torn last record does not count, since etcd drops
 // it. Any other bad record makes the disk damaged. Throws std::system_error if this process lacks the means
 // to read it.

@@ -1,0 +1,21 @@
+# One bad bit in each disk's log, or in the only backup's, lost every job
+
+State: partly fixed
+
+**Found by** a tester of the operator's tools (a model).
+
+**How it showed.** With a flipped bit in an old record of each etcd's log, the cluster said that all three disks were damaged, and `restore` did nothing. The databases were sound.
+
+**Cause.** A restore started only from a sound log, since etcd opens no other.
+
+**Fix.** If no log is sound, the gate names the disk that has saved most. On the operator's word, that disk gets a new folder: a copy of its database, a snapshot at the database's applied index, and the sound entries of the old log after that. The old folder goes to `etcd.given-up` unchanged.
+
+**Options not taken.** The database alone, as the tester proposed, lacks the last moment's jobs, since etcd is ended by SIGKILL. Mending records from the other disks does nothing for a backup. etcd's `--force-new-cluster` reads the log first.
+
+**What it assumes of etcd.** How it picks a snapshot, reads its log and derives the cluster's id was checked against public copies of its source, not all of the 3.4 series and none known to be the tag 3.4.23. The tests run 3.4.23.
+
+**Cost.** Room for a second database during the restore. Its time was not measured.
+
+**Test.** The last two of `tests/cluster/test_given_up.py`.
+
+**Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. Sound parts of several disks are not merged. A crash between the two renames leaves the folder without `etcd`, and the operator must then move it back from `etcd.given-up`. The model in `gate_test.cc` has no rebuilt disks.

@@ -1,0 +1,165 @@
+#include "coordinator/gate/rebuild.h"
+
+#include <endian.h>
+#include <fmt/format.h>
+#include <openssl/sha.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "base/durable_file.h"
+#include "base/varint.h"
+#include "coordinator/common/folder.h"
+#include "coordinator/gate/database.h"
+#include "coordinator/gate/wal.h"
+#include "coordinator/gate/wal_record.h"
+#include "coordinator/gate/wal_salvage.h"
+
+namespace ringcheck::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using MemberIds = std::array<uint64_t, kCoordinatorCount>;
+
+json peer_urls_of(int member) { return json::array({"unix://" + Folder::member_socket(member)}); }
+
+std::optional<MemberIds> read_member_ids(const fs::path& data_dir) {
+  MemberIds ids{};
+  for (const auto& [key, text] : read_members(data_dir)) {
+    json one = json::parse(text, nullptr, false);
+    const uint64_t id = std::strtoull(key.c_str(), nullptr, 16);
+    for (int member = 0; member < kCoordinatorCount; ++member) {
+      if (one.is_object() && one["id"] == id && one["peerURLs"] == peer_urls_of(member)) ids.at(member) = id;
+    }
+  }
+  return std::ranges::count(ids, uint64_t{0}) == 0 ? std::optional(ids) : std::nullopt;
+}
+
+// As etcd derives it at a founding.
+uint64_t cluster_id_of(MemberIds ids) {
+  std::ranges::sort(ids);
+  for (uint64_t& id : ids) id = htobe64(id);
+  std::array<unsigned char, SHA_DIGEST_LENGTH> hash{};
+  SHA1(reinterpret_cast<const unsigned char*>(ids.data()), sizeof ids, hash.data());
+  uint64_t head = 0;
+  std::memcpy(&head, hash.data(), sizeof head);
+  return be64toh(head);
+}
+
+std::string proto_field(uint64_t field, uint64_t number) {
+  std::string out;
+  write_varint(field << 3, out);
+  write_varint(number, out);
+  return out;
+}
+
+std::string proto_field(uint64_t field, std::string_view bytes) {
+  std::string out;
+  if (bytes.empty()) return out;
+  write_varint(field << 3 | 2, out);
+  write_varint(bytes.size(), out);
+  return out.append(bytes);
+}
+
+// etcd 3.4 takes the members and their version from this tree, and not from the database.
+std::string tree_of_members(const MemberIds& ids) {
+  json root = {{"Path", "/"}};
+  const auto put = [&](std::initializer_list<std::string> names, const std::string& value) {
+    json* node = &root;
+    std::string path;
+    for (const std::string& name : names) {
+      node = &(*node)["Children"][name];
+      (*node)["Path"] = path.append("/").append(name);
+    }
+    (*node)["Value"] = value;
+  };
+  put({"0", "version"}, "3.4.0");
+  for (int member = 0; member < kCoordinatorCount; ++member) {
+    put({"0", "members", fmt::format("{:x}", ids.at(member)), "raftAttributes"},
+        json{{"peerURLs", peer_urls_of(member)}}.dump());
+  }
+  return json{{"Root", root}}.dump();
+}
+
+std::string snapshot_file_of(const MemberIds& ids, uint64_t term, uint64_t index) {
+  std::string voters;
+  for (const uint64_t id : ids) voters += proto_field(1, id);
+  const std::string place = proto_field(1, voters) + proto_field(2, index) + proto_field(3, term);
+  const std::string snapshot = proto_field(1, tree_of_members(ids)) + proto_field(2, place);
+  return proto_field(1, extend_crc32c(0, snapshot)) + proto_field(2, snapshot);
+}
+
+// It begins with a snapshot at `index`.
+std::string wal_file_of(const MemberIds& ids, int member, uint64_t term, uint64_t index,
+                        const std::vector<RaftEntry>& entries) {
+  std::string file;
+  uint32_t crc = 0;
+  const auto add = [&](WalRecordType type, const std::string& data) {
+    crc = extend_crc32c(crc, data);
+    const std::string record = proto_field(1, type) + proto_field(2, crc) + proto_field(3, data);
+    const uint64_t padding = -record.size() % 8;
+    const uint64_t header = record.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    file.append(reinterpret_cast<const char*>(&header), sizeof header).append(record).append(padding, '\0');
+  };
+  add(kWalCrc, "");
+  add(kWalMetadata, proto_field(1, ids.at(member)) + proto_field(2, cluster_id_of(ids)));
+  add(kWalSnapshot, proto_field(1, index) + proto_field(2, term));
+  for (const RaftEntry& entry : entries)
+    add(kWalEntry, proto_field(1, entry.kind) + proto_field(2, term) + proto_field(3, ++index) +
+                       proto_field(4, entry.data));
+  add(kWalState, proto_field(1, term) + proto_field(3, index));
+  return file;
+}
+
+void write_rebuilt_store(const fs::path& data_dir, int member, const HighWaterMark& mark,
+                         const fs::path& draft) {
+  const std::optional<MemberIds> ids = read_member_ids(data_dir);
+  const std::optional<uint64_t> applied = read_applied_index(data_dir);
+  if (!ids || !applied) throw std::runtime_error("the database can no longer be read");
+  std::vector<RaftEntry> entries = salvage_entries_after(*applied, data_dir);
+  // The log must reach the mark, which counts reads too. Empty entries do nothing.
+  if (*applied + entries.size() < mark.raft_index) entries.resize(mark.raft_index - *applied);
+  const uint64_t term = std::max<uint64_t>(mark.raft_term, 2);
+
+  const fs::path snap = draft / "member" / "snap";
+  const fs::path wal = draft / "member" / "wal";
+  fs::create_directories(snap);
+  fs::create_directories(wal);
+  fs::permissions(draft, fs::perms::owner_all);
+  fs::copy_file(data_dir / "member" / "snap" / "db", snap / "db");
+  sync_path(snap / "db");
+  write_durably(snap / fmt::format("{:016x}-{:016x}.snap", term, *applied),
+                snapshot_file_of(*ids, term, *applied), 0600);
+  write_durably(wal / fmt::format("{0:016x}-{0:016x}.wal", 0),
+                wal_file_of(*ids, member, term, *applied, entries), 0600);
+  sync_path(draft / "member");
+  HighWater(draft).reset(mark);
+}
+
+}  // namespace
+
+bool can_rebuild(const fs::path& data_dir, const HighWaterMark& mark) {
+  return mark.entries > 0 && read_applied_index(data_dir).value_or(0) > 0 && read_member_ids(data_dir);
+}
+
+void rebuild_store(const fs::path& data_dir, int member, const HighWaterMark& mark, const fs::path& aside) {
+  const fs::path draft = data_dir.string() + ".rebuilt";
+  fs::remove_all(draft);
+  try {
+    write_rebuilt_store(data_dir, member, mark, draft);
+  } catch (const std::runtime_error& error) {
+    spdlog::error("cannot rebuild the job store: {}", error.what());
+    fs::remove_all(draft);  // It may have filled the disk.
+    throw;
+  }
+  fs::create_directory(aside.parent_path());
+  fs::rename(data_dir, aside);
+  fs::rename(draft, data_dir);
+  sync_path(aside.parent_path());
+  sync_path(data_dir.parent_path());
+}
+
+}  // namespace ringcheck::coordinator

@@ -1,0 +1,24 @@
+// Gives the database of a stopped etcd a new log, in place of a damaged one.
+//
+// The database holds the effect of every entry up to its applied index, and the members. So a snapshot at
+// that index replaces the old log's past, and the sound entries that follow it are carried over. If the
+// high-water mark names more of the job log than that, the rest counts as lost entries (store/gaps.h).
+//
+// The new log has other terms and no votes, so Raft must never meet it together with an old one. Only a
+// restore may ask for it, and it comes into place at once with a mark that names that restore. Thread-safe.
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/etcd/high_water.h"
+
+namespace ringcheck::coordinator {
+
+// Without a mark, nothing would show what the database lacks. Throws std::system_error.
+bool can_rebuild(const std::filesystem::path& data_dir, const HighWaterMark& mark);
+
+// The old folder moves to `aside` as it is, once the new one is whole. Throws std::runtime_error.
+void rebuild_store(const std::filesystem::path& data_dir, int member, const HighWaterMark& mark,
+                   const std::filesystem::path& aside);
+
+}  // namespace ringcheck::coordinator
