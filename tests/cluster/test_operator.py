@@ -76,7 +76,8 @@ def test_a_backup_without_its_log_founds_no_new_cluster(cluster, sign):
     if sign == "word":
         assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
-    assert not serves_unless(cluster, 0, "all three disks are damaged or empty")
+    count = "" if sign == "high-water" else "all three "  # With its mark, it may be offered for a restore.
+    assert not serves_unless(cluster, 0, count + "disks are damaged or empty")
     assert (folder(cluster, 1) / "etcd" / "member" / "snap" / "db").exists()
 
 
