@@ -19,3 +19,4 @@ State: partly fixed
 **Test.** The last two of `tests/cluster/test_given_up.py`.
 
 **Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. Sound parts of several disks are not merged. A crash between the two renames leaves the folder without `etcd`, and the operator must then move it back from `etcd.given-up`. The model in `gate_test.cc` has no rebuilt disks.
+`test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wrecked` is expected to fail.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 191 bugs of 0.5.0 or later: 133 fixed, 36 partly fixed, 22 open.
+Of the 193 bugs of 0.5.0 or later: 134 fixed, 37 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -71,7 +71,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | not its last fix |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
@@ -251,6 +251,8 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | open |  |
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | open |  |
+| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
+| [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
 
 # Earlier entries
 

@@ -2,12 +2,13 @@
 import shutil
 
 import pytest
+from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
-from test_operator import await_restore, folder, put_in, start
+from test_operator import await_restore, folder, put_in, serves_unless, start
 
 PORT = 24400
 
@@ -199,3 +200,16 @@ def test_the_only_backup_is_restored_as_far_as_its_database_and_its_damaged_log_
         eventually(lambda: "log/" in str(cluster.call(1, "/cluster")["troubles"]))
     else:
         assert_everyone_has(cluster, second)
+
+
+@known_bug("050-new-damaged-logs-lose-the-store")
+def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wrecked(start_cluster):
+    cluster = start_cluster(0)
+    save_job(cluster, *COORDINATORS)
+    cluster.kill(*COORDINATORS)
+    wreck_the_database(folder(cluster, 1) / "etcd")
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+    assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
+    start(cluster, *COORDINATORS)
+    expect(serves_unless(cluster, 0, "all three disks are damaged"), right=True, known=False)
