@@ -1,6 +1,6 @@
 # A failing job waits for an absent worker, and tries no other again
 
-State: open
+State: fixed
 
 **Found by** a tester of [the fix that caused it](050-k11-failures-end-a-job-early.md) (a model).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** `check_failures` counts an absent worker as untried, and `State::bars` then bars every one that has failed the job.
 
-**Fix.** None yet.
+**Fix.** A job keeps off those only while an untried one is in service. Its pauses bound the harm.
 
-**Test.** None yet.
+**Cost.** A job that always fails may now do so about 14 more times in its day of waiting.
+
+**Test.** `Blame.WhileTheLastWorkerIsAwayAJobTriesTheOthersAgain`.

@@ -10,6 +10,7 @@
 #include "language/doorbells.h"
 #include "language/frontend.h"
 #include "language/tables/settings.h"
+#include "merge/plan.h"
 #include "merge/usage.h"
 
 namespace ringcheck {
@@ -45,6 +46,14 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
   return !program.queue_pairs[pair].has_pieces() && !program.queue_pairs[pair].any_arrival &&
          std::ranges::all_of(usage.ends[2 * pair].posts, is_harmless) &&
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
+}
+
+// For a queue pair that is unwatched. See "Steps that stay explicit" in docs/design/pulling.md.
+bool always_pulls_writes(const Plan& plan, uint32_t pair) {
+  const auto persists = [&](const Post* post) { return plan.program.arrays[post->remote.array].persistent; };
+  return plan.reductions.applies(Reduction::kPulledSteps, pair) && !plan.usage.resets_either_end(2 * pair) &&
+         std::ranges::none_of(plan.usage.ends[2 * pair].posts, persists) &&
+         std::ranges::none_of(plan.usage.ends[2 * pair + 1].posts, persists);
 }
 
 bool tests_room(const Program& program, uint32_t pair) {
@@ -197,13 +206,15 @@ Needs needs_of(const Program& written, const Program& searched, const std::vecto
   return needs;
 }
 
-Bounds unwatched_waits(const Program& written, const Program& searched, const std::vector<bool>& reached) {
+Bounds unwatched_waits(const Program& written, const Program& searched, Reductions reductions,
+                       const std::vector<bool>& reached) {
   const Usage usage = find_usage(written);
   Bounds waits;
   for (uint32_t index = 0; index < written.queue_pairs.size(); ++index) {
     const QueuePair& pair = searched.queue_pairs[index];
     if (reached[searched.points.full(index, Points::kPlacementQueue)] &&
-        !written.queue_pairs[index].states_unplaced && is_unwatched(written, usage, index))
+        !written.queue_pairs[index].states_unplaced && is_unwatched(written, usage, index) &&
+        !always_pulls_writes(Plan(searched, reductions), index))
       waits.emplace(bound_of(kUnplacedOfPair, pair), pair.unplaced);
   }
   return waits;

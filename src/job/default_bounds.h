@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "merge/reductions.h"
 #include "report/verdict.h"
 
 namespace ringcheck {
@@ -64,8 +65,9 @@ Needs needs_of(const Program& written, const Program& searched, const std::vecto
                Claimed claim);
 
 // The default `unplaced` that made a write wait which nothing reads. That hides no violation, but placing the
-// write can be one more step.
-Bounds unwatched_waits(const Program& written, const Program& searched, const std::vector<bool>& reached);
+// write can be one more step, unless these reductions always pull it.
+Bounds unwatched_waits(const Program& written, const Program& searched, Reductions reductions,
+                       const std::vector<bool>& reached);
 
 // The late receives that could end a hang, from which these points can be reached.
 Bounds late_receives_for_hang(const Program& searched, const std::vector<bool>& reached, bool awaits_stores);

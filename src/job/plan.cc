@@ -302,10 +302,10 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
       found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
   const Needs needs =
       needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
-  const LeftOpen open{
-      .undecided_depth = found.undecided_depth.value_or(UINT64_MAX),
-      .runs = has_left_out_runs(*due_.program, reached),
-      .bounds = !needs.empty() || !unwatched_waits(*due_.written, *due_.program, reached).empty()};
+  const LeftOpen open{.undecided_depth = found.undecided_depth.value_or(UINT64_MAX),
+                      .runs = has_left_out_runs(*due_.program, reached),
+                      .bounds = !needs.empty() ||
+                                !unwatched_waits(*due_.written, *due_.program, kSmallSteps, reached).empty()};
   judge_depths(verdict, open);
   const bool stands = verdict.is(Verdict::kViolation) && !may_be_false;
   if (verdict.outcome.cause == Cause::kNone && lists_kinds()) {
@@ -512,7 +512,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     return go_on(next, std::move(kept));
   }
   const std::vector<bool> reached = reached_in(*due_.program, outcome);
-  if (!seeks_hang) needs.add({.waiting = unwatched_waits(*due_.written, *due_.program, reached)});
+  if (!seeks_hang)
+    needs.add({.waiting = unwatched_waits(*due_.written, *due_.program, due_.compile.reductions, reached)});
   // Whether it has seen all that is less deep, but for what the default bounds held back.
   const bool has_seen_all = outcome.cause == Cause::kNone || outcome.cause == Cause::kMaybeStuck ||
                             (shortens && outcome.cause == Cause::kDepthLimit);

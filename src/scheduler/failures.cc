@@ -173,11 +173,10 @@ void check_failures(State& state, JobEntry& job) {
   if (strikes.least_memory_bytes() > 0 && !room && state.in_service > 0 && job.members.empty())
     return state.give_up(job,
                          fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})));
-  // It takes its first tries here rather than wait for a worker that is away, and never does without room
-  // that it needs.
-  const bool may_wait = failed_often && job.note.shortages.empty();
+  // It tries the same ones again rather than wait for a worker that is away, or do without room that it
+  // needs.
   std::erase_if(untried, [](const WorkerEntry* worker) { return !worker->in_service(); });
-  job.has_untried = may_wait || has_untried_room(job, untried);
+  job.has_untried = has_untried_room(job, untried);
 }
 
 }  // namespace ringcheck::fleet

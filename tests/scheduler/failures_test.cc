@@ -51,6 +51,19 @@ TEST_F(Blame, AJobEndsOnceItHasFailedOnEveryWorker) {
   for (const LinkId link : tried) EXPECT_EQ(worker(link).state, "idle");
 }
 
+TEST_F(Blame, WhileTheLastWorkerIsAwayAJobTriesTheOthersAgain) {
+  add_workers({4, 4, 4, 4});
+  reports.erase(4);
+  run_for(20'000);
+  submit();
+  for (int tries = 0; tries < 3; ++tries) fail(Failed::kUnknown);
+  const size_t before = placed.size();
+  run_for(15'000);
+  ASSERT_GT(placed.size(), before);
+  finish();
+  EXPECT_EQ(saved[job], "done");
+}
+
 TEST_F(Blame, InALargeFleetAJobThatAlwaysFailsEndsAtTheExpiryAndSparesMostWorkers) {
   constexpr int64_t kExpiryMs = 600'000;
   scheduler.emplace(StoredFleet{.token = 1}, *this, *this, SchedulerOptions{.roster_expiry_ms = kExpiryMs});
