@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The statements, covers and assumptions that only short lengths have are added to the result's coverage. They give the usual caveats, and such a cover can be required.
 
-**Cost.** None that could be measured.
+**Cost.** Not measured.
 
 **Test.** `test_any_length_tells_what_only_one_length_assumes_or_misses` in `tests/cli/test_open_runs.py`.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Each length, and the forms, take only the bounds that a job could raise for them (`own_room`).
 
-**Cost.** None that could be measured.
+**Cost.** Not measured.
 
 **Test.** `test_a_raise_for_one_length_gives_no_room_to_another` in `tests/cli/test_open_runs.py`.
