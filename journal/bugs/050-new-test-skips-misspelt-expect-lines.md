@@ -15,9 +15,11 @@ The second fix refused `// expected state`, skipped `// Expect violation with N=
 The third skipped `// expected: stuck because no credit comes`. All three had counted the words of prose, so any reason behind a verdict hid it. The rule now asks what part the verdict plays.
 After a colon or a define it is an expectation, whatever follows. Straight after "expect" it is one unless it describes the next word, as in "expects safe reuse". That is a sentence, which variants of 0.5.0 may have.
 
-**Cost.** A few more comments must be reworded.
+That rule refused sound comments, such as `// except on overflow` and `// Expects: state is IDLE`, and skipped `// expect stuck: no credit comes`. Its wrong guess was that a word near another is a slip for it.
+Now words have classes. After an English word such as "except", only the bare form of an expectation counts. An outcome such as `stuck` counts with any reason behind it. An everyday kind such as `range` needs more of the form, and a word with a wrong letter needs all of it.
+
+**Cost.** A few comments that name a verdict must be reworded, and the message says how.
 
 **Test.** `test_expect_lines`.
 
-**Left.** A tester of that rule (a model) found that `// expect stuck: no credit comes`, `// expect deadlock` and `// - expect: violation` are skipped. Sound comments such as `// except on overflow` and `// exact range 0..3` are refused, which 0.5.0 took.
-`test_comments_are_told_from_misspelt_expectations` is expected to fail.
+**Left.** No rule tells every sentence from an expectation. `// Expected violation: with N=3` is skipped, since 0.5.0 takes it for the heading of a description, and has a test of that. So is a line that starts otherwise, as `// TODO expect: violation` does, or that has no gap, as `// expect(safe)`. After "except", a remark hides a kind, as in `// except: stuck because of the ack`.

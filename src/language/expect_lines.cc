@@ -29,37 +29,73 @@ std::vector<std::string> words_of_line(const std::string& line) {
 
 bool is_verdict(const std::string& word) { return word == "safe" || word == "violation"; }
 
+using Word = std::vector<std::string>::const_iterator;
+
+bool is_among(const std::string& word, const std::string& list) {
+  return std::ranges::count(words_of_line(list), word) > 0;
+}
+
 bool is_kind(const std::string& word) { return std::ranges::count(kViolationNames, word) > 0; }
 
+bool is_near(const std::string& word, const std::string& name) {
+  return word == name || !language::suggestion(word, {name}).empty();
+}
+
+// These say how a check ends. The other kinds, such as "range", are everyday words.
+constexpr const char* kOutcomes = "safe unsafe violation deadlock stuck starved overrun assertion";
+
+const std::vector<std::string>& verdict_names() {
+  static const auto kNames = words_of_line(fmt::format("{} {}", kOutcomes, fmt::join(kViolationNames, " ")));
+  return kNames;
+}
+
+// The verdict or kind that it spells, or nothing. Letters may be swapped or missing. A wrong letter more
+// often makes another word, as "same" is.
+std::string name_spelt_by(const std::string& word) {
+  for (const std::string& name : verdict_names()) {
+    const auto is_of_name = [&](char letter) {
+      return std::ranges::count(word, letter) <= std::ranges::count(name, letter);
+    };
+    const bool may_be_slip = word.size() == name.size() || (word.size() + 1 == name.size() &&
+                                                            word[0] == name[0] && word.back() == name.back());
+    if (may_be_slip && is_near(word, name) && std::ranges::all_of(word, is_of_name)) return name;
+  }
+  return "";
+}
+
 bool is_like_verdict(const std::string& word) {
-  std::vector<std::string> names = {"safe", "unsafe", "violation"};
-  names.insert(names.end(), kViolationNames.begin(), kViolationNames.end());
-  return std::ranges::count(names, word) > 0 || !language::suggestion(word, names).empty();
+  return std::ranges::any_of(verdict_names(), [&](const std::string& name) { return is_near(word, name); });
 }
 
 bool has_equals(const std::string& word) { return word.find('=') != std::string::npos; }
 
-// It can follow a verdict, and is no noun that the verdict describes, as "reuse" is in "safe reuse".
-bool is_link(const std::string& word) {
-  static const std::vector<std::string> kLinks = words_of_line(
-      "a after an and as at be because before but by due even for forever from here if in on once only or "
-      "since "
-      "so though to under unless until via when where while with without");
-  return std::isalpha(word[0]) == 0 || has_equals(word) || std::ranges::count(kLinks, word) > 0;
+bool introduces_verdict(const std::string& word) { return word == ":" || has_equals(word); }
+
+// An expectation has such words beside its verdict. It must not be the comment's first.
+bool is_of_form(Word word, Word end) {
+  return introduces_verdict(*word) || is_near(*word, "with") || *word == "and" || word[-1] == "=" ||
+         (word + 1 != end && word[1] == "=") ||
+         (word + 1 != end && has_equals(word[1]) && is_among(*word, "at for if when"));
 }
 
-bool is_prose(const std::string& word) { return !is_link(word) && !is_like_verdict(word); }
+// It can follow a verdict, and is no noun that the verdict describes, as "reuse" is in "safe reuse".
+bool is_link(const std::string& word) {
+  return std::isalpha(word[0]) == 0 || has_equals(word) || is_kind(word) ||
+         is_among(word,
+                  "a after an and as at be because before but by due even for forever from here if in on "
+                  "once only or since so though to under unless until via when where while with without");
+}
 
 // In lower case and without stops. An `=`, a dash or an arrow after the first becomes a colon.
 std::vector<std::string> words_of_comment(std::string comment) {
   // Text that was pasted from a page can have spaces that are not ASCII.
   std::ranges::transform(comment, comment.begin(), [](unsigned char letter) {
-    return letter < 0x80 && letter != '`' && letter != '"' ? std::tolower(letter) : ' ';
+    return letter < 0x80 && letter != '`' && letter != '"' && letter != '\'' ? std::tolower(letter) : ' ';
   });
-  comment.erase(0, comment.find_first_not_of("/*!@# \t"));
+  comment.erase(0, comment.find_first_not_of("/*!@#->= \t"));
   if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos) {
     const size_t end = comment.find_first_not_of(" =->", gap);
-    comment.replace(gap, end - gap, comment.find_first_not_of(' ', gap) == end ? " " : ":");
+    comment.replace(gap, end - gap, 1, comment.find_first_not_of(' ', gap) == end ? ' ' : ':');
   }
   std::vector<std::string> words = words_of_line(comment);
   for (std::string& word : words) word.erase(word.find_last_not_of(".,;!*/") + 1);
@@ -76,30 +112,75 @@ bool ends_in_block(std::string_view line, bool in_block) {
   return in_block;
 }
 
+// Whether `safe` or `violation` stands where an expectation has it.
+bool has_exact_verdict(const std::vector<std::string>& words) {
+  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_verdict);
+  if (verdict == words.end()) return false;
+  return verdict == words.begin() + 1 ? std::all_of(verdict + 1, words.end(), is_kind)
+                                      : introduces_verdict(verdict[-1]);
+}
+
+// Whether all but that word and the first are colons before it, and defines with their "with".
+bool has_nothing_but(const std::vector<std::string>& words, Word word) {
+  for (auto other = words.begin() + 1; other != words.end(); ++other) {
+    const bool opens_defines = *other == "with" && other + 1 != words.end() && has_equals(other[1]);
+    if (other != word && !has_equals(*other) && !opens_defines && (*other != ":" || other > word))
+      return false;
+  }
+  return true;
+}
+
+// Whether that word is meant as a verdict. The more else it could mean, the more the rest must have the form
+// of an expectation.
+bool is_meant_as_verdict(const std::vector<std::string>& words, Word word) {
+  // "Expected" also describes variables, as in "expected state" and "expected: final value of x".
+  const bool may_describe = words[0] == "expected";
+  // And it heads a description, as in "Expected violation: with no fence, a slot is read early".
+  if (may_describe && word == words.begin() + 1 && words.size() > 2 && words[2] == ":") {
+    return std::all_of(word + 2, words.end(),
+                       [](const std::string& next) { return is_kind(next) || has_equals(next); });
+  }
+  bool is_in_sentence = false;
+  bool is_labelled = false;
+  for (auto before = words.begin() + 1; before != word; ++before) {
+    if (has_equals(*before) || is_among(*before, "outcome result verdict")) {
+      is_labelled = true;
+    } else if (is_among(*before, "a an be the to")) {
+      is_in_sentence = true;
+    } else if (!is_of_form(before, words.end())) {
+      return false;
+    }
+  }
+  auto remark = word + 1;
+  while (remark != words.end() && (is_of_form(remark, words.end()) || is_like_verdict(*remark))) ++remark;
+  const bool has_form = remark == words.end() || (is_labelled && word[-1] == ":");
+  const std::string name = name_spelt_by(*word);
+  if (is_among(name, kOutcomes)) {
+    return word + 1 == words.end() || introduces_verdict(word[-1]) || is_link(word[1]) ||
+           (has_form && !is_in_sentence);
+  }
+  if (is_in_sentence) return false;
+  if (name.empty()) return has_nothing_but(words, word) && (is_labelled || !may_describe);
+  const bool follows_colon = word[-1] == ":";
+  return has_form || std::any_of(word + 1, remark, has_equals) ||
+         is_among(*remark, "because due since when without") || (follows_colon && remark->starts_with('(')) ||
+         (!may_describe && (follows_colon || std::any_of(word + 1, remark, introduces_verdict)));
+}
+
 // Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
 // expectation would pass a test that never ran.
 bool resembles_expectation(const std::string& comment) {
   const std::vector<std::string> words = words_of_comment(comment);
-  if (words.size() < 2 ||
-      (!words[0].starts_with("expect") && language::suggestion(words[0], {"expect"}).empty()))
-    return false;
-  const bool has_prose = std::any_of(words.begin() + 1, words.end(), is_prose);
-  const bool has_define = std::ranges::any_of(words, has_equals);
-  // "Expected" also describes variables, as in "expected state" and "expected: final value of x".
-  const bool may_describe = words[0] == "expected";
+  if (words.size() < 2 || (!words[0].starts_with("expect") && !is_near(words[0], "expect"))) return false;
+  if (has_exact_verdict(words)) return true;
+  const bool is_other_word =
+      is_among(words[0],
+               "aspect effect eject elect erect exact except excerpt exec exempt exert expel "
+               "expend expert export extent inspect respect suspect");
   for (auto word = words.begin() + 1; word != words.end(); ++word) {
-    const bool is_first = word == words.begin() + 1;
-    const bool is_last = word + 1 == words.end();
-    if (!is_like_verdict(*word) || (is_first && !is_last && word[1] == ":")) continue;
-    const bool is_meant = is_verdict(*word) || is_kind(*word) || *word == "unsafe" ||
-                          !language::suggestion(*word, {"violation"}).empty();
-    const bool describes_next = !is_last && is_prose(word[1]);
-    const bool follows_colon = word[-1] == ":";
-    if (!has_prose && (is_meant || has_define || (is_last && !(may_describe && is_first)))) return true;
-    if (is_meant && (is_first || follows_colon || has_equals(word[-1])) && !describes_next) return true;
-    if (is_meant && (follows_colon || has_equals(word[-1])) && *word != "final" && *word != "range")
+    if (is_like_verdict(*word) &&
+        (is_other_word ? has_nothing_but(words, word) : is_meant_as_verdict(words, word)))
       return true;
-    if (follows_colon && (has_equals(word[-2]) || (word == words.begin() + 2 && !may_describe))) return true;
   }
   return false;
 }
@@ -158,7 +239,7 @@ std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::s
       if (std::optional<ExpectLine> expected = is_whole_line ? parse_expect_comment(comment) : std::nullopt) {
         all.push_back(std::move(*expected));
       } else if (resembles_expectation(comment)) {
-        throw InputError(kForms);
+        throw InputError(fmt::format("{}; if this is no expectation, start it with another word", kForms));
       }
     } catch (const InputError& error) {
       throw InputError(

@@ -1,5 +1,4 @@
 """False alarms, missing verdicts, and input that is misread."""
-import pytest
 from known_bugs import check, expect, known_bug, ringcheck
 
 
@@ -68,14 +67,6 @@ def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
         }"""
     assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
-
-
-@known_bug("050-new-test-skips-misspelt-expect-lines")
-@pytest.mark.parametrize("comment, status", [("expect stuck: no credit comes", 2), ("except on overflow", 0)])
-def test_comments_are_told_from_misspelt_expectations(tmp_path, comment, status):
-    text = "// expect: safe\n// %s\nfabric { } host h { } process p on h { }"
-    (tmp_path / "a.ring").write_text(text % comment)
-    expect(ringcheck("test", tmp_path / "a.ring").returncode, right=status, known=2 - status)
 
 
 @known_bug("050-12-fresh-connection-keeps-order")
