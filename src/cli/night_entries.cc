@@ -48,6 +48,21 @@ void add_rung(json& entry, Rung rung, const std::string& occasion) {
   entry["rung"] = rung_json(rung);
 }
 
+size_t add_excluded_tops(std::vector<LoadedEntry>& loaded) {
+  const size_t before = loaded.size();
+  for (auto entry = loaded.begin(); entry != loaded.end(); ++entry) {
+    const ManifestEntry* top = entry->listed;
+    Rung rung = entry->rung;
+    if (rung.size >= rung.asked || (entry + 1 != loaded.end() && entry[1].listed->sweep == top->sweep))
+      continue;
+    while (top->rung.size < rung.asked) ++top;
+    rung.size = rung.asked;
+    entry = loaded.insert(
+        entry + 1, {top, {}, top->file + ": error: a `require` excludes the size that was asked for", rung});
+  }
+  return loaded.size() - before;
+}
+
 json error_entry(const std::string& file, const Defines& defines, const json& marks, const std::string& why,
                  const std::filesystem::path& folder) {
   print_not_submitted(file, defines, why);

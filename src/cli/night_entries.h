@@ -17,6 +17,9 @@ std::string entry_tag(const ManifestEntry& entry);
 // Gives the job its rung, if it has one, on a ladder that belongs to that one submission or night.
 void add_rung(nlohmann::json& entry, Rung rung, const std::string& occasion);
 
+// Adds an error for each top rung that a `require` excludes, so that the store tells of it. Returns how many.
+size_t add_excluded_tops(std::vector<LoadedEntry>& loaded);
+
 // Takes the place of a variant that does not compile, so that no report shows an earlier text's verdict for
 // it. It prints why, and keeps the `tags` and `rung` of `marks`.
 // Its paths are saved as seen from `folder`, so that every checkout gives the same key.

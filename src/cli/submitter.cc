@@ -4,6 +4,7 @@
 
 #include "base/service_limits.h"
 #include "cli/jobs.h"
+#include "cli/terminal.h"
 #include "report/result.h"
 
 namespace ringcheck::cli {
@@ -57,11 +58,12 @@ std::optional<RefusedEntry> Submitter::submit(std::span<const json> entries,
 RefusedEntry Submitter::blame(const json& entry, const ApiError& error) {
   const std::string key = entry.at("key");
   if (error.code == "key_conflict") doubtful_keys_.erase(key);
-  return {entry, error.code,
-          !doubtful_keys_.contains(key)
-              ? error.what()
-              : fmt::format("{}\nAn earlier try got no answer, and may have saved it with the key {}.",
-                            error.what(), key)};
+  // This is no part of the reason, which may be saved under its hash, and so must be the same in a retry.
+  if (doubtful_keys_.contains(key)) {
+    print_note(fmt::format(
+        "A job was refused. An earlier try got no answer, and may have saved it with the key {}.", key));
+  }
+  return {entry, error.code, error.what()};
 }
 
 }  // namespace ringcheck::cli

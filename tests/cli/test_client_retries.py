@@ -134,6 +134,20 @@ def test_only_a_size_that_is_refused_makes_a_ladder_incomplete(cluster, refusal,
     run("submit", LANES, "--grow=LANES=1..2", cluster.option, status=status)
 
 
+def test_a_retry_saves_no_second_error_for_a_refused_rung(cluster):
+    def refuse_the_top(path, body, save=cluster.answer):
+        if cluster.script:
+            return cluster.script.pop(), b""
+        if "error" in body["jobs"][1]:
+            return save(path, body)
+        return 400, {"error": {"code": "bad_variant", "message": "no", "index": 1}}
+
+    cluster.script, cluster.answer = [502], refuse_the_top
+    first, _ = (run("submit", LANES, "--grow=LANES=1..2", "--key=k", cluster.option, status=3)
+                for _ in range(2))
+    assert "An earlier try got no answer" in first.stderr and len(cluster.jobs) == 2
+
+
 @pytest.mark.parametrize("command", ["wait", "wait --json", "nightly --wait"])
 def test_a_safe_that_is_voided_during_a_wait_does_not_pass(cluster, tmp_path, command):
     running = {"state": "running", "verdict": None}

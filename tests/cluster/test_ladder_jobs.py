@@ -3,7 +3,6 @@ import json
 
 import pytest
 from dashboard_page import Dashboard
-from known_bugs import expect, known_bug
 from local_cluster import ROOT, eventually
 from night_support import TOO_WIDE
 
@@ -148,18 +147,18 @@ def test_a_ladder_saves_nothing_if_no_rung_compiles_or_its_key_is_taken(cluster,
         assert (done.returncode, cluster.call(0, "/jobs?user=none")["total"]) == (status, total)
 
 
-@known_bug("050-new-error-rungs-break-keys")
 def test_a_longer_ladder_under_a_used_key_saves_no_errors(cluster, tmp_path):
     (tmp_path / "a.ring").write_text("param N = 1; fabric { } host h { } process p on h { }")
     for top in 3, 4:
         cluster.run("submit", tmp_path / "a.ring", f"--grow=N=1..{top}", "--user=longer", "--key=k", "--wait")
     jobs = cluster.call(0, "/jobs?user=longer")["jobs"]
-    expect(sum(job["verdict"] == "incomplete" for job in jobs), right=0, known=3)
+    assert [job["verdict"] for job in jobs] == ["safe"] * 3
 
 
-@known_bug("050-new-wait-passes-an-unproved-ladder")
 def test_wait_does_not_pass_a_nights_ladder_whose_top_is_excluded(cluster, tmp_path):
     (tmp_path / "a.ring").write_text("param N = 1;" + GAPS["excluded"])
     (tmp_path / "m.json").write_text(json.dumps({"jobs": [{"file": "a.ring", "grow": "N=1..3"}]}))
-    ids = cluster.run("nightly", tmp_path / "m.json", "--user=topless").stdout.split()
-    expect(cluster.run("wait", *ids).returncode, right=3, known=0)
+    done = cluster.run("nightly", tmp_path / "m.json", "--user=topless")
+    assert done.returncode == 0
+    for command in ["wait", *done.stdout.split()], ["report", tmp_path / "m.json", "--user=topless"]:
+        assert cluster.run(*command).returncode == 3

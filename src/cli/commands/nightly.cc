@@ -1,8 +1,10 @@
 // `ringcheck nightly`: submits a manifest.
 #include <fmt/core.h>
 
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "cli/jobs.h"
@@ -39,6 +41,9 @@ struct NightlyOptions {
 
 bool compiles(const json& entry_or_job) { return !entry_or_job.contains("error"); }
 
+// Without its errors, a ladder could pass on its lowest rung.
+bool is_to_wait_for(const json& job) { return compiles(job) || job.contains("rung"); }
+
 // Makes the checks that a coordinator would, and puts an error in the place of an entry that fails them.
 void check_as_cluster(json& entry, const std::string& user) {
   json request = identity_json(user);
@@ -60,14 +65,17 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   if (!is_plain_name(date))
     throw InputError(
         "error: --night must be a date, or 1 to 64 letters, digits, dots, dashes and underscores");
+  std::vector<LoadedEntry> variants = load_entries(manifest);
+  const size_t skipped = manifest.entries.size() - variants.size();
+  const size_t excluded_tops = options.dry_run ? 0 : add_excluded_tops(variants);
   std::vector<json> entries;
-  entries.reserve(manifest.entries.size());
-  for (const LoadedEntry& loaded : load_entries(manifest))
+  entries.reserve(variants.size());
+  for (const LoadedEntry& loaded : std::exchange(variants, {}))
     entries.push_back(nightly_entry(manifest, loaded, date, !options.no_reuse));
-  const size_t skipped = manifest.entries.size() - entries.size();
   if (skipped > 0) print_note(skipped_sentence(skipped));
-  const auto status = [](const std::vector<json>& all) {
-    return std::ranges::all_of(all, compiles) ? ExitStatus::kOk : ExitStatus::kBadInput;
+  const auto status = [&](const std::vector<json>& all) {
+    const size_t errors = std::ranges::count_if(all, std::not_fn(compiles));
+    return errors > excluded_tops ? ExitStatus::kBadInput : ExitStatus::kOk;
   };
   if (options.dry_run) {
     for (json& entry : entries) check_as_cluster(entry, options.user);
@@ -86,7 +94,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   print_note(fmt::format("{}, night of {}: the cluster has its {}.", manifest.name, date,
                          counted(std::ranges::count_if(jobs, compiles), "job")));
   if (!options.wait && options.report.junit.empty() && options.report.html.empty()) {
-    for (const json& job : jobs | std::views::filter(compiles))
+    for (const json& job : jobs | std::views::filter(is_to_wait_for))
       print_output((options.report.json ? json_line(job) : job.at("job").get<std::string>()) + '\n');
     return status(jobs);
   }

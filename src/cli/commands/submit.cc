@@ -54,10 +54,11 @@ json failed_rung(const ManifestEntry& listed, const Rung& rung, const std::strin
 std::vector<json> submission_entries(const SubmitOptions& options, const std::string& key,
                                      ExitStatus& status) {
   const Manifest manifest = sweep_manifest(options.files, options.defines, options.limits, options.growth);
-  const std::vector<LoadedEntry> loaded = load_entries(manifest);
+  std::vector<LoadedEntry> loaded = load_entries(manifest);
+  const size_t skipped = manifest.entries.size() - loaded.size();
+  add_excluded_tops(loaded);
   std::vector<json> entries;
-  for (size_t i = 0; i < loaded.size(); ++i) {
-    const auto& [listed, variant, error, rung] = loaded[i];
+  for (const auto& [listed, variant, error, rung] : loaded) {
     if (error.empty()) {
       const auto place = listed - manifest.entries.data() + 1;
       entries.push_back(job_entry(listed->file, variant, options.limits, !options.no_reuse));
@@ -70,16 +71,8 @@ std::vector<json> submission_entries(const SubmitOptions& options, const std::st
       status = worse(status, ExitStatus::kBadInput);
       print_not_submitted(listed->file, listed->defines, error);
     }
-    if (rung.size < rung.asked && (i + 1 == loaded.size() || loaded[i + 1].listed->sweep != listed->sweep)) {
-      const ManifestEntry* top = listed;
-      while (top->rung.size < rung.asked) ++top;
-      status = worse(status, ExitStatus::kIncomplete);
-      entries.push_back(
-          failed_rung(*top, {rung.ladder, rung.parameter, rung.asked, rung.asked}, key,
-                      listed->file + ": error: a `require` excludes the size that was asked for"));
-    }
   }
-  if (const size_t skipped = manifest.entries.size() - loaded.size()) print_note(skipped_sentence(skipped));
+  if (skipped > 0) print_note(skipped_sentence(skipped));
   return entries;
 }
 
@@ -100,7 +93,14 @@ void drop_failed_ladders(std::vector<json>& unsaved, const Jobs& saved) {
 ExitStatus withdraw(const RefusedEntry& refused, std::vector<json>& unsaved) {
   const auto& [entry, code, why] = refused;
   const Defines defines = entry.at("variant").at("defines");
-  if (entry.contains("rung") && !entry.contains("error")) {
+  if (entry.contains("rung") && code == "key_conflict") {
+    // The key is another ladder's, so no part of this one belongs in the store.
+    print_not_submitted(entry.at("file"), defines, why);
+    print_note("Nor is the rest of its ladder.");
+    std::erase_if(unsaved, [&](const json& other) {
+      return other.contains("rung") && other.at("rung").at("ladder") == refused.entry.at("rung").at("ladder");
+    });
+  } else if (entry.contains("rung") && !entry.contains("error")) {
     std::ranges::replace(unsaved, entry, error_entry(entry.at("file"), defines, entry, why));
   } else {
     print_not_submitted(entry.at("file"), defines, why);
