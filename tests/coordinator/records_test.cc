@@ -4,6 +4,7 @@
 
 #include "coordinator/api/access.h"
 #include "coordinator/common/encoding.h"
+#include "coordinator/common/newest_night.h"
 #include "coordinator/store/job_index.h"
 
 namespace ringcheck::coordinator {
@@ -105,6 +106,16 @@ TEST(Records, ANightRunsFromNoonToNoon) {
   constexpr int64_t kNoonOfNewYear2027 = 1798804800000;
   EXPECT_EQ(night_of(kNoonOfNewYear2027 - 1), "2026-12-31");
   EXPECT_EQ(night_of(kNoonOfNewYear2027), "2027-01-01");
+}
+
+TEST(Records, OfTwoZonesTheOneCountsThatGaveTheNewestJobItsNight) {
+  constexpr int64_t kNoonOfNewYear2027 = 1798804800000;
+  agree_on_zone({3600, -3600, kNoUtcOffset});
+  for (const char* night : {"2027-01-01", "2026-12-31"}) {
+    note_newest_night(kNoonOfNewYear2027, night);
+    EXPECT_EQ(night_of(kNoonOfNewYear2027 + 1), night);
+  }
+  agree_on_zone({});
 }
 
 TEST(JobIndex, KeepsTheFirstResultAndReusesOnlyVerdictsOfTheSameBuild) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "coordinator/common/newest_night.h"
+
 namespace ringcheck::coordinator {
 namespace {
 
@@ -12,9 +14,10 @@ std::mutex mutex;
 std::vector<int> known_offsets_s;
 int recorded_offset_s = kNoUtcOffset;
 
-// Of two, the lower. There must be one.
+// Of two, the lower, unless a new job could then get an earlier night than the last. There must be one.
 int middle_of(std::vector<int> offsets_s) {
   std::ranges::sort(offsets_s);
+  if (offsets_s.size() == 2 && is_behind_newest_night(offsets_s[0])) return offsets_s[1];
   return offsets_s.at((offsets_s.size() - 1) / 2);
 }
 

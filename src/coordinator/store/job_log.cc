@@ -7,6 +7,7 @@
 #include <future>
 #include <utility>
 
+#include "coordinator/common/newest_night.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -207,6 +208,7 @@ void JobLog::apply(LogPosition from, std::span<StoredEntry> entries) {
     if (from.length++ != length_) continue;  // Another thread was first.
     note_losses(entry);
     note_recorded_zone(entry.change.utc_offset_s);
+    for (const Submission& job : entry.change.submissions) note_newest_night(job.submitted_ms, job.night);
     const bool is_routine = entry.change.is_routine();
     index_.apply(std::move(entry.change));
     ids_.push_back(entry.id);
