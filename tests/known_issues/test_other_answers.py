@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import check, expect, known_bug, ringcheck
+from known_bugs import check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
