@@ -23,3 +23,4 @@ Now words have classes. After an English word such as "except", only the bare fo
 **Test.** `test_expect_lines`.
 
 **Left.** No rule tells every sentence from an expectation. `// Expected violation: with N=3` is skipped, since 0.5.0 takes it for the heading of a description, and has a test of that. So is a line that starts otherwise, as `// TODO expect: violation` does, or that has no gap, as `// expect(safe)`. After "except", a remark hides a kind, as in `// except: stuck because of the ack`.
+`test_an_expectation_in_brackets_is_not_skipped` is expected to fail.

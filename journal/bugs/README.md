@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 193 bugs of 0.5.0 or later: 134 fixed, 37 partly fixed, 22 open.
+Of the 193 bugs of 0.5.0 or later: 138 fixed, 36 partly fixed, 19 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -14,8 +14,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a wait for memory](050-new-wait-for-memory-spends-time.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
-| It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [time zones](050-new-coordinators-time-zones.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
-| Its test has yet to be written. | [a failing job](050-new-failing-job-awaits-an-absent-worker.md) |
+| It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [a `fair abort` in a routine](050-new-advice-on-aborts-misleads.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
@@ -159,7 +158,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
-| [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | yes, and found a gap |
+| [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not its last fix |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
@@ -198,14 +197,14 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-as-of-ahead-repeats-an-order.md) | An `As-Of` ahead of the clock repeated an order | fixed | by reading |
 | [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | yes |
 | [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | by reading |
-| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | partly fixed | yes, and found a gap |
+| [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | fixed | not its last fix |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
 | [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | yes |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | partly fixed | not yet |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
-| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | yes, and found a gap |
+| [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | not its last fix |
 | [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
@@ -218,11 +217,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
-| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | yes, and found a gap |
+| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | not its last fix |
 | [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | yes |
 | [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | fixed | not its last fix |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
-| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | partly fixed | yes, and found a gap |
+| [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not its last fix |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
 | [new](050-new-dashboard-calls-weakenings-unfinished.md) | The dashboard called every weakening of a ladder unfinished | fixed | not yet |
 | [new](050-new-hung-older-coordinator-stops-jobs.md) | In a rolling upgrade, one hung etcd made the cluster refuse jobs | partly fixed | yes, and found a gap |
@@ -246,11 +245,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | partly fixed | not yet |
 | [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | partly fixed | not yet |
 | [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | fixed | not yet |
-| [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | open |  |
-| [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | open |  |
+| [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | fixed | not yet |
+| [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | fixed | not yet |
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | open |  |
-| [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | open |  |
+| [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
 | [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
 
