@@ -23,6 +23,7 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
+    add_clock(builder);
     number_points(program, builder.marks);
     find_progress_goals(program);
     if (!program.old.code_counts_as_written) settle_constants(program);

@@ -5,7 +5,7 @@
 param LETS_GO = false;
 param WAITS = true;
 
-fabric { }
+fabric { stores = 8; }
 host a crashes { mem holds: bool; mem asked: bool; }
 timer lease on a;
 timer grace on a outlasts lease;

@@ -3,7 +3,6 @@
 
 #include "language/evaluate.h"
 #include "language/limits.h"
-#include "language/lowering/clock.h"
 #include "language/lowering/lowering.h"
 #include "language/lowering/parameters.h"
 #include "language/lowering/settings.h"
@@ -119,7 +118,6 @@ class Declarations {
     connect_shared_queues(program_);
     connect_signals(program_);
     check_crashes(builder_, budget_of_crashes_);
-    add_clock(builder_);
     drop_needless_lock_fences(program_);
     for (QueuePair& pair : program_.queue_pairs) {
       check_transport(program_, pair, globals_.find(pair.name.substr(0, pair.name.find('[')))->where);

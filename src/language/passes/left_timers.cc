@@ -1,6 +1,6 @@
 // `outlasts` promises a margin for what a holder does on its way to a `stop`. No margin covers a holder that
 // will never get there, so its timer must not hold the longer one back for ever. docs/language.md, "Timers",
-// says where a thread has *left* a timer. Where the code does not tell, lowering/clock.cc finds it from the
+// says where a thread has *left* a timer. Where the code does not tell, clock.cc finds it from the
 // runs.
 #include <algorithm>
 #include <map>

@@ -22,6 +22,9 @@ std::vector<bool> switched_on(const Program& program, const Thread& thread);
 // Likewise, for a thread whose constants are not yet settled. It takes fewer variables for constants.
 std::vector<bool> on_for_goals(Program& program, Thread thread);
 
+// Adds the threads that find a timer which is held back for ever. The points must not be numbered yet.
+void add_clock(ProgramBuilder& builder);
+
 // Fills Program::goals, and gives each a point. The constants must not be settled yet.
 void find_progress_goals(Program& program);
 

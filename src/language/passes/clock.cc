@@ -3,8 +3,6 @@
 // *clock* is a process that waits, for each longer timer in turn, until nothing holds it back. It changes
 // nothing, and any run can put its steps off. So the variant is `stuck` just if some state holds a timer back
 // for good.
-#include "language/lowering/clock.h"
-
 #include <map>
 
 #include "language/crashes.h"
