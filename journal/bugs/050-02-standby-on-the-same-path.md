@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: fixed
+State: partly fixed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 
@@ -16,3 +16,6 @@ Found by a tester who wrote variants as a user would (a model). A standby with n
 
 A tester of the next fix (a model) found that on a host that only receives, one dead adapter excused a plain `abort` though it carried both rails, or though the receiver's own recovery was broken.
 That excuse now needs a standby that outlives the adapter, and whose errors the host never looks for. `abort-of-a-receiver-that-fails-over.ring` shows it.
+
+**Left.** A tester of the last fix (a model) showed that two rails on a receiver's one adapter pass again once the ring also has a `reliable` channel for its set-up. By reading, `only_follows` takes that for the standby.
+`test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter` is expected to fail.

@@ -16,7 +16,16 @@ State: partly fixed
 
 **Cost.** Room for a second database during the restore. Its time was not measured.
 
-**Test.** The last two of `tests/cluster/test_given_up.py`.
+**Test.** In `tests/cluster/test_given_up.py`, `test_a_restore_keeps_the_jobs_of_three_disks_with_damaged_logs` and the one after it.
 
-**Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. Sound parts of several disks are not merged. A crash between the two renames leaves the folder without `etcd`, and the operator must then move it back from `etcd.given-up`. The model in `gate_test.cc` has no rebuilt disks.
+**Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. Sound parts of several disks are not merged. The model in `gate_test.cc` has no rebuilt disks.
 `test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wrecked` is expected to fail.
+
+**A tester of this fix** (a model) showed three gaps, which are open. Each test named here is expected to fail.
+
+- `read_wal` checks only the last two log files. Damage in an older one, or in the only snapshot, is offered no rebuild, so etcd fails after the `restore` and nothing serves.
+  `test_the_only_backup_is_restored_though_its_snapshot_is_damaged` shows the snapshot. An older log file has no test, since it takes 128 MB of log and minutes.
+- `best_to_rebuild` ranks disks by their histories, and not by what can be salvaged. So the refusal can name the one disk whose copy of the last job is damaged, and `restore` gives that job up. The trouble wrongly says that all three disks lost it, while a sound copy goes to `etcd.damaged`.
+  `test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job` shows the choice.
+- A kill between the two renames of `rebuild_store` leaves no folder `etcd`. The refusal then names `etcd.damaged`, though the data must be moved back from `etcd.given-up`.
+  `test_a_rebuild_goes_on_after_a_kill_between_its_renames` lays the folders out so by hand.

@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** `is_endless` took a variable that starts at a literal for a constant. It takes any `progress` for work, even one that another thread serves.
 
-**Fix.** Beside a `progress`, such a variable is state wherever a wait of a process reads it. The cost was not measured.
+**Fix.** Beside a `progress`, such a variable is state wherever a wait of a process reads it. Its time was not measured. A correct process in `while (running)`, whose flag nothing clears, is `stuck` again, as in 0.5.0; the violation says to make it a `service`.
 
 **Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
 

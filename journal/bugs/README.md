@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 193 bugs of 0.5.0 or later: 138 fixed, 36 partly fixed, 19 open.
+Of the 196 bugs of 0.5.0 or later: 137 fixed, 37 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -13,7 +13,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a wait for memory](050-new-wait-for-memory-spends-time.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
-| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
+| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [damage to an older log file](050-new-damaged-logs-lose-the-store.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [a `fair abort` in a routine](050-new-advice-on-aborts-misleads.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
@@ -22,7 +22,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
-| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not its last fix |
+| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
 | [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | yes |
@@ -252,6 +252,9 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
 | [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
+| [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | open |  |
+| [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | open |  |
+| [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | open |  |
 
 # Earlier entries
 

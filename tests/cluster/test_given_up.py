@@ -3,7 +3,7 @@ import shutil
 
 import pytest
 from known_bugs import expect, known_bug
-from local_cluster import COORDINATORS, eventually
+from local_cluster import COORDINATORS, eventually, litmus_job
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
@@ -137,14 +137,18 @@ def blank_the_logs_first_sector(data):
     overwrite(min(data.glob("member/wal/*.wal")), 0, bytes(512))
 
 
+def await_the_database(cluster, index):
+    database = folder(cluster, index) / "etcd/member/snap/db"
+    key = b"log/%012d" % int(bookmark_of(cluster).split(".")[2])
+    eventually(lambda: key in database.read_bytes())
+
+
 def save_in_the_database(cluster, index):
     """A write to that file is whole once a later one has begun."""
-    database = folder(cluster, index) / "etcd/member/snap/db"
     jobs = []
     for _ in range(2):
         jobs.append(save_job(cluster, *COORDINATORS))
-        key = b"log/%012d" % int(bookmark_of(cluster).split(".")[2])
-        eventually(lambda key=key: key in database.read_bytes())
+        await_the_database(cluster, index)
     return jobs[0]
 
 
@@ -213,3 +217,75 @@ def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wreck
     assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
     expect(serves_unless(cluster, 0, "all three disks are damaged"), right=True, known=False)
+
+
+@known_bug("050-new-damaged-logs-lose-the-store")
+def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    save_in_the_database(cluster, 0)
+    save_in_the_database(cluster, 2)
+    back_up_all(cluster, tmp_path)
+    cluster.await_ready()
+    (job,) = cluster.submit(0, litmus_job(note="a new text"))
+    assert_everyone_has(cluster, job)
+    cluster.kill(2)
+    cluster.await_ready(0, 1)
+    await_the_database(cluster, 0)  # So 2 cannot be ahead by chance.
+    cluster.kill(0, 1)
+    put_in(cluster, 1)
+    for index in 0, 2:
+        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", folder(cluster, index) / "etcd/member/snap")
+    (log,) = folder(cluster, 0).glob("etcd/member/wal/*.wal")
+    overwrite(log, log.read_bytes().rindex(b"blob/"), b"x")
+    blank_the_logs_first_sector(folder(cluster, 2) / "etcd")
+    start(cluster, *COORDINATORS)
+    message = refusal(cluster, 0, "ringcheck restore")
+    named = [index for index in COORDINATORS if f"restore --dir {folder(cluster, index)}" in message]
+    expect(named, right=[2], known=[0])
+
+
+def leave_only_a_rebuilt_disk(cluster):
+    """Unlike a young store, a rebuilt one has a snapshot. Gives its etcd's folder."""
+    def stop_and_empty_the_others():
+        save_in_the_database(cluster, 1)
+        cluster.kill(*COORDINATORS)
+        put_in(cluster, 0)
+        put_in(cluster, 2)
+
+    data = folder(cluster, 1) / "etcd"
+    stop_and_empty_the_others()
+    blank_the_logs_first_sector(data)
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    stop_and_empty_the_others()
+    return data
+
+
+def expect_a_restore(cluster):
+    """A restore voids the token."""
+    def outcome():
+        status, answer = cluster.api(0, "/api/v1/jobs")
+        return status if status == 401 or "all three disks are damaged" in str(answer) else None
+
+    start(cluster, *COORDINATORS)
+    expect(eventually(outcome), right=401, known=503)
+
+
+@known_bug("050-new-damaged-logs-lose-the-store")
+def test_the_only_backup_is_restored_though_its_snapshot_is_damaged(start_cluster):
+    cluster = start_cluster(0)
+    data = leave_only_a_rebuilt_disk(cluster)
+    (snapshot,) = data.glob("member/snap/*.snap")
+    overwrite(snapshot, 60, b"\0")
+    assert cluster.run("restore", "--dir", data.parent).returncode == 0
+    expect_a_restore(cluster)
+
+
+@known_bug("050-new-damaged-logs-lose-the-store")
+def test_a_rebuild_goes_on_after_a_kill_between_its_renames(start_cluster):
+    cluster = start_cluster(0)
+    data = leave_only_a_rebuilt_disk(cluster)
+    assert cluster.run("restore", "--dir", data.parent).returncode == 0
+    data.rename(data.with_name("etcd.rebuilt"))
+    expect_a_restore(cluster)

@@ -39,3 +39,69 @@ def test_an_abort_that_no_run_can_put_off_costs_as_little_as_a_fair_one(tmp_path
     plain, fair = (check(tmp_path, text % word) for word in ("", "fair"))
     assert plain["verdict"] == fair["verdict"] == "safe"
     expect(plain["states"] <= 2 * fair["states"], right=True, known=False)
+
+
+EXEMPT_STANDBYS = {
+    "a manager is declared first": """fabric { loss = 2; } qp first: a <-> b { reuse = fresh; }
+        qp manager: a <-> b { reliable = true; } qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          for (attempt in 0..1) {
+            if (attempt > 0) { reset(first); send(manager, 0); recv(manager); }
+            write(first, b.slot, true);
+            if (poll(first) == OK) { return; }
+          }
+          read(standby, b.yes, got); poll(standby);
+          if (!got) { %s; }
+        }
+        service handler on b { loop { recv(manager); reset(first); send(manager, 0); } }""",
+    "a probe is lost": """fabric { loss = 2; } qp first: a <-> b; qp probe: a <-> b; qp standby: a <-> b;
+        qp manager: a <-> b { reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          if (poll(first) == OK) { return; }
+          read(probe, b.slot, got);
+          if (poll(probe) == OK) { return; }
+          send(manager, 0); recv(manager);
+          write(standby, b.slot, true);
+          if (poll(standby) != OK) { %s; }
+        }
+        service handler on b { recv(manager); close(standby); send(manager, 0); }""",
+    "the wrong status is tested": """fabric { loss = 1; rnr = fail; } receives pool on b: 1 = 1;
+        qp first: a <-> b { receives = pool; } qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          var status: 0..4 = poll(first);
+          if (status == RNR_EXC) { write(standby, b.slot, true); assert(poll(standby) == OK); }
+          else if (status != OK) { %s; }
+        }""",
+    "its status is ignored": """fabric { loss = 1; }
+        qp first: a <-> b; qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          if (poll(first) != OK) { close(standby); send(standby, 1); poll(standby); %s; }
+        }"""}
+
+
+def expect_a_plain_abort_to_fail_too(folder, text):
+    assert check(folder, text % "abort(first, standby)")["violation"]["kind"] == "abort"
+    expect(check(folder, text % "abort")["verdict"], right="violation", known="safe")
+
+
+@known_bug("050-01-plain-abort-excuses-dead-standby")
+@pytest.mark.parametrize("case", EXEMPT_STANDBYS)
+def test_a_plain_abort_needs_a_fault_of_the_standby(tmp_path, case):
+    hosts = "host a { mem got: bool; } host b { mem slot: bool; mem yes: bool; }"
+    expect_a_plain_abort_to_fail_too(tmp_path, hosts + EXEMPT_STANDBYS[case])
+
+
+@known_bug("050-02-standby-on-the-same-path")
+def test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter(tmp_path):
+    expect_a_plain_abort_to_fail_too(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
+        host a { } host b { } qp first: a <-> b; qp standby: a <-> b; qp setup: a <-> b { reliable = true; }
+        process p on a { send(setup, 0); send(first, 1); send(standby, 1); }
+        service c on b {
+          recv(setup);
+          choose { when (has_notice(first)) { return; } when (failed(first)) { } }
+          choose { when (has_notice(standby)) { return; } when (failed(standby)) { } }
+          %s;
+        }""")
