@@ -1,6 +1,6 @@
 # A read that an error puts back in flight blocks the writes behind it
 
-State: open
+State: fixed
 
 **Found by** a tester of [the fix that caused it](050-new-accepted-read-is-never-denied.md) (a model). 0.5.0 rightly gives a violation.
 
@@ -9,6 +9,8 @@ A trace can also say that such a read arrived after the error, though it was acc
 
 **Cause.** `recall_reads` puts the read ahead of all that is in flight. Its key is wrong by then, so it can only be denied or vanish, and each ends the packets behind it.
 
-**Fix.** None yet. To accept a recalled read whatever its key, with no effect, has not been tried.
+**Fix.** `recall_reads` is gone from both engines. To accept a recalled read whatever its key, with no effect, was not tried.
 
-**Test.** `test_a_write_can_pass_an_accepted_read_after_a_revoke_and_a_close` is expected to fail.
+**Cost.** The older bug is open again. It is the lesser one, since `Assumes` names it. Time and states were not measured.
+
+**Test.** `tests/litmus/write-passes-a-revoked-read.ring`.

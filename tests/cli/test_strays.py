@@ -149,6 +149,11 @@ def test_a_responder_that_resets_twice_can_still_lose_a_write(tmp_path, engine, 
     for waits in "false", "true":
         result, = run_json("check", tmp_path / "a.ring", *engine, f"-DWAITS={waits}", status=1)
         assert result["violation"]["kind"] == "final"
+    # With nothing to break, the runs that are left out still forbid `safe`.
+    (tmp_path / "a.ring").write_text(RING % (sender, "await (asked); reset(q);", "rx.x + rx.y < 3"))
+    result, = run_json("check", tmp_path / "a.ring", *engine, status=3)
+    assert "more ways than the model can try" in result["reason"]
+    run_json("check", tmp_path / "a.ring", *engine, "-DWAITS=true", status=0)
 
 
 @pytest.mark.parametrize("engine", [[], ["--literal"]], ids=["fast", "literal"])

@@ -13,12 +13,13 @@ def expect_both_broken(tmp_path):
 
 
 @known_bug("050-new-accepted-read-is-never-denied")
-def test_an_accepted_read_can_be_denied_after_its_requesters_reset(expect_both_broken):
+@pytest.mark.parametrize("ending", ["close(q);", "reset(q);"])
+def test_an_accepted_read_can_be_denied_whatever_its_requester_does(expect_both_broken, ending):
     expect_both_broken("""fabric { reuse = fresh; } host a { mem got: bool; }
         host b { mem x: bool; mem flag: bool; } region window on b { x } qp q: a <-> b; qp side: a <-> b;
-        process p on a { read(q, b.x, got); write(q, b.flag, true); %s(q); send(side, 0); }
+        process p on a { read(q, b.x, got); write(q, b.flag, true); %s send(side, 0); }
         service r on b { recv(side); await (flag); revoke(window); assert(!failed(q)); }
-        """, caught="close", missed="reset")
+        """, caught="", missed=ending)
 
 
 @known_bug("050-k6-runs-that-the-model-lacks")
@@ -39,15 +40,3 @@ def test_anothers_abort_hides_no_timer_that_is_held_back(expect_both_broken):
         process heir on b { recv(q); start(grace); await (expired(grace)); owns = true; }
         process client on c { send(data, 0); if (poll(data) != OK) { %s; } }
         invariant !a.owns || !b.owns;""", caught="return", missed="abort(data)")
-
-
-@known_bug("050-new-recalled-read-blocks-later-writes")
-def test_a_write_can_pass_an_accepted_read_after_a_revoke_and_a_close(expect_both_broken):
-    expect_both_broken("""fabric { } host a { mem got: bool; mem source: bool; }
-        host b { mem x: bool; mem y: bool; mem z: bool; mem early: bool; } region window on b { x }
-        qp q: a <-> b; qp side: a <-> b;
-        process p on a {
-          write(q, b.y, true); read(q, b.x, got); write_from(q, b.z, source); recv(side); %s source = true;
-        }
-        process owner on b { revoke(window); early = !y; send(side, 0); }
-        final !(b.early && b.z);""", caught="", missed="close(q);")

@@ -167,7 +167,6 @@ class DirectionCode {
   void fail_served_requests() const;
   Value oldest_is_spent() const;
   void complete_in_error() const;
-  void recall_reads() const;          // See recalls_reads().
   void stop_failed_requests() const;  // They neither send nor land any more.
 
   Value error() const { return state_.error.get(code_); }

@@ -60,7 +60,6 @@ void DirectionCode::pay_for_time_out(ActionKind kind) const {
 void DirectionCode::requester_fails(int64_t first_status) {
   call(Routine::kFail, failure_code(first_status), [&] {
     code_.leave_if(error(), 0);
-    recall_reads();
     fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
     state_.forestalled.set(code_, 0);
@@ -193,7 +192,6 @@ void fire_kill(const Writing& at, Value way) {
   for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor)) {
     Value falls_silent = 0;
     if (silently) {
-      at.directions[end].recall_reads();
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
     }
     at.directions[end].note_strike();

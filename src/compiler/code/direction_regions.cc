@@ -1,6 +1,5 @@
 // Regions and their keys. An item or a read's word carries its region and key until it is served.
 #include "compiler/code/native_rule.h"
-#include "language/failures.h"
 
 namespace ringcheck::compiler {
 
@@ -64,28 +63,6 @@ void DirectionCode::deny(Value choice) const {
   };
   code_.when(choice, in_stale_packets, in_next_to_serve);
   code_.leave_if(!found.get(), kNotEnabled);
-}
-
-void DirectionCode::recall_reads() const {
-  if (!recalls_reads(codegen_.program, end_) || state_.requests.range(Part::kRegion).high == 0) return;
-  const Cell at = code_.cell(placing());
-  const Cell is_recalled = code_.cell(0);  // The request in hand.
-  const Value is_over = error() || (plan_.drops_packets && responder_error());
-  code_.for_range(0, select(is_over, 0, state_.accepted.get(code_)), [&](Value index) {
-    code_.when(due_is(index, Due::kSample) && due(index, Part::kRegion), [&] {
-      code_.when(!is_recalled.get(), [&] {
-        state_.items.insert(code_, at.get(),
-                            {{Part::kKind, state_.item_kinds.code(Item::kProbe)},
-                             {Part::kLast, 1},
-                             {Part::kRegion, due(index, Part::kRegion)},
-                             {Part::kKey, due(index, Part::kKey)}});
-        at.set(at.get() + 1);
-      });
-      is_recalled.set(1);
-      clear_grant(state_.requests, index);
-    });
-    is_recalled.set(is_recalled.get() && !due(index, Part::kLast));
-  });
 }
 
 Value DirectionCode::denial_is_next() const {

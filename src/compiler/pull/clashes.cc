@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "compiler/pull/events.h"
-#include "language/failures.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -55,16 +54,6 @@ void Events::list_results(EndId end, std::vector<EventId>& list) const {
   }
 }
 
-void Events::list_passing_reads(EndId end, std::vector<EventId>& list) const {
-  const auto reads_a_region = [](const Post* post) { return is_read(post->verb) && post->region != kNone; };
-  if (!recalls_reads(table_.program, end) ||
-      std::ranges::none_of(table_.plan.usage.ends[end].posts, reads_a_region))
-    return;
-  for (EventId id = lanes(end).samples.first; id < lanes(end).samples.end; ++id) {
-    if (is_pending(id)) return list_pending(lanes(end).accepts, list);
-  }
-}
-
 void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& list) const {
   const EventSpan returns = lanes(end).returns;
   if (!spares_served) {
@@ -85,7 +74,6 @@ void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& l
   if (!lanes(end).atomics.empty()) {
     std::reverse(list.begin() + first, list.end());
   }
-  list_passing_reads(end, list);
   list_service(peer_of(end), list);
 }
 
@@ -243,7 +231,6 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
     list_service(event.actor, list);
   } else if (event.completes) {
     list_pending(lanes(event.actor).returns, list);
-    list_passing_reads(event.actor, list);
     list_service(peer_of(event.actor), list);
   } else if (event.kind == ActionKind::kCompleteInError) {
     list_pending(event.results, list);

@@ -36,8 +36,6 @@ class Events {
   void list_results(EndId end, std::vector<EventId>& list) const;
   // By an error of the end. If what was served can still land and succeed, it cuts off the service instead.
   void list_cut_off(EndId end, bool spares_served, std::vector<EventId>& list) const;
-  // The accepts that can pass a read only before an error of the end has recalled that.
-  void list_passing_reads(EndId end, std::vector<EventId>& list) const;
 
   // Device memory (device_events.cc). `state` is one that events have led to.
   uint32_t choice_of_drain(EventId drain, Tape::State state) const;

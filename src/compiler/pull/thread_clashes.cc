@@ -68,7 +68,6 @@ void Puller::list_for_death(EndId end) {
 // It wipes out all that has only its own host to tell of it: placed words, results, notices and completions.
 void Puller::list_for_crash(EndId end) {
   events_.list_pending(events_.lanes(end).fetches, histories_.list);
-  events_.list_passing_reads(end, histories_.list);
   events_.list_service(peer_of(end), histories_.list);
 }
 

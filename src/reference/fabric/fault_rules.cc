@@ -10,7 +10,6 @@ namespace ringcheck::rules {
 
 void go_into_error(Move& move, EndId id, Status first) {
   flush_receives(move, id);
-  recall_reads(move, id);
   abandon_atomics(move.program, move.state.ends[peer_of(id)]);
   if (EndState& peer = move.state.ends[peer_of(id)]; !peer.error) {
     lose_late_pieces(peer);
@@ -183,7 +182,6 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
     const uint32_t ways = ways_of_end(move.program, end);
     const uint32_t answered = way == 0 ? kNone : digits % ways;
     digits /= ways;
-    recall_reads(move, id);
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
     if (answered <= end.requests.size()) {
       end.unanswered += end.requests.size() - answered;

@@ -1,8 +1,6 @@
 // Regions and their keys.
 #include <algorithm>
-#include <utility>
 
-#include "language/failures.h"
 #include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
@@ -32,21 +30,6 @@ Denied next_to_serve(const EndState& end) {
 
 bool has_wrong_key(const State& state, Verb verb, Grant grant) {
   return grant.region != kNone && !is_send(verb) && state.keys[grant.region] != grant.key;
-}
-
-bool may_yet_be_denied(const Request& request) {
-  return is_read(request.verb) && request.grant.region != kNone && request.accepted > 0 &&
-         is_awaited(request);
-}
-
-void recall_reads(Move& move, EndId id) {
-  EndState& end = move.state.ends[id];
-  if (end.error || !recalls_reads(move.program, id)) return;
-  for (uint32_t recalled = 0; Request & request : end.requests) {
-    if (may_yet_be_denied(request))
-      end.in_flight.insert(end.in_flight.begin() + recalled++,
-                           {.verb = request.verb, .grant = std::exchange(request.grant, {})});
-  }
 }
 
 void change_key(State& state, uint32_t region) {

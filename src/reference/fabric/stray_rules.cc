@@ -183,7 +183,7 @@ void strays_meet_responders_reset(Move& move, EndId id) {
   const bool copies_differ = end.has_strays && !strays.are_exact;
   const bool is_answered_twice = !strays.are_plain && awaits_answers(end);
   leave_out_if(copies_differ || is_answered_twice || end.forestalled != 0, move, id, Points::kStray);
-  // The responder now rejoins, and so discards nothing, though an older connection can use its numbers.
+  // The responder now rejoins. No rule covers an older connection's packets that use its new numbers.
   const bool has_older_packets = end.has_old_answers || !end.stale.empty();
   leave_out_if(has_older_packets && !end.rejoining && !end.error, move, id, Points::kStray);
   leave_out_if(std::exchange(end.has_more_copies, false), move, id, Points::kCopies);

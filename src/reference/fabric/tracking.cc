@@ -4,7 +4,6 @@
 #include <span>
 #include <utility>
 
-#include "language/failures.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck {
@@ -46,13 +45,6 @@ void Tracking::fail(uint32_t number) {
 }
 
 void Tracking::fail_all(EndId id) {
-  if (!before.ends[id].error && recalls_reads(fabric.program(), id)) {
-    EndNumbers& numbers = tracked.ends[id];
-    for (size_t each = before.ends[id].requests.size(); each-- > 0;) {
-      if (rules::may_yet_be_denied(before.ends[id].requests[each]))
-        numbers.in_flight.insert(numbers.in_flight.begin(), numbers.requests[each]);
-    }
-  }
   for (const uint32_t number : std::span(tracked.ends[id].requests).subspan(after.ends[id].served)) {
     if (tracked.stories[number - 1].failed == kNone) {
       fail(number);
