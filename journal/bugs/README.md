@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 196 bugs of 0.5.0 or later: 137 fixed, 37 partly fixed, 22 open.
+Of the 196 bugs of 0.5.0 or later: 138 fixed, 36 partly fixed, 22 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -230,7 +230,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
 | [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
 | [new](050-new-two-more-untrue-sentences.md) | Two more opening sentences of traces were untrue | fixed | not yet |
-| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | partly fixed | yes, and found a gap |
+| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | open |  |
 | [new](050-new-no-dashboard-after-a-founding.md) | A cluster that was founded or restored had no dashboard | fixed | not yet |
 | [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
@@ -248,7 +248,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | fixed | not yet |
 | [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | fixed | not yet |
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
-| [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | open |  |
+| [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | not yet |
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
 | [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |

@@ -55,7 +55,6 @@ struct OldRules {
   bool errors_keep_fences = false;        // No late acknowledgement lifts a fence.
   bool connections_keep_order = false;    // A fresh connection stays behind what the old one has accepted.
   bool death_stops_requests = false;      // A dead adapter fetches, lands and acknowledges nothing more.
-  bool errors_drop_reads = false;         // No accepted read is denied after its requester's error.
   bool resets_start_low = false;          // A responder that resets first discards no old request.
   bool timers_hold_for_ever = false;      // One that nobody stops still holds back those that outlast it.
   bool ends_have_one_duty = false;        // In a fair run, newer requests can go on in place of late work.
@@ -84,7 +83,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
   old.code_counts_as_written = old.one_fault_excuses = old.records_mix = version <= 5;
   old.processes_never_idle = version <= 5;
-  old.death_stops_requests = old.errors_drop_reads = old.resets_start_low = version <= 5;
+  old.death_stops_requests = old.resets_start_low = version <= 5;
   return old;
 }
 

@@ -377,7 +377,7 @@ struct Thread {
   uint32_t host = 0;
   bool is_service = false;
   bool recovers = false;  // It counts as ended until its host crashes, and each crash starts it anew.
-  bool is_clock = false;  // No text declares it. See lowering/clock.cc.
+  bool is_clock = false;  // No text declares it. See passes/clock.cc.
   std::vector<Variable> variables;
   std::vector<uint32_t> dates;    // The size of each.
   uint32_t answer_dates = 0;      // So many of the first are those of old answers.

@@ -237,8 +237,8 @@ class ModelLimits {
     add_if(an_end([&](EndId id, const EndUsage& end) {
              return (can_fail_[id] || end.resets()) && std::ranges::any_of(end.posts, reads_a_region);
            }),
-           "no read is denied once it is sampled, nor once it is accepted if its requester was in error by "
-           "then or its queue pair can be reset");
+           "no read is denied once it is sampled, nor once it is accepted if its requester has failed or "
+           "reset");
     const auto dies = [&](EndId id) {
       return program_.nic_failures > 0 && !program_.queue_pair_of(id).reliable;
     };

@@ -2,7 +2,7 @@
 import re
 
 import pytest
-from cli_support import one_line, run, run_json
+from cli_support import LITMUS, one_line, run, run_json
 
 # A copy of the add can run again after the reset. The assertion fails with no stray, but only after the chat.
 TWO_BUGS = """
@@ -166,6 +166,11 @@ def test_no_unwatched_bound_makes_a_minimal_trace_longer(file_of):
     found = check(file_of(text), status=1)["violation"]
     roomy = check(file_of(text), "-Dfabric.unplaced=10", status=1)["violation"]
     assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+
+
+def test_a_write_passes_a_revoked_read_after_its_path_has_failed():
+    result = check(LITMUS / "write-passes-a-revoked-read.ring", "-DERROR=LINK", status=1)
+    assert result["violation"]["kind"] == "final"
 
 
 def test_all_kinds_says_that_it_sought_no_cycle(file_of):

@@ -271,9 +271,7 @@ void post_in_error(Move& move, EndId id, Request request);
 void complete_at_once_in_old_fabrics(Move& move, EndId id);
 bool has_unsent_packets(const EndState& end);
 void drop_unsent_packets(EndState& end);
-bool may_yet_be_denied(const Request& request);  // It is an accepted read of a region, with a word to sample.
-void recall_reads(Move& move, EndId id);         // See recalls_reads().
-void stop_failed_requests(EndState& end);        // They neither send nor land any more.
+void stop_failed_requests(EndState& end);  // They neither send nor land any more.
 bool can_complete_in_error(const EndState& end);
 void complete_in_error(Move& move, EndId id);
 void vanish(EndState& end);
