@@ -9,11 +9,37 @@
 namespace ringcheck {
 namespace {
 
-// No eager step changes a word or puts an end in error. Under `arm`, one changes what old values there are.
-bool ignores_eager_steps(const Instruction& at) {
-  return !is_step(at.code) || is_fence(at.code) || at.code == Code::kLoad || at.code == Code::kStore ||
-         at.code == Code::kFailed || at.code == Code::kAny || at.code == Code::kChoose ||
-         at.code == Code::kAbort;
+bool polls(const Thread& thread, EndId end) {
+  return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+    return at.code == Code::kPoll && std::ranges::count(at.pick.ids, end) != 0;
+  });
+}
+
+// Whether eager steps play no part in what the thread can do in a quiet state, old values aside. Where
+// threads pause, others can tell only the room that an eager `poll` makes, and that a thread has come to
+// where it leaves a timer. An eager fence can also change the dates of its own thread's old answers.
+bool ignores_eager_steps(const Program& program, const Thread& thread) {
+  const auto another_polls = [&](EndId end) {
+    return std::ranges::any_of(program.threads,
+                               [&](const Thread& other) { return &other != &thread && polls(other, end); });
+  };
+  return std::ranges::none_of(thread.code, [&](const Instruction& at) {
+    return is_undeclared(at.code) || is_on_timer(at.code) || is_on_old_answer(at.code) ||
+           (needs(at.code, of(Condition::kRoom)) && std::ranges::any_of(at.pick.ids, another_polls));
+  });
+}
+
+std::vector<bool> quiet_states(const auto& steps, uint32_t states) {
+  std::vector<bool> is_quiet(states, true);
+  for (const auto& step : steps) {
+    if (step.deed.thread == kNone) is_quiet[step.from] = false;
+  }
+  return is_quiet;
+}
+
+void erase_steps(auto& steps, auto& servings, const auto& is_unfair) {
+  std::erase_if(servings, [&](const auto& serving) { return is_unfair(serving.step); });
+  std::erase_if(steps, is_unfair);
 }
 
 using Links = std::vector<std::pair<uint32_t, uint32_t>>;
@@ -147,14 +173,10 @@ void HangGraph::drop_giving_up(const std::vector<uint32_t>& set_of, std::vector<
 }
 
 std::vector<bool> HangGraph::fair_sets(const std::vector<uint32_t>& set_of, uint32_t sets) const {
-  std::vector<bool> is_quiet(set_of.size(), true);
+  const std::vector<bool> is_quiet = quiet_states(steps_, set_of.size());
   std::set<uint32_t> threads;
   for (const Arc& step : steps_) {
-    if (step.deed.thread == kNone) {
-      is_quiet[step.from] = false;
-    } else {
-      threads.insert(step.deed.thread);
-    }
+    if (step.deed.thread != kNone) threads.insert(step.deed.thread);
   }
   for (const auto& [state, thread] : cuts_) {
     threads.insert(thread);
@@ -181,17 +203,26 @@ std::vector<uint32_t> HangGraph::find_sets(uint32_t states) const {
 }
 
 bool HangGraph::may_hide_fair_run(const Program& program, uint32_t states) const {
-  const std::vector<uint32_t> set_of = find_sets(states);
-  std::vector<bool> is_endless(std::ranges::max(set_of) + 1);
-  for (const Arc& step : steps_) {
-    if (step.deed.moves && set_of[step.from] == set_of[step.to]) {
-      is_endless[set_of[step.from]] = true;
-    }
+  const auto stalls = [](const Arc& step) { return step.deed.loads_old || step.deed.lingers; };
+  if (std::ranges::any_of(steps_, stalls)) {
+    HangGraph settled = *this;
+    erase_steps(settled.steps_, settled.servings_, stalls);
+    return settled.may_hide_fair_run(program, states);
   }
-  for (uint32_t thread = 0; program.cpu != Cpu::kArm && thread < program.threads.size(); ++thread) {
-    if (std::ranges::all_of(program.threads[thread].code, ignores_eager_steps)) {
-      drop_starving(thread, set_of, std::vector<bool>(states, true), is_endless);
-    }
+  const std::vector<uint32_t> set_of = find_sets(states);
+  const std::vector<bool> is_quiet = quiet_states(steps_, states);
+  std::vector<bool> has_move(std::ranges::max(set_of) + 1);
+  for (const Arc& step : steps_) {
+    if (step.deed.moves && set_of[step.from] == set_of[step.to]) has_move[set_of[step.from]] = true;
+  }
+  std::vector<bool> is_endless(has_move.size());
+  for (uint32_t state = 0; state < states; ++state) {
+    if (is_quiet[state] && has_move[set_of[state]]) is_endless[set_of[state]] = true;
+  }
+  if (std::ranges::count(is_endless, true) == 0) return false;
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    if (ignores_eager_steps(program, program.threads[thread]))
+      drop_starving(thread, set_of, is_quiet, is_endless);
   }
   drop_giving_up(set_of, is_endless);
   return std::ranges::count(is_endless, true) != 0;
@@ -204,8 +235,7 @@ std::vector<bool> HangGraph::find_hang(const Program& program, uint32_t states) 
   };
   if (has_cuts() && std::ranges::any_of(steps_, is_unfair)) {
     HangGraph settled = *this;
-    std::erase_if(settled.steps_, is_unfair);
-    std::erase_if(settled.servings_, [&](const Serving& serving) { return is_unfair(serving.step); });
+    erase_steps(settled.steps_, settled.servings_, is_unfair);
     return settled.find_hang(program, states);
   }
   const std::vector<uint32_t> set_of = find_sets(states);

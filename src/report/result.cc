@@ -179,6 +179,17 @@ std::string what_made_it_large(const JobVerdict& verdict) {
   return text;
 }
 
+// Whether it has no verdict from a search that only an `abort` made take every step.
+bool is_held_up_by_abort(const JobVerdict& verdict) {
+  const Program& program = *verdict.program;
+  const Cause cause = verdict.outcome.cause;
+  const bool was_too_large = is_time_limit(cause) || cause == Cause::kStateLimit || cause == Cause::kNoRoom ||
+                             cause == Cause::kMaybeStuck || cause == Cause::kNoProof;
+  return verdict.is(Verdict::kIncomplete) && was_too_large && verdict.engine == Engine::kFast &&
+         !verdict.reductions.is_off(Reduction::kEagerSteps) && !has_avoidable(program, Code::kCut) &&
+         (needs_of(program, verdict.reductions) & Preserved::kFairRuns) != 0;
+}
+
 json stopped_json(const Variant& variant, const Stopped& stopped) {
   json result = blank_result(variant, Engine::kFast, stopped.seconds);
   result.update({{"reason", stopped.reason},
@@ -246,9 +257,15 @@ json result_json(const JobVerdict& verdict, double seconds) {
   const std::vector<bool> reached = verdict.reached();
   json result = blank_result(program.variant, verdict.engine, seconds);
   result["verdict"] = name_in(kVerdictNames, verdict.outcome.verdict);
-  if (!verdict.outcome.reason.empty()) result["reason"] = verdict.outcome.reason;
+  std::string reason = verdict.outcome.reason;
   if (is_time_limit(verdict.outcome.cause) && verdict.is(Verdict::kIncomplete))
-    result["reason"] = verdict.outcome.reason + what_made_it_large(verdict);
+    reason += what_made_it_large(verdict);
+  if (is_held_up_by_abort(verdict)) {
+    reason +=
+        "; it took every step to tell if a run can put off an `abort`: if the real program is sure to come "
+        "to it, write `fair abort`";
+  }
+  if (!reason.empty()) result["reason"] = reason;
   if (verdict.outcome.cause != Cause::kNone) result["cause"] = name_of(verdict.outcome.cause);
   add_counts(result, verdict);
   add_violations(result, verdict);

@@ -3,7 +3,7 @@
 // expect with REPORTS=true: safe
 // expect with BROKEN=true: violation assertion
 param BROKEN = false;
-param REPORTS = false;   // The watchdog then uses a queue.
+param REPORTS = false;   // The watchdog then uses a queue that another polls, so a hasty search is in doubt.
 
 fabric { link_failures = 1; cpu = sc; failover = false; }
 
@@ -15,7 +15,7 @@ qp log: a <-> b { reliable = true; }
 
 process sender on a {
   write(data, b.x, true);
-  if (poll(data) != OK) { await (never); }
+  if (poll(data) != OK) { await (never); if (REPORTS) { poll(log); } }
   for (round in 1..9) { rounds = round; }
   assert(!BROKEN);
 }
