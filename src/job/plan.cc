@@ -379,8 +379,7 @@ std::optional<JobPlan::Progress> JobPlan::last_resort(const Progress& now,
       .cause = too_large.cause,
       .reason = fmt::format("{} with {}", too_large.reason, with_values_of("", now.room.raised)),
       .states = too_large.states,
-      .depth = too_large.depth,
-      .collision_probability = too_large.collision_probability};
+      .depth = too_large.depth};
   return last;
 }
 
@@ -753,8 +752,8 @@ JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
                   waiting.empty() ? "leave out some runs"
                                   : fmt::format("make a step wait; {}", how_to_state(*job_, waiting))));
   if (larger.states > 0) {
-    std::tie(outcome.states, outcome.depth, outcome.collision_probability) =
-        std::tie(larger.states, larger.depth, larger.collision_probability);
+    outcome.states = larger.states;
+    outcome.depth = larger.depth;
     verdict.is_tallied = false;
   }
   return verdict;

@@ -18,6 +18,7 @@
 #include "report/profile.h"
 #include "report/reductions.h"
 #include "report/stored_result.h"
+#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -88,17 +89,24 @@ json unreplayed_json(const FoundViolation& found) {
   return {{"kind", name_of(found.kind)}, {"depth", found.depth}, {"path", path}};
 }
 
+// The chance follows from the `states` that the result gives, whichever searches those are from.
+void add_collisions(json& result, uint64_t further_states = 0) {
+  result["collision_probability"] =
+      collision_probability(result.at("states")) + collision_probability(further_states);
+  result["fingerprint_bits"] = static_cast<double>(kFingerprintBits);
+}
+
 void add_counts(json& result, const JobVerdict& verdict) {
   const SearchOutcome& outcome = verdict.outcome;
   result.update({{"parts", outcome.parts},
                  {"states", outcome.states},
                  {"depth", outcome.depth},
                  {"workers", outcome.workers},
-                 {"recoveries", outcome.recoveries},
-                 {"collision_probability", outcome.collision_probability}});
+                 {"recoveries", outcome.recoveries}});
   if (verdict.reductions.is_for_proof()) result["method"] = "proof";
   if (outcome.parts > 1) result["method"] = "parts";
-  if (verdict.engine == Engine::kFast) result["fingerprint_bits"] = outcome.fingerprint_bits;
+  if (verdict.engine == Engine::kFast)
+    add_collisions(result, verdict.length ? verdict.length->fixed_states : 0);
   if (!verdict.is_tallied) return;
   result.update({{"levels", levels_json(outcome.level_widths)}, {"transitions", outcome.transitions}});
   if (outcome.unordered) result.update({{"depth", nullptr}, {"levels", json::array()}});
@@ -198,9 +206,8 @@ json stopped_json(const Variant& variant, const Stopped& stopped) {
                  {"depth", stopped.depth},
                  {"workers", stopped.workers},
                  {"recoveries", stopped.recoveries},
-                 {"collision_probability", stopped.collision_probability},
-                 {"fingerprint_bits", stopped.fingerprint_bits},
                  {"level_samples", stopped.level_samples}});
+  add_collisions(result);
   if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
   return result;
 }

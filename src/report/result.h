@@ -41,8 +41,6 @@ struct Stopped {
   double seconds = 0;
   uint32_t workers = 0;
   uint32_t recoveries = 0;
-  double collision_probability = 0;  // Among `states`.
-  double fingerprint_bits = 0;
   std::vector<std::pair<uint32_t, uint64_t>> level_samples;  // Depth and width, by ascending depth.
   std::optional<FoundViolation> unreplayed;
   Cause cause = Cause::kStopped;

@@ -91,6 +91,7 @@ struct LengthFacts {
   int64_t from = 0;
   std::optional<int64_t> searched;  // The length that the verdict is about. Nothing for a search of forms.
   bool skipped = false;             // Some lower one is undecided.
+  uint64_t fixed_states = 0;        // Of the searches at fixed lengths, on which the verdict rests too.
   std::vector<uint32_t> possible_covers;  // Of Points::goals, those that no real run was seen to reach.
   std::vector<std::string> assumptions;   // What the model assumes of the short lengths.
   std::vector<ShortPoint> short_points;

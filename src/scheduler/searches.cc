@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "shard/shard.h"
-
 namespace ringcheck::fleet {
 namespace {
 
@@ -80,8 +78,6 @@ void stop_search(State& state, JobEntry& job, Cause cause, std::string reason) {
                                         .reason = std::move(reason),
                                         .states = reach.states,
                                         .depth = reach.depth,
-                                        .collision_probability = collision_probability(reach.states),
-                                        .fingerprint_bits = kFingerprintBits,
                                         .recoveries = job.note.recoveries,
                                         .workers = job.peak_workers});
 }

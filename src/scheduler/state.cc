@@ -8,7 +8,6 @@
 #include "base/error.h"
 #include "base/wire.h"
 #include "report/result.h"
-#include "shard/shard.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -438,8 +437,6 @@ void State::give_up(JobEntry& job, const std::string& reason, Cause cause) {
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
                   .workers = job.peak_workers,
                   .recoveries = job.note.recoveries,
-                  .collision_probability = collision_probability(reach.states),
-                  .fingerprint_bits = kFingerprintBits,
                   .cause = cause};
   for (const LevelSample& level : job.levels) {
     if (job.note.whole.states == 0 && level.depth <= reach.depth)

@@ -72,8 +72,6 @@ struct SearchOutcome {
   std::vector<uint32_t>
       unknown_points;  // Not in `coverage`, though a run that the method left out may reach them.
 
-  double collision_probability = 0;
-  double fingerprint_bits = 0;
   uint32_t recoveries = 0;  // The times that the search went back to a checkpoint, or to the start.
   uint32_t workers = 0;     // The most members that searched at once.
 };

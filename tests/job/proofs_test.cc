@@ -273,5 +273,13 @@ TEST(Proofs, OneThatIsStoppedClaimsOnlyTheDepthOfTheOpening) {
   EXPECT_EQ(stopped.outcome.states, 999);
 }
 
+TEST(Proofs, OneThatIsStoppedAtItsStartGivesTheChanceOfACollisionInTheOpening) {
+  const JobPlan opening = plan_of_one_round();
+  const nlohmann::json stopped = result_json(at_first_proof(opening).cut_short({.reason = "stopped"}), 0);
+  EXPECT_EQ(stopped.at("states"), outcome_of_due(opening).states);
+  EXPECT_GT(stopped.at("collision_probability"), 0);
+  EXPECT_EQ(stopped.at("fingerprint_bits"), 96);
+}
+
 }  // namespace
 }  // namespace ringcheck

@@ -29,7 +29,6 @@ TEST(Threads, CountsEveryStateAtItsLevel) {
   EXPECT_EQ(outcome.level_widths, lanes_level_widths(safe_lanes()));
   EXPECT_THAT(outcome.coverage, testing::ElementsAre(1, 1, 1, 1, 1));
   EXPECT_GE(outcome.transitions, 4095);
-  EXPECT_GT(outcome.collision_probability, 0);
   EXPECT_EQ(outcome.recoveries, 0);
 }
 

@@ -39,7 +39,6 @@ inline void expect_same_proof(const SearchOutcome& got, const SearchOutcome& by_
   EXPECT_EQ(got.digest, by_levels.digest);
   EXPECT_EQ(got.transitions, by_levels.transitions);
   EXPECT_EQ(got.coverage, by_levels.coverage);
-  EXPECT_EQ(got.collision_probability, by_levels.collision_probability);
 }
 
 inline void expect_alarm(const SearchOutcome& got) {

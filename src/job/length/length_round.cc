@@ -13,7 +13,6 @@
 #include "job/parts/sum.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
-#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -141,9 +140,8 @@ class LengthRound final : public Round {
     verdict.length = {.parameter = length_name(*program_),
                       .from = std::min(progress.first_length.value_or(INT64_MAX), least_length(*program_)),
                       .searched = progress.length,
-                      .skipped = progress.skipped_lengths};
-    // What it says of lower lengths rests on their searches too.
-    verdict.outcome.collision_probability += collision_probability(progress.fixed_states);
+                      .skipped = progress.skipped_lengths,
+                      .fixed_states = progress.fixed_states};
     return verdict;
   }
 

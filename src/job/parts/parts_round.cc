@@ -6,7 +6,6 @@
 
 #include "base/wire.h"
 #include "job/parts/sum.h"
-#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -69,7 +68,6 @@ class PartsRound final : public Round {
     if (progress_.phase != PartsProgress::kParts) return verdict;
     verdict.outcome.states = progress_.whole.states;
     verdict.outcome.depth = progress_.whole.depth;
-    verdict.outcome.collision_probability = collision_probability(progress_.whole.states);
     verdict.is_tallied = false;
     return verdict;
   }

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "reference/checker/literal_runs.h"
-#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -66,7 +65,6 @@ void add_counts(SearchOutcome& whole, const SearchOutcome& part) {
   whole.unordered |= part.unordered;
   whole.digest += part.digest;
   whole.transitions += part.transitions;
-  whole.collision_probability = collision_probability(whole.states);
   whole.workers = std::max(whole.workers, part.workers);
   whole.recoveries = std::max(whole.recoveries, part.recoveries);
 }

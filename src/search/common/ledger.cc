@@ -191,8 +191,6 @@ SearchOutcome Knowledge::outcome_of(const Ending& end) const {
                         .depth = std::max(end.levels, 1U) - 1,
                         .digest = states.digest,
                         .coverage = coverage.reached_before(end.levels),
-                        .collision_probability = collision_probability(states.count),
-                        .fingerprint_bits = kFingerprintBits,
                         .recoveries = history.recoveries,
                         .workers = std::max(history.most_members, 1U)};
   outcome.level_widths.reserve(end.levels);

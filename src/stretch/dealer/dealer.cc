@@ -122,8 +122,6 @@ SearchOutcome Dealer::outcome_so_far(std::string reason, Cause cause) const {
   outcome.transitions = totals.transitions;
   for (const uint8_t point : totals.coverage) outcome.coverage.push_back(point != 0 ? 1 : 0);
   outcome.unordered = true;
-  outcome.collision_probability = collision_probability(outcome.states);
-  outcome.fingerprint_bits = kFingerprintBits;
   outcome.recoveries = history_.recoveries;
   outcome.workers = history_.most_members;
   return outcome;
