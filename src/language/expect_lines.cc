@@ -86,19 +86,38 @@ bool is_link(const std::string& word) {
                   "once only or since so though to under unless until via when where while with without");
 }
 
-// In lower case and without stops. An `=`, a dash or an arrow after the first becomes a colon.
-std::vector<std::string> words_of_comment(std::string comment) {
-  // Text that was pasted from a page can have spaces that are not ASCII.
+constexpr const char* kLetters = "abcdefghijklmnopqrstuvwxyz";
+
+// Text that was pasted from a page can have spaces that are not ASCII.
+std::string in_plain_lower_case(std::string comment) {
   std::ranges::transform(comment, comment.begin(), [](unsigned char letter) {
     return letter < 0x80 && letter != '`' && letter != '"' && letter != '\'' ? std::tolower(letter) : ' ';
   });
-  comment.erase(0, comment.find_first_not_of("/*!@#->= \t"));
-  if (const size_t gap = comment.find_first_of(" =-"); gap != comment.npos) {
-    const size_t end = comment.find_first_not_of(" =->", gap);
-    comment.replace(gap, end - gap, 1, comment.find_first_not_of(' ', gap) == end ? ' ' : ':');
+  return comment;
+}
+
+// From its first word that is no tag, such as "todo".
+std::string_view without_tags(std::string_view comment) {
+  for (;;) {
+    comment.remove_prefix(std::min(comment.find_first_of(kLetters), comment.size()));
+    const std::string word(comment.substr(0, comment.find_first_not_of(kLetters)));
+    if (!is_among(word, "fixme note todo xxx")) return comment;
+    comment.remove_prefix(word.size());
   }
-  std::vector<std::string> words = words_of_line(comment);
-  for (std::string& word : words) word.erase(word.find_last_not_of(".,;!*/") + 1);
+}
+
+// Of a text that starts with a word, without stops. Any other mark behind that word becomes a colon.
+std::vector<std::string> words_of_comment(std::string_view text) {
+  std::string head(text.substr(0, text.find_first_not_of(fmt::format("{}0123456789_", kLetters))));
+  text.remove_prefix(head.size());
+  const std::string_view gap = text.substr(0, text.find_first_of(fmt::format("{}0123456789", kLetters)));
+  std::string spaced = gap.find_first_not_of(" \t.,;") == gap.npos ? " " : ":";
+  for (const std::string& outcome : words_of_line(kOutcomes)) {
+    if (head.starts_with("expect") && head.ends_with(outcome)) head = "expect " + outcome;
+  }
+  for (const char letter : text.substr(gap.size())) spaced += letter == '(' ? " (" : std::string(1, letter);
+  std::vector<std::string> words = words_of_line(head + spaced);
+  for (std::string& word : words) word.erase(word.find_last_not_of(".,;!?*/)]}>") + 1);
   std::erase(words, "");
   return words;
 }
@@ -167,20 +186,36 @@ bool is_meant_as_verdict(const std::vector<std::string>& words, Word word) {
          (!may_describe && (follows_colon || std::any_of(word + 1, remark, introduces_verdict)));
 }
 
-// Whether a comment gives a verdict after a word that is much like "expect". To skip one that was meant as an
-// expectation would pass a test that never ran.
-bool resembles_expectation(const std::string& comment) {
-  const std::vector<std::string> words = words_of_comment(comment);
+// Whether these give a verdict after a word that is much like "expect".
+bool resembles_expectation(const std::vector<std::string>& words, bool opens_comment) {
   if (words.size() < 2 || (!words[0].starts_with("expect") && !is_near(words[0], "expect"))) return false;
+  const bool starts_in_form =
+      introduces_verdict(words[1]) || (words[1] == "with" && words.size() > 2 && has_equals(words[2]));
+  if (!opens_comment && (words[0] != "expect" || !(starts_in_form || is_verdict(words[1])))) return false;
   if (has_exact_verdict(words)) return true;
-  const bool is_other_word =
-      is_among(words[0],
-               "aspect effect eject elect erect exact except excerpt exec exempt exert expel "
-               "expend expert export extent inspect respect suspect");
+  const bool is_other_word = is_among(words[0],
+                                      "aspect effect eject elect erect exact excerpt exec exempt exert expel "
+                                      "expend expert export extent inspect respect suspect") ||
+                             (words[0] == "except" && !starts_in_form);
+  // Then the word may be part of a sentence, and so may a kind such as "range".
+  const bool needs_outcome = !opens_comment || words[0] == "except";
   for (auto word = words.begin() + 1; word != words.end(); ++word) {
-    if (is_like_verdict(*word) &&
-        (is_other_word ? has_nothing_but(words, word) : is_meant_as_verdict(words, word)))
-      return true;
+    if (!is_like_verdict(*word)) continue;
+    const bool must_be_bare = is_other_word || (needs_outcome && !is_among(name_spelt_by(*word), kOutcomes));
+    if (must_be_bare ? has_nothing_but(words, word) : is_meant_as_verdict(words, word)) return true;
+  }
+  return false;
+}
+
+// Whether one starts at the comment's first word, or at any "expect". To skip one would pass a test that
+// never ran.
+bool holds_expectation(const std::string& comment) {
+  const std::string plain = in_plain_lower_case(comment);
+  const std::string_view text = without_tags(plain);
+  if (resembles_expectation(words_of_comment(text), true)) return true;
+  for (size_t start = text.find("expect", 1), next = 0; start != text.npos; start = next) {
+    next = text.find("expect", start + 1);
+    if (resembles_expectation(words_of_comment(text.substr(start, next - start)), false)) return true;
   }
   return false;
 }
@@ -238,8 +273,9 @@ std::vector<ExpectLine> parse_expect_lines(const std::string& file, const std::s
     try {
       if (std::optional<ExpectLine> expected = is_whole_line ? parse_expect_comment(comment) : std::nullopt) {
         all.push_back(std::move(*expected));
-      } else if (resembles_expectation(comment)) {
-        throw InputError(fmt::format("{}; if this is no expectation, start it with another word", kForms));
+      } else if (holds_expectation(comment)) {
+        throw InputError(
+            fmt::format("{}; if this is no expectation, use another word than \"expect\"", kForms));
       }
     } catch (const InputError& error) {
       throw InputError(

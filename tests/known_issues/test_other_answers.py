@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import check, expect, known_bug, ringcheck
+from known_bugs import check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -98,10 +98,3 @@ def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
                      for bound in (["-Dfabric.unplaced.side=32"], []))
     assert stated["minimal"] and stated["depth"] == plain["depth"]
     expect(plain["minimal"], right=True, known=False)
-
-
-@known_bug("050-new-test-skips-misspelt-expect-lines")
-def test_an_expectation_in_brackets_is_not_skipped(tmp_path):
-    text = "// expect: safe\n// expect(violation)\nfabric { } host h { } process p on h { }"
-    (tmp_path / "a.ring").write_text(text)
-    expect(ringcheck("test", tmp_path / "a.ring").returncode, right=2, known=0)
