@@ -10,7 +10,15 @@ Found by a tester of the commands and the operator's tools (a model). Two folder
 
 A tester of the first fix (a model) found three more ways to the same pass. An address such as `r.git#main` or `db:/srv/r.git` was taken for a printed origin, and each submodule for a checkout. Now a printed origin has `#folder=` or a whole machine's hash, and a submodule belongs to the checkout around it. One that was added in place keeps a `.git` folder, and is known by `.gitmodules`.
 
-**Left.** Outside Git, the command may not show where a checkout begins: under one `--origin`, any two projects collide whose manifests are run by the same relative path, such as `night.json` or `ci/night.json`. So do those run by an absolute path outside the current folder.
+A checkout of Mercurial, Jujutsu or Subversion now counts too. There the outermost is taken, so that nested ones stay apart.
+
+**Left.** Outside any checkout, the command may not show where a checkout begins: under one `--origin`, any two projects collide whose manifests are run by the same relative path, such as `night.json` or `ci/night.json`. So do those run by an absolute path outside the current folder.
 Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that was mended in a new checkout, with the very same files and commands. The manual promises that the second replaces the first, which is what `--origin` is for. No rule can serve both.
+
+| a rule that we weighed | why not |
+|---|---|
+| Keep both if the first manifest still exists. | So does the last workspace of many CI servers, and a mended night would then never pass. Two projects in two containers would still collide. |
+| Add a hash of the manifest. | Two projects can have the same text, and an edit of an expectation would replace nothing. |
+| Refuse a stated origin outside a checkout. | That stops each CI that copies its sources into an image, even one with a single manifest. |
 
 **Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart` and `test_one_stated_origin_tells_manifests_apart_outside_git`. What is left has none, since there is no answer to demand.

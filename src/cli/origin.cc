@@ -8,6 +8,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "base/printable.h"
 #include "cli/night_entries.h"
@@ -18,12 +19,29 @@
 namespace ringcheck::cli {
 namespace {
 
-bool has_submodule(const std::filesystem::path& checkout, const std::filesystem::path& folder) {
+namespace fs = std::filesystem;
+
+bool has_submodule(const fs::path& checkout, const fs::path& folder) {
   const std::string entry = "path = " + folder.lexically_relative(checkout).string();
   std::ifstream modules(checkout / ".gitmodules");
   for (std::string line; std::getline(modules, line);)
     if (line.ends_with(entry)) return true;
   return false;
+}
+
+// A submodule belongs to the checkout around it. Its .git is a file, unless it was added in place. Other
+// tools do not tell a nested checkout so plainly, so there the outermost counts.
+std::optional<fs::path> checkout_of(const fs::path& folder) {
+  std::optional<fs::path> of_git;
+  std::optional<fs::path> of_other_tool;
+  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
+    const bool is_whole = of_git && fs::is_directory(*of_git / ".git");
+    if (is_whole ? has_submodule(above, *of_git) : fs::exists(above / ".git")) of_git = above;
+    for (const char* mark : {".hg", ".jj", ".svn"}) {
+      if (fs::exists(above / mark)) of_other_tool = above;
+    }
+  }
+  return of_git ? of_git : of_other_tool;
 }
 
 }  // namespace
@@ -40,7 +58,6 @@ std::string own_origin(const Manifest& manifest) {
 }
 
 std::string stated_origin(const std::string& text, const Manifest& manifest) {
-  namespace fs = std::filesystem;
   constexpr std::string_view kBeforeFolder = "#folder=";
   const size_t machine_bytes = origin_of(content_hash(""), "").find(':');
   const bool names_a_machine =
@@ -48,15 +65,7 @@ std::string stated_origin(const std::string& text, const Manifest& manifest) {
   if (names_a_machine || text.find(kBeforeFolder) != text.npos) return text;
   const fs::path file = fs::path(manifest.path).filename();
   const fs::path folder = fs::absolute(manifest.folder / file).lexically_normal().parent_path();
-  fs::path top = fs::current_path();
-  // A submodule belongs to the checkout around it. Its .git is a file, unless it was added in place.
-  bool is_whole = false;
-  for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
-    if (is_whole ? !has_submodule(above, top) : !fs::exists(above / ".git")) continue;
-    top = above;
-    is_whole = fs::is_directory(above / ".git");
-  }
-  fs::path within = folder.lexically_relative(top);
+  fs::path within = folder.lexically_relative(checkout_of(folder).value_or(fs::current_path()));
   // An absolute path does not tell which of its parts change from one checkout to the next.
   if (manifest.folder.is_absolute() && *within.begin() == "..") within = ".";
   if (file != manifest.name + ".json") within = (within / file).lexically_normal();

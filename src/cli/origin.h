@@ -13,7 +13,7 @@ namespace ringcheck::cli {
 // This machine, and the manifest's path.
 std::string own_origin(const Manifest& manifest);
 
-// A checkout can have several manifests of one name. So this adds the manifest's folder, within its Git
+// A checkout can have several manifests of one name. So this adds the manifest's folder, within its
 // checkout or else from the current folder, and its file if that has another name. It leaves an origin as it
 // is that a command has printed.
 std::string stated_origin(const std::string& text, const Manifest& manifest);
