@@ -26,21 +26,6 @@ def test_a_plain_abort_gives_up_for_every_rail(tmp_path, rail):
     expect(check(tmp_path, text)["verdict"], right="violation", known="safe")
 
 
-@known_bug("050-new-abort-beside-a-spin-is-slow")
-def test_an_abort_that_no_run_can_put_off_costs_as_little_as_a_fair_one(tmp_path):
-    text = """fabric { loss = 1; } host a { mem head: 0..32; } host b { mem tail: 0..32; }
-        qp q: a <-> b { depth = 4; } qp back: a <-> b { reliable = true; depth = 2; } stream s: 32;
-        process p on a {
-          for (n in 1..32) { await (n - head <= 16); write(q, b.tail, n); if (poll(q) != OK) { %s abort; } }
-        }
-        service c on b {
-          for (n in 1..32) { while (tail < n) { } deliver(s, n); write(back, a.head, n); poll(back); }
-        }"""
-    plain, fair = (check(tmp_path, text % word) for word in ("", "fair"))
-    assert plain["verdict"] == fair["verdict"] == "safe"
-    expect(plain["states"] <= 2 * fair["states"], right=True, known=False)
-
-
 EXEMPT_STANDBYS = {
     "a manager is declared first": """fabric { loss = 2; } qp first: a <-> b { reuse = fresh; }
         qp manager: a <-> b { reliable = true; } qp standby: a <-> b { path = 1; reliable = true; }

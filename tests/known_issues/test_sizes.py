@@ -1,6 +1,6 @@
 """Variants that are refused, or searched at far greater cost, once they pass some size."""
 import os
-from known_bugs import check, expect, known_bug, ringcheck
+from known_bugs import ROOT, check, expect, known_bug, ringcheck
 
 
 def processor_s(folder, text, verdict):
@@ -85,3 +85,17 @@ def test_a_computed_index_does_not_slow_the_compiling_of_an_invariant(tmp_path):
         invariant forall (i in 0..29) forall (j in 0..29) h.w[i] < 2 || h.w[%s] != 3;"""
     fixed, computed = (processor_s(tmp_path, text % index, "safe") for index in ("j", "(h.first + j) % 30"))
     expect(computed > 3 * fixed, right=False, known=True)
+
+
+@known_bug("050-new-abort-beside-a-spin-is-slow")
+def test_a_timer_that_puts_no_abort_off_keeps_the_eager_steps(tmp_path):
+    def takes_every_step(text):
+        result = check(tmp_path, text, "-DSPINS=true")
+        assert result["verdict"] == "safe"
+        return "eager-steps" in [off["name"] for off in result["reductions_off"]]
+
+    text = (ROOT / "tests/litmus/abort-beside-a-busy-consumer.ring").read_text()
+    assert not takes_every_step(text)
+    timed = text.replace("write(link,", "start(t); stop(t); write(link,")
+    timed = timed.replace("\nstream", "timer t on tx; stream")
+    expect(takes_every_step(timed), right=False, known=True)
