@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 196 bugs of 0.5.0 or later: 138 fixed, 36 partly fixed, 22 open.
+Of the 197 bugs of 0.5.0 or later: 140 fixed, 36 partly fixed, 21 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -217,7 +217,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
-| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | partly fixed | not its last fix |
+| [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not its last fix |
 | [new](050-new-unreachable-abort-costs-reductions.md) | An `abort` that no run can reach switched reductions off | fixed | yes |
 | [new](050-new-unseen-loss-makes-a-night-pass.md) | Power cuts made a night with a violation pass | fixed | not its last fix |
 | [new](050-new-void-safe-forgets-cancel.md) | A `safe` that was void on arrival undid a cancel | fixed | not yet |
@@ -235,7 +235,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
 | [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
-| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | open |  |
+| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed | not yet |
 | [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed | not yet |
 | [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
@@ -255,6 +255,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | open |  |
 | [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | open |  |
 | [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | open |  |
+| [new](050-new-stopped-proof-understates-collisions.md) | A stopped search gave a collision probability of 0 | fixed | not yet |
 
 # Earlier entries
 
