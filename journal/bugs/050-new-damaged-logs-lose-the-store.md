@@ -12,20 +12,28 @@ State: partly fixed
 
 **Options not taken.** The database alone, as the tester proposed, lacks the last moment's jobs, since etcd is ended by SIGKILL. Mending records from the other disks does nothing for a backup. etcd's `--force-new-cluster` reads the log first.
 
-**What it assumes of etcd.** How it picks a snapshot, reads its log and derives the cluster's id was checked against public copies of its source, not all of the 3.4 series and none known to be the tag 3.4.23. The tests run 3.4.23.
+**What it assumes of etcd.** How it reads its log and derives the cluster's id was checked against public copies of its source. How it picks a snapshot was read in the tag v3.4.23, which the tests run: `ValidSnapshotEntries` checks the checksums of every log file, `loadSnap` renames a snapshot that it cannot read, and the newest one that the log records as committed is taken.
 
 **Cost.** Room for a second database during the restore. Its time was not measured.
 
 **Test.** In `tests/cluster/test_given_up.py`, `test_a_restore_keeps_the_jobs_of_three_disks_with_damaged_logs` and the one after it.
 
-**Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. Sound parts of several disks are not merged. The model in `gate_test.cc` has no rebuilt disks.
+**Left.** A backup whose database etcd cannot open is still of no use, though a young cluster's log could replace it. So is one that has lost both its log and its mark. An entry that neither the restored disk's mark nor its rebuilt log names is not taken from another disk, since it may have lost its place to a rival; the refusal names that disk. The model in `gate_test.cc` has no rebuilt disks.
 `test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wrecked` is expected to fail.
 
-**A tester of this fix** (a model) showed three gaps, which are open. Each test named here is expected to fail.
+**A tester of this fix** (a model) showed three gaps, which are fixed.
 
-- `read_wal` checks only the last two log files. Damage in an older one, or in the only snapshot, is offered no rebuild, so etcd fails after the `restore` and nothing serves.
-  `test_the_only_backup_is_restored_though_its_snapshot_is_damaged` shows the snapshot. An older log file has no test, since it takes 128 MB of log and minutes.
-- `best_to_rebuild` ranks disks by their histories, and not by what can be salvaged. So the refusal can name the one disk whose copy of the last job is damaged, and `restore` gives that job up. The trouble wrongly says that all three disks lost it, while a sound copy goes to `etcd.damaged`.
-  `test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job` shows the choice.
-- A kill between the two renames of `rebuild_store` leaves no folder `etcd`. The refusal then names `etcd.damaged`, though the data must be moved back from `etcd.given-up`.
-  `test_a_rebuild_goes_on_after_a_kill_between_its_renames` lays the folders out so by hand.
+| gap | fix | test |
+|---|---|---|
+| Damage in a log file before the last two got no rebuild, since `read_wal` left their checksums to etcd. | It checks all, as etcd does, eight bytes a step. | `Wal.IsDamagedByAFlippedBitInItsOldestFile` |
+| Nor did a damaged snapshot. | A disk on which etcd fails is rebuilt if its log lacks its last snapshot, or does not reach back to it. | `test_the_only_backup_is_restored_though_its_snapshot_is_damaged` |
+| Disks were ranked by their marks and by any entry found by its bytes. So the refusal could name the one disk whose copy of the last job was damaged. | A disk is ranked, and says what it lacks, by what its rebuild would keep. | `test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job` |
+| With two late jobs, each damaged in another log, no choice keeps both. | While a member checks a new database, it also searches the logs that it has set aside, for entries by their ids and blobs by their hashes. | `test_a_restore_takes_each_late_job_from_a_log_in_which_it_is_sound` |
+| A kill between the two renames left no folder `etcd`. | A start finishes that rebuild, and deletes any other draft. | `test_a_rebuild_goes_on_after_a_kill_between_its_renames` |
+
+`found` also accepted a folder with only a database. That lost nothing, since the gate counts such a disk as damaged and founds no cluster, but the command now says so.
+
+**Options not taken for these.** To rebuild whenever etcd fails would not end on a wrecked database: the operator's word stands until a majority works, and each try leaves a copy. To count a missing snapshot as damage before etcd has failed would give up disks that etcd opens from an older one.
+To rank by the mark, and trust the search of old logs, does worse than another disk if the mark's entry is lost everywhere, since nothing then names the entries before it.
+
+**Their cost.** A start reads the checksums of all log files, usually five, and a disk that could be rebuilt reads its database twice. Neither was measured.

@@ -16,6 +16,7 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "cli/terminal.h"
+#include "coordinator/common/folder.h"
 #include "coordinator/common/word.h"
 #include "net/tls.h"
 
@@ -184,7 +185,13 @@ void note_if_keys_are_new(const fs::path& credentials, const std::vector<std::st
     coordinator::give_word(credentials / coordinator::kNewKeysFile);
 }
 
-bool holds_job_store(const fs::path& dir) { return fs::exists(dir / "etcd" / "member" / "wal"); }
+bool holds_job_store(const fs::path& dir) {
+  const auto has_data = [&](const char* name) {
+    return fs::exists(coordinator::wal_folder(dir / name)) ||
+           fs::exists(coordinator::database_file(dir / name));
+  };
+  return has_data("etcd") || has_data("etcd.rebuilt");
+}
 
 size_t stop_nodes(const std::vector<LocalNode>& nodes) {
   std::vector<LocalNode> left;

@@ -14,6 +14,7 @@
 #include "coordinator/common/restart.h"
 #include "coordinator/common/zone.h"
 #include "coordinator/gate/gatekeeper.h"
+#include "coordinator/gate/rebuild.h"
 #include "coordinator/gate/stall_watch.h"
 #include "coordinator/store/bookmarks.h"
 #include "coordinator/store/scrubber.h"
@@ -65,6 +66,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   const CoordinatorAddress& address = cluster.coordinators.at(options.index);
 
   const Folder folder(options.dir, options.index);
+  settle_rebuild(folder);
   EtcdProcess process(options.etcd, folder, options.index);
   const EtcdClient etcd(folder.socket_path(Folder::client_socket()));
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);
@@ -75,6 +77,7 @@ void run_coordinator(const CoordinatorOptions& options) {
   TetherKeeper tethers(options.index, folder, etcd, peers, port);
   Gatekeeper gate(options.index, folder, cluster.credentials, process, etcd, high_water, peers, port, tethers,
                   {[&](LogPosition vouched) { return read_history(kept, vouched); },
+                   [&](std::string_view writes) { return read_history_with(kept, writes); },
                    [&](LogPosition entry) { return lacks_entry(etcd, entry); }});
   Replicas replicas(
       options.index, etcd, high_water,

@@ -1,13 +1,16 @@
 """A disk that cannot be used, but holds jobs that no other does, is named to the operator and kept."""
+import re
 import shutil
 
 import pytest
 from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
+from test_damage import database
 from test_forks import await_words, put_back, serve_on_old_disks, set_later_disks_aside
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
+from test_lost_entries import key_of
 from test_operator import await_restore, folder, put_in, serves_unless, start
 
 PORT = 24400
@@ -33,7 +36,7 @@ def test_a_damaged_later_disk_is_named_before_it_is_given_up_and_is_kept(start_c
     cluster.kill(*stopped)
     put_back(cluster, tmp_path, 1)
     harm(folder(cluster, 1) / "etcd")
-    database = (folder(cluster, 1) / "etcd/member/snap/db").read_bytes()
+    saved = database(cluster, 1).read_bytes()
     start(cluster, *stopped)
     obey(cluster, await_words(cluster, "Coordinator 1 has saved what a restore would give up"))
     await_restore(cluster)
@@ -42,7 +45,7 @@ def test_a_damaged_later_disk_is_named_before_it_is_given_up_and_is_kept(start_c
     harm(folder(cluster, 1) / "etcd")
     cluster.up()
     assert [len(given_up(cluster, index)) for index in COORDINATORS] == [0, 1, 0]
-    assert (given_up(cluster, 1)[0] / "member/snap/db").read_bytes() == database
+    assert (given_up(cluster, 1)[0] / "member/snap/db").read_bytes() == saved
     eventually(lambda: shows_given_up(cluster, 1))
 
 
@@ -138,9 +141,8 @@ def blank_the_logs_first_sector(data):
 
 
 def await_the_database(cluster, index):
-    database = folder(cluster, index) / "etcd/member/snap/db"
-    key = b"log/%012d" % int(bookmark_of(cluster).split(".")[2])
-    eventually(lambda: key in database.read_bytes())
+    key = key_of(int(bookmark_of(cluster).split(".")[2]))
+    eventually(lambda: key in database(cluster, index).read_bytes())
 
 
 def save_in_the_database(cluster, index):
@@ -189,7 +191,7 @@ def test_the_only_backup_is_restored_as_far_as_its_database_and_its_damaged_log_
     assert_everyone_has(cluster, second)
     cluster.kill(*COORDINATORS)
     data = folder(cluster, 1) / "etcd"
-    shutil.copy(tmp_path / "1/etcd/member/snap/db", data / "member/snap/db")
+    shutil.copy(tmp_path / "1/etcd/member/snap/db", database(cluster, 1))
     harm(data)
     put_in(cluster, 0)
     put_in(cluster, 2)
@@ -219,7 +221,6 @@ def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wreck
     expect(serves_unless(cluster, 0, "all three disks are damaged"), right=True, known=False)
 
 
-@known_bug("050-new-damaged-logs-lose-the-store")
 def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job(start_cluster, tmp_path):
     cluster = start_cluster(0)
     save_in_the_database(cluster, 0)
@@ -234,14 +235,38 @@ def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_j
     cluster.kill(0, 1)
     put_in(cluster, 1)
     for index in 0, 2:
-        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", folder(cluster, index) / "etcd/member/snap")
+        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
     (log,) = folder(cluster, 0).glob("etcd/member/wal/*.wal")
     overwrite(log, log.read_bytes().rindex(b"blob/"), b"x")
     blank_the_logs_first_sector(folder(cluster, 2) / "etcd")
     start(cluster, *COORDINATORS)
     message = refusal(cluster, 0, "ringcheck restore")
     named = [index for index in COORDINATORS if f"restore --dir {folder(cluster, index)}" in message]
-    expect(named, right=[2], known=[0])
+    assert named == [2]
+
+
+def test_a_restore_takes_each_late_job_from_a_log_in_which_it_is_sound(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    save_in_the_database(cluster, 0)
+    save_in_the_database(cluster, 2)
+    back_up_all(cluster, tmp_path)
+    cluster.await_ready()
+    jobs = {note: cluster.submit(0, litmus_job(note=note))[0] for note in ("one text", "another text")}
+    for job in jobs.values():
+        assert_everyone_has(cluster, job)
+    cluster.kill(*COORDINATORS)
+    put_in(cluster, 1)
+    for index, lost in (0, -2), (2, -1):
+        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
+        (log,) = folder(cluster, index).glob("etcd/member/wal/*.wal")
+        texts = list(dict.fromkeys(re.findall(rb"blob/\w+", log.read_bytes())))
+        overwrite(log, log.read_bytes().rindex(texts[lost]), b"x")
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    for note, job in jobs.items():
+        assert_everyone_has(cluster, job)
+        assert note in str(cluster.call(1, f"/jobs/{job['job']}/variant"))
 
 
 def leave_only_a_rebuilt_disk(cluster):
@@ -262,30 +287,24 @@ def leave_only_a_rebuilt_disk(cluster):
     return data
 
 
-def expect_a_restore(cluster):
-    """A restore voids the token."""
-    def outcome():
-        status, answer = cluster.api(0, "/api/v1/jobs")
-        return status if status == 401 or "all three disks are damaged" in str(answer) else None
-
+def assert_it_is_restored(cluster):
     start(cluster, *COORDINATORS)
-    expect(eventually(outcome), right=401, known=503)
+    await_restore(cluster)
+    assert len(cluster.call(0, "/jobs")["jobs"]) == 4
 
 
-@known_bug("050-new-damaged-logs-lose-the-store")
 def test_the_only_backup_is_restored_though_its_snapshot_is_damaged(start_cluster):
     cluster = start_cluster(0)
     data = leave_only_a_rebuilt_disk(cluster)
     (snapshot,) = data.glob("member/snap/*.snap")
     overwrite(snapshot, 60, b"\0")
     assert cluster.run("restore", "--dir", data.parent).returncode == 0
-    expect_a_restore(cluster)
+    assert_it_is_restored(cluster)
 
 
-@known_bug("050-new-damaged-logs-lose-the-store")
 def test_a_rebuild_goes_on_after_a_kill_between_its_renames(start_cluster):
     cluster = start_cluster(0)
     data = leave_only_a_rebuilt_disk(cluster)
     assert cluster.run("restore", "--dir", data.parent).returncode == 0
     data.rename(data.with_name("etcd.rebuilt"))
-    expect_a_restore(cluster)
+    assert_it_is_restored(cluster)

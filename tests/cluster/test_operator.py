@@ -74,6 +74,9 @@ def test_a_backup_without_its_log_founds_no_new_cluster(cluster, sign):
     if sign != "tally":
         shutil.rmtree(folder(cluster, 1) / "etcd" / "tally")
     if sign == "word":
+        log.parent.rename(log.parent.with_name("away"))
+        assert "holds a job store" in cluster.run("found", "--dir", folder(cluster, 1)).stderr
+        log.parent.with_name("away").rename(log.parent)
         assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
     count = "" if sign == "high-water" else "all three "  # With its mark, it may be offered for a restore.

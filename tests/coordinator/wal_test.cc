@@ -186,5 +186,30 @@ TEST_F(Wal, IsDamagedByAFlippedBitOrATearInAnEarlierFile) {
   EXPECT_TRUE(read().damaged);
 }
 
+TEST_F(Wal, IsDamagedByAFlippedBitInItsOldestFile) {
+  entry(2, 8);
+  begin_file();
+  begin_file();
+  ASSERT_FALSE(read().damaged);
+  files_[0][700] ^= 1;
+  EXPECT_TRUE(read().damaged);
+}
+
+TEST_F(Wal, HasItsBeginningWithItsLastSnapshotAndTheFileThatFollowsIt) {
+  const auto has_beginning = [&] { return !read().damaged && has_its_beginning(folder_); };
+  entry(2, 8);
+  EXPECT_FALSE(has_beginning());
+  record(5, number_field(1, 0) + number_field(2, 0));
+  record(5, number_field(1, 8) + number_field(2, 2));
+  EXPECT_TRUE(has_beginning());
+  record(3, number_field(1, 2) + number_field(3, 8));
+  EXPECT_FALSE(has_beginning());
+  fs::create_directory(folder_ / "member/snap");
+  std::ofstream(folder_ / "member/snap/0000000000000002-0000000000000008.snap") << "sound";
+  EXPECT_TRUE(has_beginning());
+  fs::rename(folder_ / "member/wal/0.wal", folder_ / "member/wal/1-a.wal");
+  EXPECT_FALSE(has_its_beginning(folder_));
+}
+
 }  // namespace
 }  // namespace ringcheck::coordinator

@@ -23,7 +23,7 @@ constexpr const char* kRenewTokens =
 // Gives whether a running coordinator took the word.
 bool leave_word(const std::filesystem::path& dir, const char* name) {
   using namespace std::chrono_literals;
-  if (!holds_job_store(dir) && !std::filesystem::exists(dir / "etcd" / "member" / "snap" / "db")) {
+  if (!holds_job_store(dir)) {
     throw InputError(
         fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
   }

@@ -37,6 +37,17 @@ void claim(const fs::path& folder, int index) {
 
 }  // namespace
 
+std::vector<fs::path> wal_files(const fs::path& data_dir) {
+  const fs::path folder = wal_folder(data_dir);
+  if (!fs::exists(folder)) return {};
+  std::vector<fs::path> files;
+  for (const auto& entry : fs::directory_iterator(folder)) {
+    if (entry.path().extension() == ".wal") files.push_back(entry.path());
+  }
+  std::ranges::sort(files);
+  return files;
+}
+
 Folder::Folder(const fs::path& path, int index) : path_(fs::absolute(path)) {
   const fs::path sockets = path_ / "sockets";
   fs::create_directories(sockets);

@@ -4,8 +4,19 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace ringcheck::coordinator {
+
+// Where etcd keeps its files in a data folder.
+inline std::filesystem::path database_file(const std::filesystem::path& data_dir) {
+  return data_dir / "member" / "snap" / "db";
+}
+inline std::filesystem::path wal_folder(const std::filesystem::path& data_dir) {
+  return data_dir / "member" / "wal";
+}
+// Oldest first. Throws std::system_error.
+std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data_dir);
 
 class Folder {
  public:
@@ -17,6 +28,7 @@ class Folder {
 
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path data() const { return path_ / "etcd"; }
+  std::filesystem::path rebuilt_data() const { return path_ / "etcd.rebuilt"; }
   std::filesystem::path damaged_data() const { return path_ / "etcd.damaged"; }
   // It has a folder for each store that was set aside with jobs of its own. Only the operator deletes those.
   std::filesystem::path given_up_data() const { return path_ / "etcd.given-up"; }

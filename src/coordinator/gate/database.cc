@@ -11,6 +11,7 @@
 #include <stdexcept>
 #include <string>
 
+#include "coordinator/common/folder.h"
 #include "coordinator/common/small_file.h"
 
 namespace ringcheck::coordinator {
@@ -145,7 +146,7 @@ class BoltFile {
 }  // namespace
 
 std::optional<uint64_t> read_applied_index(const std::filesystem::path& data_dir) {
-  BoltFile file(data_dir / "member" / "snap" / "db");
+  BoltFile file(database_file(data_dir));
   try {
     const std::optional<uint64_t> place = file.find("meta", "consistent_index");
     return place ? be64toh(file.read<uint64_t>(*place)) : 0;
@@ -155,7 +156,7 @@ std::optional<uint64_t> read_applied_index(const std::filesystem::path& data_dir
 }
 
 std::map<std::string, std::string> read_members(const std::filesystem::path& data_dir) {
-  BoltFile file(data_dir / "member" / "snap" / "db");
+  BoltFile file(database_file(data_dir));
   try {
     return file.list("members");
   } catch (const std::out_of_range&) {

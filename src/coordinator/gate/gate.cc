@@ -351,8 +351,7 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
 int GateRound::best_to_rebuild() const {
   const int best = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
     const GateReport& one = members_.at(member);
-    const LogPosition last = one.unsettled.empty() ? one.saved : one.unsettled[0];
-    return std::tuple(one.can_rebuild, one.disk.restored_ms, last.length, one.restore_ms != 0, -member);
+    return std::tuple(one.can_rebuild, one.disk.restored_ms, one.usable_length, one.restore_ms != 0, -member);
   });
   return members_.at(best).can_rebuild ? best : kNoMember;
 }
@@ -360,7 +359,7 @@ int GateRound::best_to_rebuild() const {
 void GateRound::plan_restore(int source) {
   source_ = source;
   for (int member = 0; source != kNoMember && member < kCoordinatorCount; ++member) {
-    if ((may_go_on(member) || !is_usable(source)) &&
+    if (member != source && (may_go_on(member) || !is_usable(source)) &&
         members_.at(source).may_lack_a_job_of(members_.at(member)))
       sole_holders_.push_back(member);
   }

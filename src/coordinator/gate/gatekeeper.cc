@@ -65,7 +65,7 @@ Gatekeeper::Gatekeeper(int index, const Folder& folder, const fs::path& credenti
       self_{.ticket = net::random_id()},
       stop_timeout_(kFirstStopTimeout) {
   asked_for_receipt_.at(index) = true;
-  disk_lost_ = !fs::exists(folder.data() / "member" / "wal");
+  disk_lost_ = !fs::exists(wal_folder(folder.data()));
   show(high_water_.on_disk());
   // It may have come with an image of a disk.
   if (fs::exists(folder.path() / kRejoinFile))
@@ -429,7 +429,9 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
   const HighWaterMark mark = high_water_.on_disk();
-  self_.can_rebuild = self_.disk.damaged && read_log(mark).disk.damaged && can_rebuild(folder_.data(), mark);
+  self_.can_rebuild =
+      self_.disk.damaged && can_rebuild(folder_.data(), mark) &&
+      (read_log(mark).disk.damaged || (unreadable_.empty() && !has_its_beginning(folder_.data())));
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (self_.failing && !disk_lost_ && mark.entries > 0) {
@@ -440,6 +442,7 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
 const History& Gatekeeper::read_job_log(bool is_lost) {
   const WalReport log = read_disk();
   if (history_ && history_->first == log) return history_->second;
+  rebuilt_history_.reset();
   const HighWaterMark mark = high_water_.on_disk();
   const LogPosition vouched{mark.entries, mark.last_id};
   try {
@@ -450,6 +453,11 @@ const History& Gatekeeper::read_job_log(bool is_lost) {
     // saved.
     return history_.emplace(WalReport(), History{vouched, vouched, {vouched}}).second;
   }
+}
+
+const History& Gatekeeper::read_rebuilt_job_log() {
+  if (!rebuilt_history_) rebuilt_history_ = job_log_.read_with(writes_to_carry_over(folder_.data()));
+  return *rebuilt_history_;
 }
 
 // The mark spares most returning disks a reading of all their files.
@@ -470,8 +478,10 @@ void Gatekeeper::compare(const std::vector<LogPosition>& wanted, bool is_lost) {
   self_.end = history.end;
   self_.saved = history.saved;
   self_.unsettled = history.unsettled;
+  const History& usable = self_.can_rebuild ? read_rebuilt_job_log() : history;
+  self_.usable_length = (usable.unsettled.empty() ? usable.saved : usable.unsettled[0]).length;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
-                       [&](LogPosition entry) { return history.lacks(entry); });
+                       [&](LogPosition entry) { return usable.lacks(entry); });
 }
 
 // What this disk has seen of the others, and all that this process has read, are of the history that ends
@@ -503,7 +513,7 @@ void Gatekeeper::rebuild(const GateOrder& order) {
   HighWaterMark mark = high_water_.on_disk();
   mark.restored_ms = order.restored_ms;
   mark.standing = {.round_ms = order.round_ms, .cold_ms = order.cold_ms, .asked_ms = order.asked_ms};
-  rebuild_store(folder_.data(), index_, mark, aside);
+  rebuild_store(folder_, index_, mark, aside);
   process_.forget_failures();
   condemned_ = false;
   self_.disk = read_disk().disk;

@@ -31,6 +31,7 @@ class Gatekeeper {
   // As in store/stored_history.h.
   struct JobLogReader {
     std::function<History(LogPosition vouched)> read_stopped;
+    std::function<History(std::string_view writes)> read_with;
     std::function<bool(LogPosition)> running_lacks;
   };
 
@@ -76,6 +77,7 @@ class Gatekeeper {
   void retry_if_shut_for_long();
   void stop_etcd(bool keeps_proof);
   const History& read_job_log(bool is_lost);
+  const History& read_rebuilt_job_log();
   void name_last_entries(bool is_lost);
   void compare(const std::vector<LogPosition>& wanted, bool is_lost);
   void give_way(const GateOrder& order);
@@ -113,6 +115,7 @@ class Gatekeeper {
   bool condemned_ = false;
   bool has_given_way_ = false;
   std::optional<std::pair<WalReport, History>> history_;  // A gate that stays shut asks again and again.
+  std::optional<History> rebuilt_history_;                // Of the same disk.
   std::string unreadable_;  // Why the log could not be read the last time, if so.
   const Clock::time_point born_at_ = Clock::now();
   Clock::time_point started_at_;

@@ -11,7 +11,6 @@
 
 #include "base/durable_file.h"
 #include "base/varint.h"
-#include "coordinator/common/folder.h"
 #include "coordinator/gate/database.h"
 #include "coordinator/gate/wal.h"
 #include "coordinator/gate/wal_record.h"
@@ -124,16 +123,13 @@ void write_rebuilt_store(const fs::path& data_dir, int member, const HighWaterMa
   if (*applied + entries.size() < mark.raft_index) entries.resize(mark.raft_index - *applied);
   const uint64_t term = std::max<uint64_t>(mark.raft_term, 2);
 
-  const fs::path snap = draft / "member" / "snap";
-  const fs::path wal = draft / "member" / "wal";
-  fs::create_directories(snap);
-  fs::create_directories(wal);
+  fs::create_directories(database_file(draft).parent_path());
+  fs::create_directories(wal_folder(draft));
   fs::permissions(draft, fs::perms::owner_all);
-  fs::copy_file(data_dir / "member" / "snap" / "db", snap / "db");
-  sync_path(snap / "db");
-  write_durably(snap / fmt::format("{:016x}-{:016x}.snap", term, *applied),
-                snapshot_file_of(*ids, term, *applied), 0600);
-  write_durably(wal / fmt::format("{0:016x}-{0:016x}.wal", 0),
+  fs::copy_file(database_file(data_dir), database_file(draft));
+  sync_path(database_file(draft));
+  write_durably(snapshot_file(draft, term, *applied), snapshot_file_of(*ids, term, *applied), 0600);
+  write_durably(wal_folder(draft) / fmt::format("{0:016x}-{0:016x}.wal", 0),
                 wal_file_of(*ids, member, term, *applied, entries), 0600);
   sync_path(draft / "member");
   HighWater(draft).reset(mark);
@@ -145,8 +141,16 @@ bool can_rebuild(const fs::path& data_dir, const HighWaterMark& mark) {
   return mark.entries > 0 && read_applied_index(data_dir).value_or(0) > 0 && read_member_ids(data_dir);
 }
 
-void rebuild_store(const fs::path& data_dir, int member, const HighWaterMark& mark, const fs::path& aside) {
-  const fs::path draft = data_dir.string() + ".rebuilt";
+std::string writes_to_carry_over(const fs::path& data_dir) {
+  std::string writes;
+  for (const RaftEntry& entry : salvage_entries_after(read_applied_index(data_dir).value_or(0), data_dir))
+    writes += entry.data;
+  return writes;
+}
+
+void rebuild_store(const Folder& folder, int member, const HighWaterMark& mark, const fs::path& aside) {
+  const fs::path data_dir = folder.data();
+  const fs::path draft = folder.rebuilt_data();
   fs::remove_all(draft);
   try {
     write_rebuilt_store(data_dir, member, mark, draft);
@@ -157,9 +161,21 @@ void rebuild_store(const fs::path& data_dir, int member, const HighWaterMark& ma
   }
   fs::create_directory(aside.parent_path());
   fs::rename(data_dir, aside);
-  fs::rename(draft, data_dir);
   sync_path(aside.parent_path());
-  sync_path(data_dir.parent_path());
+  fs::rename(draft, data_dir);
+  sync_path(folder.path());
+}
+
+// A draft gets its mark last. One that never came into place must not wait for the folder to be emptied.
+void settle_rebuild(const Folder& folder) {
+  const fs::path draft = folder.rebuilt_data();
+  if (!fs::exists(draft)) return;
+  if (fs::exists(folder.data()) || HighWater(draft).on_disk().entries == 0) {
+    fs::remove_all(draft);
+  } else {
+    fs::rename(draft, folder.data());
+  }
+  sync_path(folder.path());
 }
 
 }  // namespace ringcheck::coordinator

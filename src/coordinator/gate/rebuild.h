@@ -9,7 +9,9 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
+#include "coordinator/common/folder.h"
 #include "coordinator/etcd/high_water.h"
 
 namespace ringcheck::coordinator {
@@ -17,8 +19,15 @@ namespace ringcheck::coordinator {
 // Without a mark, nothing would show what the database lacks. Throws std::system_error.
 bool can_rebuild(const std::filesystem::path& data_dir, const HighWaterMark& mark);
 
+// The bytes of the requests that a new log would hold. Throws std::system_error.
+std::string writes_to_carry_over(const std::filesystem::path& data_dir);
+
 // The old folder moves to `aside` as it is, once the new one is whole. Throws std::runtime_error.
-void rebuild_store(const std::filesystem::path& data_dir, int member, const HighWaterMark& mark,
+void rebuild_store(const Folder& folder, int member, const HighWaterMark& mark,
                    const std::filesystem::path& aside);
+
+// Finishes or undoes a rebuild that a crash cut short. Call it before anything reads the data. Throws
+// std::system_error.
+void settle_rebuild(const Folder& folder);
 
 }  // namespace ringcheck::coordinator

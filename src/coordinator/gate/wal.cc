@@ -1,11 +1,14 @@
 #include "coordinator/gate/wal.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
 #include <fstream>
 #include <stdexcept>
 #include <string>
 
+#include "coordinator/common/folder.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/gate/wal_record.h"
 
@@ -29,9 +32,29 @@ bool has_blank_sector(std::string_view record, size_t offset) {
 
 class WalReader {
  public:
+  using Position = std::pair<uint64_t, uint64_t>;  // Term, then index.
+
   // Throws on damage.
-  void read_file(const fs::path& path, bool is_last, bool check_crc) {
-    check_crc_ = check_crc;
+  explicit WalReader(const std::vector<fs::path>& files) {
+    for (const fs::path& file : files) read_file(file, &file == &files.back());
+  }
+
+  // A snapshot from the leader stands for entries that were never logged, once its index is committed.
+  std::optional<Position> last_snapshot() const {
+    std::optional<Position> last;
+    for (const Position& snapshot : snapshots_) {
+      if (snapshot.second <= commit_) last = std::max(last.value_or(snapshot), snapshot);
+    }
+    return last;
+  }
+
+  WalReport report() const {
+    const auto [term, index] = std::max(last_entry_, last_snapshot().value_or(Position()));
+    return {{.cluster = index == 0 ? 0 : cluster_, .term = term, .index = index}, crc_};
+  }
+
+ private:
+  void read_file(const fs::path& path, bool is_last) {
     std::ifstream file(path, std::ios::binary);
     if (!file) throw std::system_error(errno, std::generic_category(), "unreadable log");
     std::string frame;
@@ -49,23 +72,11 @@ class WalReader {
     if (file.bad()) throw std::runtime_error("unreadable log");
   }
 
-  WalReport report() const {
-    Position last = last_entry_;
-    // A snapshot from the leader stands for entries that were never logged, once its index is committed.
-    for (const Position& snapshot : snapshots_) {
-      if (snapshot.second <= commit_) last = std::max(last, snapshot);
-    }
-    return {{.cluster = last.second == 0 ? 0 : cluster_, .term = last.first, .index = last.second}, crc_};
-  }
-
- private:
-  using Position = std::pair<uint64_t, uint64_t>;  // Term, then index.
-
   bool accept(std::string_view bytes) {
     const auto record = parse_wal_message(bytes);
     if (!record) return false;
     const uint64_t type = record->number[1];
-    const bool given = !check_crc_ || (type == kWalCrc && crc_ == 0);
+    const bool given = type == kWalCrc && crc_ == 0;
     crc_ = given ? record->number[2] : extend_crc32c(crc_, record->bytes);
     const auto data = parse_wal_message(record->bytes);
     if (crc_ != record->number[2] || !data) return false;
@@ -83,7 +94,6 @@ class WalReader {
     return true;
   }
 
-  bool check_crc_ = true;
   uint32_t crc_ = 0;
   uint64_t cluster_ = 0;
   uint64_t commit_ = 0;
@@ -93,33 +103,31 @@ class WalReader {
 
 }  // namespace
 
-std::vector<fs::path> wal_files(const fs::path& data_dir) {
-  const fs::path folder = data_dir / "member" / "wal";
-  if (!fs::exists(folder)) return {};
-  std::vector<fs::path> files;
-  for (const auto& entry : fs::directory_iterator(folder)) {
-    if (entry.path().extension() == ".wal") files.push_back(entry.path());
-  }
-  std::ranges::sort(files);
-  return files;
-}
-
 WalReport read_wal(const fs::path& data_dir) {
   try {
-    const std::vector<fs::path> files = wal_files(data_dir);
-    // etcd starts a new file only after 64 MB of records, so the last entry is in one of the last two. The
-    // checksums of the others are left to etcd.
-    WalReader reader;
-    for (size_t i = 0; i < files.size(); ++i)
-      reader.read_file(files[i], i + 1 == files.size(), i + 2 >= files.size());
-    return reader.report();
+    return WalReader(wal_files(data_dir)).report();
   } catch (const std::system_error& error) {
     throw_if_exhausted(error.code().value());
-    throw_if_forbidden(error.code().value(), data_dir / "member" / "wal");
+    throw_if_forbidden(error.code().value(), wal_folder(data_dir));
     return {{.damaged = true}};
   } catch (const std::runtime_error&) {
     return {{.damaged = true}};
   }
+}
+
+fs::path snapshot_file(const fs::path& data_dir, uint64_t term, uint64_t index) {
+  return database_file(data_dir).replace_filename(fmt::format("{:016x}-{:016x}.snap", term, index));
+}
+
+// A log file's name is its number, a dash, and the index with which it begins.
+bool has_its_beginning(const fs::path& data_dir) {
+  const std::vector<fs::path> files = wal_files(data_dir);
+  const auto snapshot = WalReader(files).last_snapshot();
+  if (!snapshot) return false;
+  const auto [term, index] = *snapshot;
+  const std::string name = files[0].filename();
+  return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16) <= index &&
+         (index == 0 || fs::exists(snapshot_file(data_dir, term, index)));
 }
 
 }  // namespace ringcheck::coordinator

@@ -9,7 +9,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "coordinator/gate/wal.h"
+#include "coordinator/common/folder.h"
 #include "coordinator/gate/wal_record.h"
 
 namespace ringcheck::coordinator {

@@ -5,6 +5,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -49,7 +50,6 @@ std::optional<KeyValue> message_at(std::string_view bytes) {
 
 void visit_values(const KeptDatabases::Paths& files, const std::string& prefix,
                   const std::function<void(const KeyValue&)>& visit) {
-  constexpr size_t kBeforeKey = 2;  // Its tag and its length.
   std::string buffer;
   for (const fs::path& path : files) {
     const uint64_t file_bytes = fs::file_size(path);
@@ -59,15 +59,12 @@ void visit_values(const KeptDatabases::Paths& files, const std::string& prefix,
       std::ifstream file(path, std::ios::binary);
       if (!file) throw std::system_error(errno, std::generic_category(), "cannot read " + path.string());
       file.seekg(static_cast<std::streamoff>(start)).read(buffer.data(), std::ssize(buffer));
-      const std::string_view block(buffer.data(), file.gcount());
-      for (size_t at = block.find(prefix, kBeforeKey); at < kBlockBytes + kBeforeKey;
-           at = block.find(prefix, at + 1)) {
-        const std::optional<KeyValue> pair = message_at(block.substr(at - kBeforeKey));
-        if (pair && pair->key.starts_with(prefix)) visit(*pair);
-      }
+      visit_values_in(std::string_view(buffer.data(), file.gcount()), prefix, visit, kBlockBytes);
     }
   }
 }
+
+bool is_readable(const fs::path& path) { return access(path.c_str(), R_OK) == 0; }
 
 std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::Paths& files,
                                                           const std::string& prefix) {
@@ -79,6 +76,16 @@ std::map<std::string, std::vector<std::string>> values_in(const KeptDatabases::P
 }
 
 }  // namespace
+
+void visit_values_in(std::string_view bytes, const std::string& prefix,
+                     const std::function<void(const KeyValue&)>& visit, size_t most_bytes) {
+  constexpr size_t kBeforeKey = 2;  // Its tag and its length.
+  for (size_t at = bytes.find(prefix, kBeforeKey);
+       at != std::string_view::npos && at - kBeforeKey < most_bytes; at = bytes.find(prefix, at + 1)) {
+    const std::optional<KeyValue> pair = message_at(bytes.substr(at - kBeforeKey));
+    if (pair && pair->key.starts_with(prefix)) visit(*pair);
+  }
+}
 
 KeptDatabases::Paths KeptDatabases::names() const {
   if (!fs::exists(folder_)) return {};
@@ -123,20 +130,26 @@ void KeptDatabases::release() const {
 }
 
 std::map<std::string, std::vector<std::string>> KeptDatabases::salvage(const std::string& prefix) const {
-  return values_in(replaced(), prefix);
+  return values_in(old_files(), prefix);
 }
 
-KeptDatabases::Paths KeptDatabases::log_files() const {
-  Paths files;
-  for (const fs::path& file : fs::directory_iterator(wal_)) {
-    if (file.extension() == ".wal") files.push_back(file);
+// A store may have been set aside because its files cannot be read.
+KeptDatabases::Paths KeptDatabases::old_files() const {
+  Paths files = replaced();
+  if (files.empty()) return files;
+  std::error_code missing;
+  Paths stores(fs::directory_iterator(given_up_, missing), fs::directory_iterator{});
+  stores.push_back(damaged_);
+  for (const fs::path& store : stores) {
+    if (!is_readable(wal_folder(store)) || !fs::is_directory(wal_folder(store))) continue;
+    std::ranges::copy_if(wal_files(store), std::back_inserter(files), is_readable);
   }
   return files;
 }
 
 std::vector<std::string> KeptDatabases::salvage_entry(const std::string& key) const {
-  Paths files = replaced();
-  std::ranges::copy(log_files(), std::back_inserter(files));
+  Paths files = old_files();
+  std::ranges::copy(wal_files(data_), std::back_inserter(files));
   return values_in(files, key)[key];
 }
 
@@ -145,10 +158,9 @@ void KeptDatabases::visit_database(const std::string& prefix,
   if (fs::exists(database_)) visit_values({database_}, prefix, visit);
 }
 
-void KeptDatabases::visit_present(const std::string& prefix,
-                                  const std::function<void(const KeyValue&, bool is_applied)>& visit) const {
-  visit_database(prefix, [&](const KeyValue& pair) { visit(pair, true); });
-  visit_values(log_files(), prefix, [&](const KeyValue& pair) { visit(pair, false); });
+void KeptDatabases::visit_log(const std::string& prefix,
+                              const std::function<void(const KeyValue&)>& visit) const {
+  visit_values(wal_files(data_), prefix, visit);
 }
 
 }  // namespace ringcheck::coordinator

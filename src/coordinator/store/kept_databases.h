@@ -19,13 +19,19 @@
 
 namespace ringcheck::coordinator {
 
+// Shows each value in `bytes` whose key begins with `prefix`, within the first `most_bytes`.
+void visit_values_in(std::string_view bytes, const std::string& prefix,
+                     const std::function<void(const KeyValue&)>& visit, size_t most_bytes = SIZE_MAX);
+
 class KeptDatabases {
  public:
   using Paths = std::vector<std::filesystem::path>;
 
   explicit KeptDatabases(const Folder& folder)
-      : database_(folder.data() / "member" / "snap" / "db"),
-        wal_(folder.data() / "member" / "wal"),
+      : data_(folder.data()),
+        database_(database_file(data_)),
+        damaged_(folder.damaged_data()),
+        given_up_(folder.given_up_data()),
         folder_(folder.path() / "etcd.kept") {}
 
   // Call it before etcd starts, and then every second or so.
@@ -38,7 +44,8 @@ class KeptDatabases {
   Paths replaced() const;
 
   // Every distinct value that those hold, sound or not, under each key that begins with `prefix`. Reads them
-  // whole.
+  // whole. While there are any, the logs of the stores that were set aside count too, since a database may
+  // lack the last writes.
   std::map<std::string, std::vector<std::string>> salvage(const std::string& prefix) const;
 
   // The same for one key, and also from etcd's own log, which holds the recent writes. Among the values may
@@ -48,17 +55,18 @@ class KeptDatabases {
   // Shows such values from the present database.
   void visit_database(const std::string& prefix, const std::function<void(const KeyValue&)>& visit) const;
 
-  // Shows those, which are applied, and the ones in etcd's own log.
-  void visit_present(const std::string& prefix,
-                     const std::function<void(const KeyValue&, bool is_applied)>& visit) const;
+  // Shows the ones in etcd's own log.
+  void visit_log(const std::string& prefix, const std::function<void(const KeyValue&)>& visit) const;
 
  private:
-  Paths log_files() const;
+  Paths old_files() const;
   Paths names() const;
   bool is_present(const std::filesystem::path& name) const;
 
+  const std::filesystem::path data_;
   const std::filesystem::path database_;
-  const std::filesystem::path wal_;
+  const std::filesystem::path damaged_;
+  const std::filesystem::path given_up_;
   const std::filesystem::path folder_;
 };
 

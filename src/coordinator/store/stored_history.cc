@@ -15,12 +15,13 @@ struct FoundEntry {
   bool is_routine = false;
 };
 
-}  // namespace
+using Visitor = std::function<void(const KeyValue&)>;
 
-History read_history(const KeptDatabases& files, LogPosition vouched) {
+History history_of(const KeptDatabases& files, const std::function<void(const Visitor&)>& visit_log,
+                   LogPosition vouched) {
   std::map<LogPosition, FoundEntry> found;
   std::map<LogPosition, LogPosition> applied_after;
-  files.visit_present(std::string(kEntryPrefix), [&](const KeyValue& stored, bool is_applied) {
+  const auto note = [&](const KeyValue& stored, bool is_applied) {
     const uint64_t number = std::strtoull(stored.key.c_str() + kEntryPrefix.size(), nullptr, 10);
     const std::optional<EntryHead> head = head_of_entry(stored.value);
     if (!head || number == 0) return;
@@ -28,7 +29,9 @@ History read_history(const KeptDatabases& files, LogPosition vouched) {
     found[place] = {head->previous, head->expanded_bytes <= kLargestRoutineBytes &&
                                         decode_entry(stored.value).change.is_routine()};
     if (is_applied) applied_after[{number - 1, head->previous}] = place;
-  });
+  };
+  files.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) { note(stored, true); });
+  visit_log([&](const KeyValue& stored) { note(stored, false); });
 
   History history{.end = vouched};
   while (applied_after.contains(history.end)) history.end = applied_after.at(history.end);
@@ -48,6 +51,18 @@ History read_history(const KeptDatabases& files, LogPosition vouched) {
     history.unsettled.push_back(other);
   }
   return history;
+}
+
+}  // namespace
+
+History read_history(const KeptDatabases& files, LogPosition vouched) {
+  return history_of(
+      files, [&](const Visitor& visit) { files.visit_log(std::string(kEntryPrefix), visit); }, vouched);
+}
+
+History read_history_with(const KeptDatabases& files, std::string_view writes) {
+  return history_of(
+      files, [&](const Visitor& visit) { visit_values_in(writes, std::string(kEntryPrefix), visit); }, {});
 }
 
 bool lacks_entry(const EtcdClient& etcd, LogPosition entry) {
