@@ -9,6 +9,7 @@
 #include "base/build_id.h"
 #include "base/error.h"
 #include "base/printable.h"
+#include "base/restarted.h"
 #include "cli/command.h"
 #include "cli/missing_values.h"
 #include "cli/named_files.h"
@@ -95,6 +96,7 @@ int fail(const std::exception& error, ExitStatus status) {
 
 int main(int argc, char** argv) {
   using ringcheck::cli::ExitStatus;
+  ringcheck::close_files_of_last_process();
   std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the kernel discards how each child ended.
   if (argc == 2 && argv[1] == ringcheck::kChildArgument) ringcheck::serve_job_child();
   if (argc == 2 && argv[1] == ringcheck::coordinator::kHelperArgument)

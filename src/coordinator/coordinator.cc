@@ -60,7 +60,6 @@ HttpOptions http_options(const CoordinatorOptions& options, const ClusterFile& c
 }  // namespace
 
 void run_coordinator(const CoordinatorOptions& options) {
-  close_files_of_last_process();
   const sigset_t endings = prepare_process();
   const ClusterFile cluster = read_cluster_file(options.cluster_file);
   const CoordinatorAddress& address = cluster.coordinators.at(options.index);

@@ -175,12 +175,14 @@ class FolderDisk final : public MemberDisk {
   void start_sync(const std::vector<std::string>& names) override {
     ++*syncing_;
     helper_.add([dir = dir_, names, syncing = syncing_, &fault = fault_] {
+      fault.note_sync(std::chrono::steady_clock::now());
       try {
         sync_files(dir, names);
+        --*syncing;
       } catch (const std::system_error& error) {
-        return fault.set(error.what());
+        fault.set(error.what());
       }
-      --*syncing;
+      fault.note_sync(std::nullopt);
     });
   }
 

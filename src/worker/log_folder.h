@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
 #include <map>
 #include <memory>
@@ -19,21 +20,32 @@
 
 namespace ringcheck::fleet {
 
-// Carries word of a failed sync from the thread that met it. Thread-safe.
+// Carries word of a failed or hanging sync from the thread that met it. Thread-safe.
 class DiskFault {
  public:
   void set(std::string why) {
     const std::lock_guard lock(mutex_);
     why_ = std::move(why);
   }
+  // When the sync that is under way began, if there is one.
+  void note_sync(std::optional<std::chrono::steady_clock::time_point> began) {
+    const std::lock_guard lock(mutex_);
+    sync_began_ = began;
+  }
   std::string take() {
     const std::lock_guard lock(mutex_);
+    if (sync_began_ && std::chrono::steady_clock::now() - *sync_began_ > kLongestSync)
+      return "its disk does not end a sync";
     return std::exchange(why_, {});
   }
 
  private:
+  // Disks that are only slow must not make a whole fleet sick, and a checkpoint can have gigabytes.
+  static constexpr std::chrono::minutes kLongestSync{10};
+
   std::mutex mutex_;
   std::string why_;
+  std::optional<std::chrono::steady_clock::time_point> sync_began_;
 };
 
 class LogFolder {

@@ -15,6 +15,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/restarted.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -26,6 +28,7 @@ struct Restart {
   std::vector<char*> arguments;
   std::vector<char*> environment;
   std::array<char, 64> setting{};
+  std::string restarted = kRestartedSetting;
   std::array<char, 1 << 16> stack{};
   std::atomic_flag begun;
 };
@@ -61,7 +64,8 @@ std::vector<JobId> restart_after_crashes() {
   prepared.arguments.push_back(nullptr);
   for (char** entry = environ; *entry != nullptr; ++entry) prepared.environment.push_back(*entry);
   prepared.setting[kVariable.copy(prepared.setting.data(), kVariable.size())] = '=';
-  prepared.environment.insert(prepared.environment.end(), {prepared.setting.data(), nullptr});
+  prepared.environment.insert(prepared.environment.end(),
+                              {prepared.setting.data(), prepared.restarted.data(), nullptr});
   restart = &prepared;
 
   const stack_t stack{.ss_sp = prepared.stack.data(), .ss_size = prepared.stack.size()};

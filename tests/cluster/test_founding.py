@@ -99,6 +99,20 @@ def test_a_first_start_that_is_cut_short_is_repeated(cluster, tmp_path):
     assert_everyone_has(cluster, save_job(cluster, *COORDINATORS))
 
 
+def test_the_word_is_not_spent_before_its_disk_has_noted_the_round(cluster, tmp_path):
+    lose_all_disks(cluster)
+    found(cluster, 2)
+    data = folder(cluster, 2) / "etcd"
+    data.symlink_to(tmp_path / "not mounted")
+    start(cluster, *COORDINATORS)
+    refusal(cluster, 0, f"{cluster.port + 6}) cannot start its etcd")
+    cluster.kill(2)
+    assert (folder(cluster, 2) / "found").exists()
+    data.unlink()
+    start(cluster, 2)
+    await_restore(cluster)
+
+
 def test_a_disk_that_saw_no_leader_founds_no_second_cluster(cluster, tmp_path):
     """Coordinator 0 crashes in the first start, before the others' etcds have begun."""
     lose_all_disks(cluster)

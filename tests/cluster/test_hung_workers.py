@@ -3,6 +3,7 @@ import contextlib
 import ctypes
 import os
 import signal
+import socket
 from pathlib import Path
 
 from local_cluster import RINGCHECK, eventually, is_alive
@@ -21,12 +22,17 @@ def freeze_thread(thread):
 
 def test_a_hung_worker_starts_afresh_and_its_job_goes_on(start_cluster, tmp_path):
     alone = start_cluster(0, port_offset=40)
-    worker = start_worker(alone, RINGCHECK, "--dir", tmp_path, "--memory", "1G", "--hang-limit", "5")
+    caller, unserved = socket.socketpair()  # As one that the worker has accepted at its last moment.
+    worker = start_worker(alone, RINGCHECK, "--dir", tmp_path, "--memory", "1G", "--hang-limit", "5",
+                          pass_fds=[unserved.fileno()])
+    unserved.close()
     job, _ = start_job(alone, 1)
     assert freeze_thread(worker.pid)
     await_line(worker, "this worker hung, and starts afresh")
     assert finish(alone, job)["recoveries"] >= 1
     assert is_alive(worker.pid)
+    with caller:
+        assert caller.recv(1, socket.MSG_DONTWAIT) == b""
 
 
 def test_a_job_leaves_its_only_worker_once_that_has_stalled(cluster):

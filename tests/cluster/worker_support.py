@@ -26,11 +26,11 @@ def finish(cluster, job):
     return result
 
 
-def start_worker(cluster, program, *flags, file=None):
+def start_worker(cluster, program, *flags, file=None, **options):
     command = [program, "worker", "--cluster", file or cluster.file, "--port", "0", *flags]
     # Like Python, it ignores SIGXFSZ.
     cluster.children.append(subprocess.Popen(command, stderr=subprocess.PIPE, text=True,
-                                             restore_signals=False))
+                                             restore_signals=False, **options))
     return cluster.children[-1]
 
 

@@ -546,7 +546,7 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   using enum GateOrder::Kind;
   unwritable_ = true;  // Until etcd has been started.
   if (!unreadable_.empty()) throw std::runtime_error(unreadable_);
-  if (order.kind != kStartFirst || order.spends_word) spend_founding_words();
+  if (order.kind != kStartFirst) spend_founding_words();
   const bool rebuilt = order.kind == kStartRestore && self_.can_rebuild;
   if (rebuilt) rebuild(order);
   const bool restored = self_.disk.restored_ms < order.restored_ms;
@@ -584,11 +584,10 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
   if (is_blank) self_.disk = {};
   self_.disk.restored_ms = order.restored_ms;
   constexpr std::array kRounds = {"first", "cold", "warm", "restore"};
-  start_etcd(kRounds.at(static_cast<int>(order.kind) - static_cast<int>(kStartFirst)), standing,
-             order.kind == kStartFirst ? std::optional(order.seed) : std::nullopt);
+  start_etcd(kRounds.at(static_cast<int>(order.kind) - static_cast<int>(kStartFirst)), standing, order);
 }
 
-void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed) {
+void Gatekeeper::start_etcd(const char* why, Standing standing, const GateOrder& order) {
   started_at_ = stranded_since_ = Clock::now();
   process_.make_folder();
   HighWaterMark mark =
@@ -599,6 +598,7 @@ void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<ui
   mark.standing.benched = false;
   high_water_.reset(mark);
   sync_path(folder_.data());
+  if (order.spends_word) spend_founding_words();  // From here on, the mark lets the round be repeated.
   benched_ = false;
   unwritable_ = false;
   show(mark);
@@ -612,7 +612,7 @@ void Gatekeeper::start_etcd(const char* why, Standing standing, std::optional<ui
   word_.reset();
   history_.reset();
   disk_lost_ = false;
-  process_.start(seed);
+  process_.start(order.kind == GateOrder::Kind::kStartFirst ? std::optional(order.seed) : std::nullopt);
 }
 
 void Gatekeeper::run_rounds(const std::stop_token& stop) {

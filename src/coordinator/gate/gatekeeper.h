@@ -87,7 +87,7 @@ class Gatekeeper {
   bool has_new_keys() const;
   void spend_founding_words();
   void start_on_order(const GateOrder& order);
-  void start_etcd(const char* why, Standing standing, std::optional<uint64_t> seed = {});
+  void start_etcd(const char* why, Standing standing, const GateOrder& order = {});
 
   void run_rounds(const std::stop_token& stop);
   void run_round(const std::stop_token& stop);
