@@ -8,6 +8,24 @@ Found by a tester who checked the clients' record (a model). Coordinators A and 
 
 **Fix.** None that is safe. The proposal was that workers remember each coordinator's last start. But suppose that C is cut off for a moment, A and B save a job, both crash, and B returns from an image of a second earlier. That image has the same last start, and C and every worker have heard just what they hear in the harmless history. So they must act alike, and to serve would lose an acknowledged job to one bad disk. Any note that workers get after the acknowledgement leaves such a moment. [Something has to wait](../witnesses.md): other designs cover this very case, but move the wait to another fault. None was built. So the refusal stays, and it names `rejoin`.
 
+**Case by case.** B and C run, and A is out of reach. Any one disk may be an old image, messages may take any time, and no write waits for a worker. In each of these rows, B, C and the workers in reach see the same in a harmless history and in one where A and B have saved a job that C lacks.
+
+| case | the history that loses a job |
+|---|---|
+| A and B crash before B has noted that A is gone. | The one above. |
+| No worker runs, or half of B's panel has restarted or gone. | B is tied to C, and is imaged. C is cut off, A returns, and B ends its tether with the very workers that are now silent or have forgotten. A and B save a job, A goes, and B returns as the image. Workers that noted the end on their disks could vouch after a restart, but only if those disks could be trusted. |
+| B crashed while tied to A. | That tether lets A and B save jobs with nobody else. They do, A goes, and B returns as an image from the moment of the tether. |
+| B is tied to C and runs, A returns, and C goes with most of the panel. Here A and B wait. | The same sights fit a cut that C and the panel outlast. If A and B saved a job, B's image could then start on the word of C and the panel, without it. One of the two pairs must wait. |
+
+Three cases are not of that kind, since the two that run do hold every job, and could know it: B crashed first, and C has since saved with A under a tether that still holds; B crashed while it replaced its panel; or B stopped cleanly while tied to A, and could have left its proof with C.
+What they cannot know is whether a later disk of B's lies on a shelf, with a tether and a panel of its own. To start was tried, and [that disk then lost the jobs saved meanwhile](store-new-disk-returns-after-an-older-image.md).
+A's panel could carry the news of B's start, so that A refuses the later disk. But then a worker that has restarted must no longer help to end a tether, and a pair waits for an operator after each restart of a fleet. So a fix is not ruled out there, but the one that is known moves the wait to a commoner fault. It was not built.
+
+**Designs that assume more**, worked through on paper:
+
+- A and B could promise C to save nothing without it for some minutes, unless a panel releases them. A B that returns within that time is then safe. It rests on clocks, and stops the cluster for those minutes if C goes together with the workers.
+- A second process could outlive a killed coordinator, and take its proof. That covers two that are killed by their process ids, but no power cut, and no service manager or container that ends the whole group.
+
 **Cost.** None.
 
 **Test.** `test_two_that_crash_at_the_same_moment_need_no_operator_though_one_stays_away` is expected to fail. [The earlier entry](cluster-10-two-coordinators-wait-for-an-operator.md) lists the other cases.
