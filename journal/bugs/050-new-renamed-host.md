@@ -8,8 +8,12 @@ Found by a tester of the operator's tools (a model).
 
 **Fix.** The folder notes the name that the machine first had, with its machine id and its network cards' addresses. While those are the same, the id follows from that first name, so the ids of 0.5.0 stay. The machine id alone would not do, since clones often share it.
 
-**Cost.** None.
+**Second fix.** A moved folder got a new id, since its path is in the id too, and so did a renamed container with no card of its own. The note now also has the folder's last path, its device and inode, and the machine's boot. A folder with the same inode keeps its first path, unless the last one holds the secret again. A container keeps its first name if both the inode and the boot are the same.
 
-**Left.** A container with no card of its own is still known by its name. The first fix trusted its machine id, and a tester showed that clones then shared an id. A folder that is moved gets a new id.
+**What failed.** The first fix trusted a container's machine id, and a tester showed that clones then shared an id. On paper, a folder that remembers its former ids fails too: to revoke the worker from which an image was made would bar every machine that boots from it.
 
-**Test.** The test of `own_secret` in log_folder_test.cc.
+**Cost.** None measured. Two containers from one image could share an id, if the kernel gives one the very device and inode that the image's folder had in the same boot.
+
+**Left, with no fix.** A worker is revoked while it is down. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.
+
+**Test.** The two tests of `own_secret` in log_folder_test.cc.

@@ -1,6 +1,7 @@
 #include "worker/own_secret.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -15,7 +16,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr const char* kSecretFile = "ringcheck-worker-secret";
-constexpr const char* kHostFile = "ringcheck-worker-host";
+constexpr const char* kHomeFile = "ringcheck-worker-host";
 constexpr size_t kSecretBytes = 32;
 
 // Empty if it cannot be read.
@@ -33,15 +34,47 @@ void keep_for_id(const std::filesystem::path& path, const std::string& bytes) {
   }
 }
 
-// The name that the machine had when it first used this folder.
-std::string first_host(const std::filesystem::path& dir, const HostMachine& machine) {
-  if (machine.marks.empty()) return machine.host;
-  HostMachine noted;
-  std::ifstream file(dir / kHostFile);
-  if (std::getline(file, noted.marks) && std::getline(file, noted.host) && noted.marks == machine.marks)
-    return noted.host;
-  keep_for_id(dir / kHostFile, machine.marks + '\n' + machine.host + '\n');
-  return machine.host;
+// Where a folder was last used, and the names from which its id follows. Its encoding is a stored format.
+struct Home {
+  HostMachine machine;
+  std::string path;
+  std::string inode;  // With its device, so no other folder of a running machine has it.
+  std::string first_host = machine.host;
+  std::string first_path = path;
+};
+
+std::string inode_of(const std::filesystem::path& dir) {
+  struct stat status{};
+  return stat(dir.c_str(), &status) == 0 ? wire::encode(uint64_t{status.st_dev}, uint64_t{status.st_ino})
+                                         : "";
+}
+
+// Clones of a whole disk have the same inodes, so those tell nothing about the machine beyond one boot. A
+// copy that was left at the last path has a claim to the id as well.
+bool is_same_worker(const Home& last, const Home& now) {
+  const bool is_same_folder = last.inode == now.inode;
+  const bool is_same_machine = last.machine.host == now.machine.host ||
+                               (now.machine.marks.empty() ? is_same_folder && !now.machine.boot.empty() &&
+                                                                last.machine.boot == now.machine.boot
+                                                          : last.machine.marks == now.machine.marks);
+  const auto secret_at = [](const Home& home) {
+    return start_of(std::filesystem::path(home.path) / kSecretFile);
+  };
+  return is_same_machine && (last.path == now.path || (is_same_folder && secret_at(last) != secret_at(now)));
+}
+
+Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
+  Home now{machine, std::filesystem::canonical(dir), inode_of(dir)};
+  std::ifstream file(dir / kHomeFile, std::ios::binary);
+  const std::string noted(std::istreambuf_iterator<char>(file), {});
+  if (const std::optional<Home> last = wire::decode<Home>(noted); last && is_same_worker(*last, now)) {
+    now.first_host = last->first_host;
+    now.first_path = last->first_path;
+  } else if (last && last->first_host == machine.host && last->first_path == now.path) {
+    now.first_path += now.inode;  // A copy has come to where its original began.
+  }
+  if (const std::string note = wire::encode(now); note != noted) keep_for_id(dir / kHomeFile, note);
+  return now;
 }
 
 }  // namespace
@@ -57,7 +90,7 @@ HostMachine this_machine() {
       marks.insert(start_of(card.path() / "address"));
   }
   if (!marks.empty()) marks.insert(start_of("/etc/machine-id"));  // Containers often share that.
-  HostMachine machine{host.data(), ""};
+  HostMachine machine{host.data(), "", start_of("/proc/sys/kernel/random/boot_id")};
   for (const std::string& mark : marks) machine.marks += mark;
   std::erase(machine.marks, '\n');
   return machine;
@@ -70,8 +103,8 @@ std::string own_secret(const std::filesystem::path& dir, const HostMachine& mach
     keep_for_id(dir / kSecretFile, stored);
   }
   // An image is often made of a machine on which a worker has run.
-  return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), first_host(dir, machine),
-                                              std::filesystem::canonical(dir).string()));
+  const Home home = settle_in(dir, machine);
+  return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), home.first_host, home.first_path));
 }
 
 }  // namespace ringcheck::fleet

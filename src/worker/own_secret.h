@@ -8,14 +8,16 @@ namespace ringcheck::fleet {
 
 struct HostMachine {
   std::string host;
-  std::string
-      marks;  // What a new host name leaves as it was: its machine id, and its network cards' addresses.
+  // What a new host name leaves as it was: its machine id, and its network cards' addresses.
+  std::string marks;
+  std::string boot{};  // The same for all containers of a machine, until that restarts.
 };
 HostMachine this_machine();
 
-// The same for each start with this folder on this machine, whatever that is called by then. A copy of the
-// folder at another path, or on a machine with other marks, gives another. One that has no marks is known by
-// its name. If the disk refuses the secret, it lasts for this process.
+// The same for each start with this folder on this machine, whatever either is called by then. A copy of the
+// folder at another path, or on a machine with other marks, gives another. A machine that has no marks is
+// known by its name, or within one boot by the folder itself. If the disk refuses the secret, it lasts for
+// this process.
 std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine = this_machine());
 
 }  // namespace ringcheck::fleet

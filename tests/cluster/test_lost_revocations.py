@@ -5,7 +5,6 @@ import shutil
 import subprocess
 
 import pytest
-from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually
 from test_bookmarks import await_workers_bookmark, back_up_all, bookmark_of, start_worker
 from test_founding import found, lose_all_disks
@@ -121,14 +120,13 @@ def revoke_and_found_under_a_new_key(cluster):
     start(cluster, *COORDINATORS)
     found(cluster, 0)
     await_new_token(cluster)
-    assert cluster.run("status").returncode == 0  # It shows its list of revoked workers.
 
 
-@known_bug("050-45-new-key-discards-revocations")
 def test_nor_does_a_founding_under_a_new_key(start_cluster):
     cluster = start_cluster(1)
     revoke_and_found_under_a_new_key(cluster)
-    expect(cluster.call(0, "/workers")["revoked"]["names"], right=["worker-0"], known=[])
+    assert cluster.run("status").returncode == 0  # The administrator shows the list of revoked workers.
+    assert cluster.call(0, "/workers")["revoked"]["names"] == ["worker-0"]
 
 
 def test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it(start_cluster):
@@ -137,7 +135,9 @@ def test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_r
                 re.findall(r"\((\w+)\) may have been revoked", str(cluster.call(index, "/cluster")))]
     cluster = start_cluster(1)
     revoke_and_found_under_a_new_key(cluster)
+    assert cluster.run("status", token=cluster.run("token", "ada").stdout.strip()).returncode == 0
     index, worker = eventually(accused)[0]
+    assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": []}
     eventually((folder(cluster, index) / "accused").exists)
     cluster.kill(*COORDINATORS)
     cluster.up("--workers", 0)

@@ -213,5 +213,28 @@ TEST_F(RealFolder, AWorkerKeepsItsSecretButACopyOfItsFolderHasAnother) {
   EXPECT_NE(own_secret(dir / "a", {"one", ""}), own_secret(dir / "a", {"another", ""}));
 }
 
+TEST_F(RealFolder, AWorkerKeepsItsSecretInAMovedFolderAndInARenamedContainer) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string secret = own_secret(dir / "a", {"first", "", "boot"});
+  std::filesystem::rename(dir / "a", dir / "b");
+  EXPECT_EQ(own_secret(dir / "b", {"first", "", "boot"}), secret);
+  EXPECT_EQ(own_secret(dir / "b", {"second", "", "boot"}), secret);
+  EXPECT_EQ(own_secret(dir / "b", {"second", "", "next boot"}), secret);
+  std::filesystem::copy(dir / "b", dir / "a");
+  EXPECT_NE(own_secret(dir / "a", {"first", "", "next boot"}), secret);
+  EXPECT_NE(own_secret(dir / "b", {"clone", "", "its own boot"}), secret);
+}
+
+TEST(DiskFault, IsASyncThatNeverEnds) {
+  DiskFault fault;
+  const auto now = std::chrono::steady_clock::now();
+  fault.note_sync(now);
+  EXPECT_EQ(fault.take(), "");
+  fault.note_sync(now - std::chrono::hours(1));
+  EXPECT_NE(fault.take(), "");
+  fault.note_sync(std::nullopt);
+  EXPECT_EQ(fault.take(), "");
+}
+
 }  // namespace
 }  // namespace ringcheck::fleet

@@ -64,9 +64,10 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
 
 Response Api::swap_bar_list(const Request& request) {
   const json body = parse_body(request.body);
-  const std::string shown = Fields(body, {"list"}).text("list", kMaxBodyBytes).value_or("");
+  std::string shown = Fields(body, {"list"}).text("list", kMaxBodyBytes).value_or("");
   const std::string holder = "the user " + request.caller.user;
   BarLists& lists = bookmarks_.bar_lists();
+  if (request.caller.admin()) shown = lists.endorse(shown);
   bool was_lost = false;
   std::optional<std::string> next;
   for (; !(next = lists.exchange(shown, holder)); was_lost = true) lists.save_missing();

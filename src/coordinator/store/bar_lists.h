@@ -6,9 +6,9 @@
 // undo is in no list, since it might be saved again after a newer revocation.
 //
 // The seal's key comes from coordinator.key, and each tenure records it. So a restored log can check the
-// lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody, but
-// after a restore it is a trouble. Its holder keeps it if it names a worker with results here, or more
-// workers than can be accused at once. Thread-safe.
+// lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody,
+// unless an administrator shows it, but after a restore it is a trouble. Its holder keeps it if it names a
+// worker with results here, or more workers than can be accused at once. Thread-safe.
 #pragma once
 
 #include <map>
@@ -34,6 +34,10 @@ class BarLists {
   // then sees to that. It does not wait.
   std::optional<std::string> exchange(const std::string& list, const std::string& holder);
 
+  // A list that cannot be checked, sealed anew if there has been a restore. For a holder who may revoke
+  // anyway.
+  std::string endorse(const std::string& list) const;
+
   std::string list_of(std::span<const WorkerRevocation> bars) const;
 
   bool has_doubts() const;
@@ -49,6 +53,7 @@ class BarLists {
 
  private:
   const std::string& refresh();
+  bool follows_a_restore() const;
   bool is_genuine(std::string_view list) const;
   void note_accusation(const WorkerIdentity& worker, const std::string& holder);
   bool note_strange(std::string_view list, const std::string& holder);

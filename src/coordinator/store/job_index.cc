@@ -144,7 +144,6 @@ void JobIndex::note_restore() {
 }
 
 void JobIndex::revoke(const std::vector<WorkerRevocation>& revocations) {
-  constexpr size_t kMostIdsInABar = 8;
   for (const auto& [name, ids, undo, at_ms] : revocations) {
     for (size_t first = 0; !undo && (first == 0 || first < ids.size()); first += kMostIdsInABar) {
       const auto some = std::span(ids).subspan(first, std::min(kMostIdsInABar, ids.size() - first));

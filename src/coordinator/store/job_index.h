@@ -18,6 +18,8 @@
 
 namespace ringcheck::coordinator {
 
+inline constexpr size_t kMostIdsInABar = 8;
+
 // A job's last `safe`, which a revoked worker had searched.
 struct VoidedResult {
   SavedResult ending;
