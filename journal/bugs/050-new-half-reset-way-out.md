@@ -1,11 +1,15 @@
-# A way out of a hang crosses a queue pair of which one end has reset
+# A way out of a hang crossed a queue pair of which one end had reset
 
-State: open
+State: fixed
 
-Found by a tester who read the rules (a model). A recovery that resets only its own end is `safe` under `reuse = same`, and `stuck` under the stronger `fresh`.
+Found by a tester who read the rules (a model). A recovery that resets only its own end was `safe` under `reuse = same`, and `stuck` under the stronger `fresh`.
 
-**Cause.** Under `same` a disconnected pair accepts packets, since their numbers may fit. That is right for safety, but the search for a way out counts on it too.
+**Cause.** Under `same` a disconnected pair accepts packets, since their numbers may fit. That is right for safety, but the search for a way out counted on it too.
 
-**A fix was tried, but is not yet merged.** In the runs that judge `stuck`, a disconnected pair would serve nothing, as under `fresh`. That takes one more bit of state; its time was not measured. Barring only the step that catches up is not enough, since a plain accept does the same.
+**Fix.** In the runs that judge `stuck`, a disconnected pair serves nothing, in either direction, as under `fresh`. Stale packets, copies, discards and old acknowledgements were left out already.
 
-**Test.** `test_a_recovery_that_resets_only_its_own_end_is_stuck`, in `tests/known_issues/test_fabric_gaps.py`, is expected to fail.
+**Options.** Barring the step that catches up is not enough, since a plain accept does the same. It stays a way on a connected pair: a responder is ahead there by finitely many numbers, no way out can add to them, and the state after each discard is judged too.
+
+**Cost.** One bit in the state of a variant that resets under `same`. Time was not measured. A recovery must reset both ends.
+
+**Test.** `tests/litmus/half-reset-is-no-way-out.ring`.

@@ -52,6 +52,8 @@ struct OldRules {
   bool depth_states_receives = false;     // A stated `depth` also fixes the receives of an end with no pool.
   bool gaps_end_discards = false;         // Under `arrival = any` too, a packet in order ends the discards.
   bool stale_packets_help = false;        // Under `reuse = same` too, progress may count on a stale packet.
+  bool half_resets_help = false;          // Under `reuse = same`, progress may count on a disconnected pair.
+  bool loans_ignore_buffers = false;      // A post may lend a word that another store buffer holds.
   bool errors_keep_fences = false;        // No late acknowledgement lifts a fence.
   bool connections_keep_order = false;    // A fresh connection stays behind what the old one has accepted.
   bool death_stops_requests = false;      // A dead adapter fetches, lands and acknowledges nothing more.
@@ -82,7 +84,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.gaps_end_discards = old.stale_packets_help = old.errors_keep_fences = version <= 5;
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
   old.code_counts_as_written = old.one_fault_excuses = old.records_mix = version <= 5;
-  old.processes_never_idle = version <= 5;
+  old.processes_never_idle = old.half_resets_help = old.loans_ignore_buffers = version <= 5;
   old.death_stops_requests = old.resets_start_low = version <= 5;
   return old;
 }

@@ -146,6 +146,26 @@ void note_bounds(const json& waited, const json& larger_bounds, Sentences& out) 
   }
 }
 
+// More receives take no run away from notices that wait, but they can end a hang. Where notices are refused,
+// every number of receives has been tried.
+void note_receives(const json& result, Sentences& out) {
+  const json raised = result.value("raised", json::object());
+  Sentences needs;
+  for (const json& pair : result.at("bounds").at("queue_pairs")) {
+    if (pair.value("rnr", json()) == "fail" || pair.value("transport", json()) == "ud") continue;
+    const std::string name = pair.at("name");
+    for (const std::string_view kind : {kNoticesOfPair.name, kReceivesOfPair.name}) {
+      if (const auto bound = raised.find(fmt::format("{}.{}", kind, name)); bound != raised.end())
+        needs.push_back(fmt::format("{} on {}", bound->dump(), name));
+    }
+  }
+  if (needs.empty()) return;
+  out.push_back(
+      fmt::format("The verdict rests on more receives than the default: {}. With fewer it may hang, so state "
+                  "the real number as `notices`.",
+                  listed(needs, kMostNamed)));
+}
+
 void note_unknown(const json& unknown, Sentences& out) {
   static const std::map<std::string, std::string> kQuestions = {
       {"drained_true", "the verdict rests on `drained`"},
@@ -206,6 +226,7 @@ std::vector<std::string> caveats(const json& result) {
   note_reuse(coverage, out);
   if (is_known("mods")) note_mods(coverage, out);
   note_bounds(result.at("bounds").at("waited"), larger_bounds, out);
+  note_receives(result, out);
   if (coverage.at("drained_true") == true) {
     out.emplace_back(
         "The verdict rests on `drained`: the real code must outwait the lifetime of a packet there.");

@@ -168,9 +168,11 @@ class ModelLimits {
     add_if(
         !waiting.empty(),
         fmt::format("with `when_full = wait`, a post on {} waits for room, where a real one fails", waiting));
-    add_if(has_step(program_, Code::kRecv) && !program_.old.receives_are_endless,
-           "without a pool or a stated `notices`, no notice has to wait for a receive; `recv` posts one "
-           "again as soon as its thread's stores allow");
+    const bool receives = has_step(program_, Code::kRecv);
+    const bool notifies = an_end([](EndId, const EndUsage& end) { return end.posts_notices(); });
+    add_if((receives || notifies) && !program_.old.receives_are_endless,
+           fmt::format("without a pool or a stated `notices`, no notice has to wait for a receive{}",
+                       receives ? "; `recv` posts one again as soon as its thread's stores allow" : ""));
     const auto is_shared = [](const EndUsage& end, Condition entry) {
       return std::ranges::any_of(end.threads(&EndUse::waits_for, of(entry)), [&](uint32_t taker) {
         return has_other(end.threads(&EndUse::tests, of(entry)), taker) ||

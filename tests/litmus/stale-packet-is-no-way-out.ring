@@ -10,10 +10,14 @@ qp q: tx <-> rx;
 qp turn: tx <-> rx;
 
 service sender on tx {
-  loop { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); send(turn, 0); poll(turn); recv(turn); reset(q); }
+  loop {
+    write(q, rx.x, 1); reset(q); send(turn, 0); poll(turn); recv(turn);
+    write(q, rx.x, 2); send(turn, 0); poll(turn); recv(turn); poll(q);
+  }
 }
 process receiver on rx {
   loop {
+    recv(turn); reset(q); send(turn, 0); poll(turn);
     recv(turn);
     if (x == 2 && (!NEEDS_STALE || x == 1)) { return; }
     await (quiet());

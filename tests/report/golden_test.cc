@@ -63,7 +63,9 @@ TEST(Golden, TracesOfTheSecondFabricReplayUnderItsRules) {
     EXPECT_THAT(text, HasSubstr("=> stuck"));
     EXPECT_THAT(trace_html(golden("fabric-2-" + name + ".trace")), HasSubstr("version 2 of the fabric"));
     trace.variant.fabric = kFabricVersion;
-    if (name != "dead-adapter") {
+    if (name == "fresh-number") {
+      EXPECT_NO_THROW(replay(build_program(trace.variant), trace)) << name;
+    } else if (name != "dead-adapter") {
       EXPECT_THROW(replay(build_program(trace.variant), trace), ReplayError) << name;
     }
   }

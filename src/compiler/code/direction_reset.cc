@@ -27,8 +27,9 @@ Value DirectionCode::peer_is_rejoining() const {
 Value DirectionCode::is_disconnected() const { return state_.rejoining.get(code_) || peer_is_rejoining(); }
 
 Value DirectionCode::is_refused() const {
-  return reaches_no_responder() || denied() ||
-         (queue_pair_.reuses ? state_.severed.get(code_) : is_disconnected());
+  const Value needs_handshake = !queue_pair_.reuses || codegen_.layout.paths_are_cut.get(code_);
+  return reaches_no_responder() || denied() || state_.severed.get(code_) ||
+         (is_disconnected() && needs_handshake);
 }
 
 Value DirectionCode::peer_is_gone() const {

@@ -69,6 +69,18 @@ void ThreadWriter::check_ownership(const Instruction& at) const {
   }
 }
 
+void ThreadWriter::check_loan(const Post& post) const {
+  if (post.local.array == kNone) return;
+  const Value first = value(post.local.index);
+  for (uint32_t other = 0; other < codegen_.program.threads.size(); ++other) {
+    if (other == id_ || !codegen_.layout.threads[other].stored.has(post.local.array)) continue;
+    code_.for_range(0, post.words, [&](Value word) {
+      code_.leave_if(StoreBuffer(codegen_, other).holds(post.local.array, first + word),
+                     status_of(ViolationKind::kOwnership));
+    });
+  }
+}
+
 void ThreadWriter::write_cpu_atomic(Pc pc) const {
   const Instruction& at = thread_.code[pc];
   wait_if(state_.stores.size(code_), pc);
@@ -173,6 +185,7 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     data = codegen_.fit_value_of(post.values[word], data, codegen_.program.arrays[post.remote.array].type);
   }
   if (thread_.code[pc].reuses) direction.note_reuse();
+  if (codegen_.program.lends(end)) check_loan(post);
   direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
   const bool eager = codegen_.plan.directions[end].eager;

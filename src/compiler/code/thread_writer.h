@@ -35,6 +35,7 @@ class ThreadWriter {
   void wait_if(Value blocked, Pc pc) const;
 
   void check_ownership(const Instruction& at) const;
+  void check_loan(const Post& post) const;
   void write_load(const Instruction& at) const;
   void write_cpu_atomic(Pc pc) const;
   void write_acquire(const Instruction& at) const;

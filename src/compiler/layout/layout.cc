@@ -562,6 +562,45 @@ void add_telltales(const Fields& fields, std::vector<const Column*>& columns) {
   boost::pfr::for_each_field(fields, [&](const auto& field) { columns.push_back(telltale(field)); });
 }
 
+void lay_out_faults(const Program& program, Layout& layout, Packer& packer, size_t faults) {
+  layout.unseen_receives.resize(program.doorbells.size());
+  for (size_t index = 0; index < layout.unseen_receives.size(); ++index) {
+    place_counter(layout.unseen_receives[index], program.doorbells[index].receives, packer, faults);
+  }
+  place_counter(layout.blanks, layout.lengths.empty() ? 0 : 1, packer, faults);
+  place_counter(layout.loss, program.loss, packer, faults);
+  place_counter(layout.link_failures, program.link_failures, packer, faults);
+  place_counter(layout.nic_failures, program.nic_failures, packer, faults);
+  place_counter(layout.crashes, program.crashes, packer, faults);
+  place_counter(layout.fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
+  place_counter(layout.fault_count, program.counted_faults, packer, faults);
+  layout.adapter_died.resize(program.hosts.size());
+  for (uint32_t host = 0; host < layout.adapter_died.size(); ++host) {
+    place_counter(layout.adapter_died[host], notes_deaths(program, host) ? 1 : 0, packer, faults);
+  }
+  const std::vector<SignalPlace> places = signals_of(program);
+  layout.signals.resize(places.size());
+  for (size_t id = 0; id < places.size(); ++id)
+    place_counter(layout.signals[id], places[id].most, packer, faults);
+  layout.erred = layout.was_struck = std::vector<Column>(program.queue_pairs.size());
+  for (size_t pair = 0; pair < layout.erred.size(); ++pair) {
+    const QueuePair& queue_pair = program.queue_pairs[pair];
+    place_counter(layout.erred[pair], queue_pair.notes_mistakes ? 1 : 0, packer, faults);
+    place_counter(layout.was_struck[pair], queue_pair.is_witness ? 1 : 0, packer, faults);
+    for (const size_t end : {2 * pair, 2 * pair + 1}) {
+      place_counter(layout.directions[end].struck, queue_pair.notes_strikes ? 1 : 0, packer, faults);
+      place_counter(layout.directions[end].retired, queue_pair.notes_closes ? 1 : 0, packer, faults);
+    }
+  }
+  const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
+  layout.failed_paths = Column(Range(0, paths_fail), program.paths.size());
+  packer.add(layout.failed_paths, faults);
+  const bool can_half_reset = std::ranges::any_of(
+      layout.directions, [](const DirectionLayout& each) { return each.displaced.total_bits() != 0; });
+  place_counter(layout.paths_are_cut, layout.lengths.empty() && !can_half_reset ? paths_fail : 1, packer,
+                faults);
+}
+
 }  // namespace
 
 std::vector<const Column*> DirectionLayout::under_way() const {
@@ -667,39 +706,7 @@ Layout::Layout(const Plan& plan)
     packer.add(lengths[index], component("length"));
     place_counter(turns[index], 1, packer, components.size() - 1);
   }
-  const size_t faults = component("faults");
-  unseen_receives.resize(program.doorbells.size());
-  for (size_t index = 0; index < unseen_receives.size(); ++index) {
-    place_counter(unseen_receives[index], program.doorbells[index].receives, packer, faults);
-  }
-  place_counter(blanks, lengths.empty() ? 0 : 1, packer, faults);
-  place_counter(loss, program.loss, packer, faults);
-  place_counter(link_failures, program.link_failures, packer, faults);
-  place_counter(nic_failures, program.nic_failures, packer, faults);
-  place_counter(crashes, program.crashes, packer, faults);
-  place_counter(fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
-  place_counter(fault_count, program.counted_faults, packer, faults);
-  adapter_died.resize(program.hosts.size());
-  for (uint32_t host = 0; host < adapter_died.size(); ++host) {
-    place_counter(adapter_died[host], notes_deaths(program, host) ? 1 : 0, packer, faults);
-  }
-  const std::vector<SignalPlace> places = signals_of(program);
-  signals.resize(places.size());
-  for (size_t id = 0; id < places.size(); ++id) place_counter(signals[id], places[id].most, packer, faults);
-  erred = was_struck = std::vector<Column>(program.queue_pairs.size());
-  for (size_t pair = 0; pair < erred.size(); ++pair) {
-    const QueuePair& queue_pair = program.queue_pairs[pair];
-    place_counter(erred[pair], queue_pair.notes_mistakes ? 1 : 0, packer, faults);
-    place_counter(was_struck[pair], queue_pair.is_witness ? 1 : 0, packer, faults);
-    for (const size_t end : {2 * pair, 2 * pair + 1}) {
-      place_counter(directions[end].struck, queue_pair.notes_strikes ? 1 : 0, packer, faults);
-      place_counter(directions[end].retired, queue_pair.notes_closes ? 1 : 0, packer, faults);
-    }
-  }
-  const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
-  failed_paths = Column(Range(0, paths_fail), program.paths.size());
-  packer.add(failed_paths, faults);
-  place_counter(paths_are_cut, lengths.empty() ? paths_fail : 1, packer, faults);
+  lay_out_faults(program, *this, packer, component("faults"));
 
   words = packer.pack(components, kMaxStateBytes / sizeof(uint64_t));
   if (words * sizeof(uint64_t) > kMaxStateBytes) {

@@ -251,7 +251,7 @@ struct Layout {
   std::vector<Column> erred;         // By queue pair.
   std::vector<Column> signals;       // See language/signals.h.
   Column failed_paths;
-  Column paths_are_cut;  // Nothing crosses those. Only the runs that judge `stuck` set this.
+  Column paths_are_cut;  // Nothing crosses those, or a disconnected pair. Set only to judge `stuck`.
 
   // Those of the arrays, the threads, the directions and the streams, then the rest. Some may be empty.
   std::vector<Component> components;

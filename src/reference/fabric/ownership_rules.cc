@@ -7,6 +7,24 @@
 
 namespace ringcheck::rules {
 
+// A post stays behind its own thread's stores. Another thread's can reach memory during the loan.
+void check_loan(Move& move, uint32_t thread, const Instruction& at) {
+  if (at.post.local.array == kNone || move.program.old.loans_ignore_buffers) return;
+  const uint32_t first = move.fabric.address(move.state, thread, at.post.local);
+  for (uint32_t other = 0; other < move.state.threads.size(); ++other) {
+    for (const auto& store : move.state.threads[other].stores) {
+      if (other == thread || store.address - first >= at.post.words) continue;
+      return move.violate(
+          ViolationKind::kOwnership,
+          fmt::format("{} gives {} to the adapter, but a store of {} to it has yet to reach memory, which "
+                      "ownership = true forbids; that store needs a `store_fence` before the hand-over",
+                      move.program.threads[thread].name, word_name(move.fabric, store.address),
+                      move.program.threads[other].name),
+          at.where);
+    }
+  }
+}
+
 void check_ownership(Move& move, uint32_t thread) {
   const Instruction& at = move.fabric.instruction(move.state, thread);
   if (!move.program.ownership || at.word.array == kNone || !writes_word(at.code)) {

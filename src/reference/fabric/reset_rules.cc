@@ -212,7 +212,8 @@ Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets, Prec
 bool is_refused(const Program& program, const State& state, EndId requester) {
   return reaches_no_responder(program, state, requester) || state.ends[requester].severed ||
          state.ends[requester].denied ||
-         (!program.queue_pair_of(requester).reuses && is_disconnected(state, requester));
+         ((!program.queue_pair_of(requester).reuses || state.needs_handshakes) &&
+          is_disconnected(state, requester));
 }
 
 bool peer_is_gone(const State& state, EndId requester) {

@@ -66,6 +66,8 @@ void drain(Move& move, uint32_t adapter, uint32_t index);
 
 // A violation if the thread's next step stores to a word that is lent.
 void check_ownership(Move& move, uint32_t thread);
+// Likewise, if its post lends a word that another thread's store has yet to reach.
+void check_loan(Move& move, uint32_t thread, const Instruction& at);
 // Ends the loans of the requests whose places have been freed.
 void end_loans(Move& move);
 

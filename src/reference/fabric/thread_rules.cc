@@ -382,6 +382,8 @@ class ThreadRun {
       return;
     }
     if (move_.program.lends(id)) {
+      check_loan(move_, index_, at);
+      if (!move_.outcome.ok()) return;
       end.loans.push_back({request.local, at.post.local.array == kNone ? 0 : at.post.words});
     }
     if (self_.stores.empty()) {

@@ -2,7 +2,9 @@
 //
 // Progress is what Outcome::progress says, an abort, or a violation of another kind. Progress towards one
 // goal is alike, but by Outcome::goals. A state is stuck if it is quiet, not done, and no run without faults
-// makes progress from it towards one of its open goals. In those runs nothing crosses a path that has failed.
+// makes progress from it towards one of its open goals. In those runs nothing crosses a path that has failed,
+// or a queue pair that is disconnected, since its sequence numbers need not fit.
+//
 // A false assumption counts as an abort, but neither counts if it is avoidable: see merge/hang_graph.h.
 #pragma once
 
@@ -14,11 +16,12 @@
 namespace ringcheck {
 
 // The quiet state with its budgets spent and its failed paths cut. It has the same steps as `state`, less the
-// faults and the crossings of those paths, and so does each state after it. A quiet state has no request or
-// packet on a failed path, so it is enough that responders hear nothing new.
+// faults and the crossings of those paths and of disconnected pairs, and so does each state after it. A quiet
+// state has no request or packet on a failed path, so it is enough that responders hear nothing new.
 inline State without_faults(const Program& program, State state) {
   state.loss = state.link_failures = state.nic_failures = state.crashes = 0;
   state.durable.clear();
+  state.needs_handshakes = !program.old.half_resets_help;
   for (EndState& end : state.ends) {
     end.fading = false;
   }
