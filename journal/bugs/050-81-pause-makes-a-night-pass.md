@@ -1,6 +1,6 @@
 # One pause made a night with a violation pass
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester of the clients (a model).
 
@@ -8,16 +8,20 @@ State: partly fixed
 
 **Cause.** A job's time ran whenever it had members, and a night took every `max_time` for a property of the variant.
 
-**Fix.** A moment counts only once every member has been heard after it. Silences, pauses of over half a second, waits for a disk or the store, and times in which all members wait do not count. A loss refunds the open level, and the way back to it is free. Since a fault can still cost some time, a night takes a `max_time` after a recovery, or with no states, for undecided.
+**What failed.** Three fixes kept the clock, and took off what they noticed: silences and long pauses, then the share in which others had a member's core, then the lateness of the alarm in `check`.
+Testers (models) passed a night after each. The last ways were a `check` beside four busy programs, and two members that were paused in turn for 0.4 s. Members wait for each other, so their pauses add up.
 
-A tester of the commands (a model) then passed such a night in three more ways: with other jobs on the worker, with many pauses of 0.4 s, and with one pause of a local `check`.
-So each member now reports the share of the last half second in which it had work and something else had the core, and that share is not charged. `check` leaves out the time by which its alarm's thread wakes late.
-The other choice was that `max_time` never counts as an expected `incomplete`. That would have failed nights that follow the manual.
+**Fix.** The clock is gone. A job is charged the processor time of its slices of search, of the making of its result, and of its child processes. A group or a set of threads is charged its members' mean. Spinning and idle polls do not count.
+All that detected stalls for this purpose is deleted. A loss still refunds the open level, and the way back to it is free. Since a fault can cost some more work, a night takes a `max_time` after a recovery, or with no states, for undecided.
 
-**Cost.** Under faults, or beside other jobs, a job runs for longer than its `max_time` by the clock. A new scheduler forgets up to 5 s, or a 32nd of the limit.
+Three other choices were dropped:
+- The sum over the members does not depend on their number, but would end a job on 100 workers after a hundredth of its time.
+- The busiest member of each second is charged more if pauses make members run in turn.
+- If `max_time` never counted as an expected `incomplete`, nights that follow the manual would fail.
 
-**Test.** The tests of `Deadlines` on silences, pauses, waits and losses, and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`. Also `OneWorker.TellsHowLongOtherJobsAndProgramsHadTheCore` and `test_pauses_are_not_among_the_seconds_that_max_time_limits`.
+**Cost.** A job runs for longer than its `max_time` by the clock, by as much as its members wait for each other, the network or a disk. The pauses in turn made a search of 4 s take 38 s, within a limit of 12 s.
+The counting in `check` runs only under a `max_time`; its cost was not measured. A new scheduler forgets up to 5 s, or a 32nd of the limit.
 
-A slower machine still gets less far in the same time, as the manual says. So does a `check` that shares its cores, and a search in a child process, such as that for starvation.
+**Test.** `test_a_search_has_the_processor_for_all_of_its_time`, the tests of `Deadlines`, `OneWorker.AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory` and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`.
 
-**Left.** A tester of the last fix (a model) passed a night with a violation in two more ways. One was such a `check`, beside four busy programs. The other paused two members in turn, for 0.4 s each: `granted_share` takes the greatest denied share, but members wait for each other, so their pauses add up.
+Slower or fewer cores still get less far in the same time, as the manual says. So does a virtual machine whose kernel is not told of the time that its host takes.

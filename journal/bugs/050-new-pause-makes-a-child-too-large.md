@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** None.
 
-**Test.** `Child.APauseOfItsParentDoesNotMakeItTooLarge`.
+**Test.** `Child.APauseOfItsParentDoesNotMakeItTooLargeNorSpendItsTime`.

@@ -1,6 +1,6 @@
 # A wait for another job's memory used up `max_time`
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester who checked the clients' record (a model).
 
@@ -8,10 +8,8 @@ State: partly fixed
 
 **Cause.** Such a wait is not idleness, so it was charged.
 
-**Fix.** While a job yields memory to others, its member reports the time as [denied](050-81-pause-makes-a-night-pass.md).
+**Fix.** Only [processor time](050-81-pause-makes-a-night-pass.md) is charged. A first fix took off the time in which the worker yielded memory, and missed a child that waited on after that.
 
 **Cost.** Such a job runs for longer by the clock.
 
-**Test.** None yet.
-
-**Left.** A child that waits for memory after its worker has stopped yielding is still charged. With no state searched, the night is undecided.
+**Test.** `OneWorker.AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory` and `Child.APauseOfItsParentDoesNotMakeItTooLargeNorSpendItsTime`.

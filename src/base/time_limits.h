@@ -15,7 +15,7 @@ inline constexpr int64_t kLongestMaxTimeMs = int64_t{366} * 86'400'000;
 inline constexpr int64_t kExplainingMs = 60'000;
 
 struct TimeLimits {
-  int64_t max_ms = 0;        // Of the time in which it has workers; 0 for no limit.
+  int64_t max_ms = 0;        // Of its WorkTime; 0 for no limit.
   int64_t finish_by_ms = 0;  // In Unix time; likewise.
   bool first_trace = false;  // Any trace will do.
   int64_t spent_ms = 0;      // Of `max_ms`, by the rungs below it.

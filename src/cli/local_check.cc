@@ -10,6 +10,7 @@
 
 #include "base/machine_memory.h"
 #include "base/memory_limit.h"
+#include "base/work_time.h"
 #include "cli/check_disk.h"
 #include "cli/interrupt.h"
 #include "cli/local_hunt.h"
@@ -60,13 +61,15 @@ class SearchProgress {
   // A search that has found a violation goes on until it has a trace.
   Cause limit_reached(const TimeLimits& limits, bool has_trace) const {
     if (has_finding && !has_trace) return Cause::kNone;
-    return limits.reached(static_cast<int64_t>(seconds() * 1000), coordinator::unix_time_ms(), has_trace);
+    return limits.reached(spent.ms(), coordinator::unix_time_ms(), has_trace);
   }
 
-  double seconds() const { return watch.seconds() - paused_s; }
+  // With no limit, the threads are spared the counting.
+  WorkTime* time_for(const TimeLimits& limits) { return limits.max_ms > 0 ? &spent : nullptr; }
+  double seconds() const { return watch.seconds(); }
 
   const Stopwatch watch;
-  std::atomic<double> paused_s = 0;
+  WorkTime spent;
   std::atomic<bool> has_finding = false;
 
  private:
@@ -186,6 +189,7 @@ ReferenceResult search_reference(const Semantics& semantics, bool numbered, cons
 struct Searched {
   JobVerdict verdict;
   double seconds = 0;
+  int64_t spent_ms = 0;       // Of its `max_time`.
   std::vector<Trace> traces;  // Of the reference checker.
 
   Result result() const { return result_of(verdict, seconds); }
@@ -207,6 +211,7 @@ JobPlan::Step check_on_reference(const JobPlan& plan, const CheckOptions& option
 Searched search(const Program& program, const CheckOptions& options,
                 const std::function<ExitStatus(const Result&)>& last_words) {
   SearchProgress progress;
+  const WorkTime::Scope scope(progress.time_for(options.time));
   std::optional<JobVerdict> shown;
   std::optional<NextSearch> next;
   std::shared_ptr<const Model> model;
@@ -214,12 +219,12 @@ Searched search(const Program& program, const CheckOptions& options,
     LocalHunt hunt(plan, options.show, progress.watch, shown, options.time.first_trace);
     const auto cut_short = [&](Cause cause, const std::string& why) {
       return Searched{hunt.with_shown(plan.cut_short(progress.cut_short(cause, why), false)),
-                      progress.seconds()};
+                      progress.seconds(), progress.spent.ms()};
     };
     const InterruptDeadline deadline(
         [&] { return last_words(cut_short(Cause::kStopped, kInterruptedReason).result()); });
     progress.has_finding = false;
-    const SearchAlarm alarm(progress.paused_s, [&, &interrupted = catch_interrupts()] {
+    const SearchAlarm alarm([&, &interrupted = catch_interrupts()] {
       return interrupted ? Cause::kStopped : progress.limit_reached(options.time, hunt.has_shown());
     });
     try {
@@ -229,7 +234,8 @@ Searched search(const Program& program, const CheckOptions& options,
               ? check_on_threads(plan, options, progress, hunt, alarm, {.alone = true}, model)
               : check_on_reference(plan, options, progress, alarm, traces);
       if (auto* verdict = std::get_if<JobVerdict>(&step))
-        return {hunt.with_shown(std::move(*verdict)), progress.seconds(), std::move(traces)};
+        return {hunt.with_shown(std::move(*verdict)), progress.seconds(), progress.spent.ms(),
+                std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
@@ -245,9 +251,9 @@ Searched search(const Program& program, const CheckOptions& options,
 }
 
 // An interrupt only ends the sampling. So does the end of the time that is allowed for it past a limit.
-void explain_cost_until_interrupt(JobVerdict& verdict, const TimeLimits& limits, double seconds) {
+void explain_cost_until_interrupt(JobVerdict& verdict, const TimeLimits& limits, int64_t spent_ms) {
   const auto is_late = [&, watch = Stopwatch()] {
-    const auto elapsed_ms = static_cast<int64_t>((seconds + watch.seconds()) * 1000);
+    const int64_t elapsed_ms = spent_ms + static_cast<int64_t>(watch.seconds() * 1000);
     return limits.reached(elapsed_ms - kExplainingMs, coordinator::unix_time_ms() - kExplainingMs, false) !=
            Cause::kNone;
   };
@@ -357,9 +363,9 @@ std::optional<Result> check_aside(const Program& program, CheckOptions options, 
   options.workers = 1;
   options.disk_bytes = 0;
   SearchProgress progress(false);
-  const SearchAlarm alarm(progress.paused_s, [&] {
-    return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false);
-  });
+  const WorkTime::Scope scope(progress.time_for(options.time));
+  const SearchAlarm alarm(
+      [&] { return stop.stop_requested() ? Cause::kStopped : progress.limit_reached(options.time, false); });
   const std::atomic<bool>& cancel = alarm.flag();
   std::optional<JobVerdict> shown;
   std::shared_ptr<const Model> model;
@@ -385,12 +391,13 @@ JobVerdict verdict_of_check(const Program& program, const CheckOptions& options)
 }
 
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
-                         const ShowChecked& show) {
+                         const ShowChecked& show, int64_t* spent_ms) {
   const bool has_time = options.time.reached(0, coordinator::unix_time_ms(), false) == Cause::kNone;
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
-  if (has_time) explain_cost_until_interrupt(searched.verdict, options.time, searched.seconds);
+  if (has_time) explain_cost_until_interrupt(searched.verdict, options.time, searched.spent_ms);
+  if (spent_ms != nullptr) *spent_ms += searched.spent_ms;
   nlohmann::json job = result_json(searched.verdict, searched.seconds);
   job["file"] = file;
   if (options.assumptions && searched.verdict.is(Verdict::kSafe))

@@ -78,9 +78,10 @@ using ShowChecked = std::function<ExitStatus(const nlohmann::json& job, const st
                                              const std::vector<Trace>& kinds)>;
 
 // Searches it, and its weakenings if they are asked for, and gives what `show` does. If an interrupt has to
-// end the process, `show` is called on another thread, and the process exits with what it gives.
+// end the process, `show` is called on another thread, and the process exits with what it gives. What it
+// takes of its `max_time` is added to `spent_ms`.
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
-                         const ShowChecked& show);
+                         const ShowChecked& show, int64_t* spent_ms = nullptr);
 
 // Only searches it.
 JobVerdict verdict_of_check(const Program& program, const CheckOptions& options);

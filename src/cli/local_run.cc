@@ -101,7 +101,8 @@ class LocalRun {
     if (is_out_of_reach()) return add_unsearched(reason_at(Cause::kNotReached, {}), false);
     if (!entry.error.empty()) return add_unsearched(entry.error, true);
     CheckOptions own = attempt.options;
-    if (entry.rung) own.time.spent_ms = climbs_[entry.listed->sweep].spent_ms;
+    int64_t* const spent_ms = entry.rung ? &climbs_[entry.listed->sweep].spent_ms : nullptr;
+    if (spent_ms != nullptr) own.time.spent_ms = *spent_ms;
     const auto keep = [&](const json& job, const std::string& trace) {
       add(job);
       if (!trace.empty()) save_trace(trace, own.show);
@@ -113,7 +114,7 @@ class LocalRun {
     };
     const size_t done = night_.rows.size();
     try {
-      check_variant(build_program(entry.variant), entry.listed->file, own, show);
+      check_variant(build_program(entry.variant), entry.listed->file, own, show, spent_ms);
     } catch (const InputError& error) {
       if (night_.rows.size() > done) throw;  // It is an output that failed.
       print_note(error.what());
@@ -146,9 +147,8 @@ class LocalRun {
     }
     if (is_out_of_reach()) return night_.rows.push_back(std::move(row));
     if (listed.rung) {
-      Climb& climb = climbs_[listed.sweep];
-      climb.spent_ms += static_cast<int64_t>(row.seconds * 1000);
-      climb.has_ended = row.standing != NightRow::kNotSubmitted && verdict_in(job) != Verdict::kSafe;
+      climbs_[listed.sweep].has_ended =
+          row.standing != NightRow::kNotSubmitted && verdict_in(job) != Verdict::kSafe;
     }
     if (options_.show.json) {
       job.update({{"expected", row.expected}, {"standing", name_of(row.standing)}});

@@ -2,24 +2,19 @@
 
 #include <utility>
 
-#include "cli/terminal.h"
 #include "coordinator/common/clock.h"
 
 namespace ringcheck::cli {
 namespace {
 
 constexpr auto kAlarmPollTime = std::chrono::milliseconds(10);
-constexpr double kLongestTurnS = 0.015;
 
 }  // namespace
 
-SearchAlarm::SearchAlarm(std::atomic<double>& paused_s, std::function<Cause()> due) : due_(std::move(due)) {
+SearchAlarm::SearchAlarm(std::function<Cause()> due) : due_(std::move(due)) {
   if (goes_off()) return;
-  thread_ = std::jthread([this, &paused_s](const std::stop_token& stop) {
-    for (Stopwatch turn; coordinator::rest(stop, kAlarmPollTime);) {
-      if (const double seconds = std::exchange(turn, {}).seconds(); seconds > kLongestTurnS)
-        paused_s += seconds - kLongestTurnS;
-      if (goes_off()) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    while (coordinator::rest(stop, kAlarmPollTime) && !goes_off()) {
     }
   });
 }

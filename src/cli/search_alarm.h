@@ -11,9 +11,8 @@ namespace ringcheck::cli {
 
 class SearchAlarm {
  public:
-  // Asks `due` at once, and then on a thread of its own, until that gives a cause. It adds any pause of this
-  // process to `paused_s`.
-  SearchAlarm(std::atomic<double>& paused_s, std::function<Cause()> due);
+  // Asks `due` at once, and then on a thread of its own, until that gives a cause.
+  explicit SearchAlarm(std::function<Cause()> due);
 
   // Three views of whether it has gone off.
   Cause cause() const { return cause_; }

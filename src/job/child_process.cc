@@ -21,6 +21,7 @@
 
 #include "base/memory_limit.h"
 #include "base/own_program.h"
+#include "base/work_time.h"
 
 namespace ringcheck {
 namespace {
@@ -87,6 +88,7 @@ class Child {
     if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
     pid_ = 0;
     spawned_ = false;
+    used_us_ = 0;
     lseek(input_.file, 0, SEEK_SET);
   }
 
@@ -99,14 +101,14 @@ class Child {
     constexpr std::array kOwnFaults = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP};
     return spawn_error_ == 0 && (WIFEXITED(status_) || std::ranges::count(kOwnFaults, WTERMSIG(status_)) > 0);
   }
-  // Call it after each poll in which the child was free to run.
-  void kill_if_still() {
+  // Call it after each poll in which the child was free to run. Gives the processor time that it used.
+  uint64_t kill_if_still() {
     clockid_t clock = 0;
-    timespec used{};
-    if (pid_ == 0 || clock_getcpuclockid(pid_, &clock) != 0 || clock_gettime(clock, &used) != 0) return;
-    const int64_t used_ns = used.tv_sec * 1'000'000'000 + used.tv_nsec;
-    still_polls_ = std::exchange(used_ns_, used_ns) == used_ns ? still_polls_ + 1 : 0;
+    if (pid_ == 0 || clock_getcpuclockid(pid_, &clock) != 0) return 0;
+    const uint64_t before_us = std::exchange(used_us_, std::max(used_us_, clock_us(clock)));
+    still_polls_ = used_us_ == before_us ? still_polls_ + 1 : 0;
     if (still_polls_ > kStillPolls) signal(SIGKILL);
+    return used_us_ - before_us;
   }
   std::string fate() const {
     if (spawn_error_ != 0) return fmt::format("could not start: {}", std::strerror(spawn_error_));
@@ -138,7 +140,7 @@ class Child {
   pid_t pid_ = 0;
   int spawn_error_ = 0;
   int status_ = -1;
-  int64_t used_ns_ = 0;
+  uint64_t used_us_ = 0;
   int still_polls_ = 0;
 };
 
@@ -179,6 +181,8 @@ class Sibling {
 };
 
 void watch(Child& child, std::string_view what, const ChildControl& control) {
+  WorkTime* const time = WorkTime::of_this_thread();
+  const WorkTime::Scope polling(nullptr);
   Sibling sibling;
   std::deque<MemoryClaim> claims;
   std::optional<Clock::time_point> stopped_at;
@@ -204,7 +208,8 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       child.spawn();
       if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
       std::this_thread::sleep_for(kPollTime);
-      child.kill_if_still();
+      const uint64_t used_us = child.kill_if_still();
+      if (time != nullptr) time->add(used_us);
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
       claims.pop_back();
       ++lone_refusals;

@@ -46,7 +46,7 @@ struct ChildControl {
 
 // Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with
 // `what`, if the child needs too much memory, keeps dying, or is told to stop. SIGCHLD must not be ignored.
-// Thread-safe.
+// Its processor time counts towards the calling thread's WorkTime. Thread-safe.
 std::string call_child(std::string_view what, std::string_view request, const ChildControl& control);
 
 [[noreturn]] void serve_as_child(const std::function<std::string(std::string_view request)>& reply_to);

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/memory_limit.h"
+#include "base/work_time.h"
 #include "stretch/make_member.h"
 
 namespace ringcheck {
@@ -52,6 +53,7 @@ class Mailbox {
   }
 
   void wait(const std::stop_token& stop) {
+    const WorkTime::Scope spinning(nullptr);
     for (const auto end = Steady::now() + kSpinTime; Steady::now() < end; std::this_thread::yield()) {
       if (waiting_.load(std::memory_order_relaxed)) {
         return;
@@ -181,6 +183,7 @@ class ThreadGroup {
     }
     for (MemberId member = 2; member <= members; ++member) {
       helpers_.emplace_back([this, member](const std::stop_token& stop) {
+        const WorkTime::Scope share(time_, threads_);
         ThreadMember hosted(model_, config_of(member), mailboxes_, options_.scratch);
         while (!stop.stop_requested()) {
           hosted.step(stop);
@@ -189,6 +192,7 @@ class ThreadGroup {
     }
     leader_.member().assign(assignment);
     members_ = members;
+    leaders_share_.emplace(time_, members);
   }
 
   void optimise() {
@@ -205,6 +209,8 @@ class ThreadGroup {
   std::deque<Mailbox> mailboxes_;
   ThreadMember leader_;
   uint32_t members_ = 0;
+  WorkTime* const time_ = WorkTime::of_this_thread();
+  std::optional<WorkTime::Scope> leaders_share_;
   bool optimising_ = false;
   std::vector<std::jthread> helpers_;
 };

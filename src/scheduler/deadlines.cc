@@ -1,7 +1,6 @@
 #include "scheduler/deadlines.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "report/result.h"
 #include "scheduler/searches.h"
@@ -11,43 +10,7 @@ namespace {
 
 constexpr int64_t kNotesPerMaxTime = 32;
 constexpr int64_t kLeastUnnotedMs = 5000;
-constexpr int64_t kStandstillMs = 500;
 constexpr int64_t kConcludingMs = 5000;
-
-bool stands_still(const JobEntry& job) {
-  const auto waits = [](const MemberEntry& member) { return member.report.idle_ms >= kStandstillMs; };
-  return job.unsent != nullptr || std::ranges::all_of(job.members, waits);
-}
-
-// The part of its time in which it could search. A level waits for its slowest member, and stretches do not.
-double granted_share(const JobEntry& job) {
-  double most = 0;
-  double sum = 0;
-  for (const MemberEntry& member : job.members) {
-    most = std::max(most, member.report.denied_share);
-    sum += member.report.denied_share;
-  }
-  return 1 - (job.progress.by_stretches ? sum / static_cast<double>(job.members.size()) : most);
-}
-
-// A moment counts only once every member has been heard after it, since any of them may have been paused.
-void keep_time(const State& state, JobEntry& job) {
-  int64_t until_ms = state.now_ms;
-  for (const MemberEntry& member : job.members) {
-    job.timed_ms = std::max({job.timed_ms, job.formed_ms, member.worker->resumed_ms});
-    until_ms = std::min(until_ms, member.worker->heard_ms);
-  }
-  if (until_ms <= job.timed_ms) return;
-  const auto clock_ms = static_cast<double>(until_ms - std::exchange(job.timed_ms, until_ms));
-  if (stands_still(job)) return;
-  const int64_t passed_ms = std::llround(clock_ms * granted_share(job));
-  if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
-    job.redo_ms -= passed_ms;
-  } else {
-    job.note.spent_ms += passed_ms;
-    job.open_level_ms += passed_ms;
-  }
-}
 
 void note_spent_time(State& state, JobEntry& job) {
   const int64_t max_ms = job.spec->time.max_ms;
@@ -58,6 +21,18 @@ void note_spent_time(State& state, JobEntry& job) {
 }
 
 }  // namespace
+
+// Only one member works on the result of a search. Dividing the totals loses nothing to rounding.
+void charge_time(JobEntry& job, const TaskReport& before, const TaskReport& now) {
+  const int64_t among = before.status.phase == MemberPhase::kFinished ? 1 : std::ssize(job.members);
+  const int64_t spent_ms = now.spent_ms / among - before.spent_ms / among;
+  if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
+    job.redo_ms -= spent_ms;
+  } else {
+    job.note.spent_ms += spent_ms;
+    job.open_level_ms += spent_ms;
+  }
+}
 
 // Fewer workers may be left to do it again.
 void refund_lost_work(JobEntry& job) {
@@ -71,7 +46,6 @@ void check_deadlines(State& state, JobEntry& job) {
   if (job.spec->not_reached) return state.give_up(job, reason_at(Cause::kNotReached, {}), Cause::kNotReached);
   // Nobody watches the logs of a job that has no group.
   if (job.members.empty()) refund_lost_work(job);
-  keep_time(state, job);
   note_spent_time(state, job);
   const Cause limit = job.spec->time.reached(job.note.spent_ms, state.unix_ms, job.has_trace());
   if (limit == Cause::kNone || !state.has_heard_of(job)) return;

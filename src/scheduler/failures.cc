@@ -125,7 +125,6 @@ void check_stall(State& state, JobEntry& job) {
 }
 
 void take_pulse(const State& state, WorkerEntry& worker, const Pulse& pulse) {
-  if (pulse.was_paused || pulse.stalled_s > 0) worker.resumed_ms = state.now_ms;
   if (pulse.stalled_s >= kLongestStallS && state.in_service > (worker.in_service() ? 1 : 0))
     worker.complaint = "its disk does not answer";
 }

@@ -56,12 +56,12 @@ struct TaskReport {
   bool guest = false;
   uint32_t recoveries = 0;
   int64_t elapsed_ms = 0;
-  int64_t idle_ms = 0;      // Since its member last had anything to do.
-  double denied_share = 0;  // Of the last half second: something else had the core or memory that it needed.
-  bool compiled = false;    // Until then, `status` is blank.
-  bool outgrown = false;    // A trial that has proved to be a large job.
-  bool describes = false;   // It was started with an outcome, and does not search.
-  bool searched = false;    // It has the search's outcome, and is making the result.
+  int64_t idle_ms = 0;     // Since its member last had anything to do.
+  int64_t spent_ms = 0;    // Its WorkTime so far.
+  bool compiled = false;   // Until then, `status` is blank.
+  bool outgrown = false;   // A trial that has proved to be a large job.
+  bool describes = false;  // It was started with an outcome, and does not search.
+  bool searched = false;   // It has the search's outcome, and is making the result.
   MemberStatus status;
   std::optional<Failed> failure;
   uint32_t saved_names = 0;  // As in Group.
@@ -123,8 +123,7 @@ struct Sighted {
 
 // The process is alive, but its search has been in one step for a while.
 struct Pulse {
-  uint32_t stalled_s = 0;   // For so long it has done nothing but wait for its disk or the like.
-  bool was_paused = false;  // Or the whole process has stood still until now.
+  uint32_t stalled_s = 0;  // For so long it has done nothing but wait for its disk or the like.
 };
 
 // The process has been told to stop, so no job is the cause of its end. It hands over its work until the

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "scheduler/deadlines.h"
 #include "scheduler/failures.h"
 #include "scheduler/repair.h"
 #include "scheduler/revoking.h"
@@ -84,6 +85,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
 void take_member_report(State& state, JobEntry& job, MemberEntry& member, const TaskReport& task) {
   if (!member.report.compiled) member.compiled_ms = state.now_ms;
   state.urgent |= task.outgrown && !member.report.outgrown;
+  charge_time(job, member.report, task);
   member.report = task;
   if (task.failure) return take_failure(state, job, *member.worker, task);
   if (!task.leader || member.id != job.leader || !task.compiled) return;
@@ -209,7 +211,6 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
   if (added && (hello.secret.empty() || !take_own_place(state, worker))) take_a_place(state, worker);
   worker.id = hello.id;
   worker.link = link;
-  worker.resumed_ms = state.now_ms;
   worker.orders_sent = 0;
   worker.last_stop = 0;
   if (!worker.present) {

@@ -61,7 +61,6 @@ void Scheduler::read_clock() {
   for (auto& [name, worker] : state_.workers) {
     worker.heard_ms += gap_ms;
     worker.closed_ms += gap_ms;
-    worker.resumed_ms = state_.now_ms;
   }
 }
 
@@ -155,7 +154,6 @@ void Scheduler::receive(LinkId link, FromWorker message) {
   }
   WorkerEntry* worker = worker_on(link);
   if (worker == nullptr) return;
-  if (state_.silent(*worker)) worker->resumed_ms = state_.now_ms;
   worker->heard_ms = state_.now_ms;
   if (const auto* report = std::get_if<Report>(&message)) take_report(state_, *worker, *report);
   if (const auto* grown = std::get_if<Grown>(&message)) take_size(state_, *worker, *grown);

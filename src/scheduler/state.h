@@ -80,7 +80,6 @@ struct WorkerEntry {
   int64_t reported_ms = 0;            // Older than heard_ms while its search is stuck in one step.
   std::optional<int64_t> arrived_ms;  // When it last became present.
   int64_t back_ms = 0;                // When it last reported after having been quiet.
-  int64_t resumed_ms = 0;             // When its last pause, silence or wait for its disk ended.
   int64_t closed_ms = 0;
   std::optional<int64_t> unreached_ms;  // When a peer last said that it had dialed this process in vain.
   int64_t slow_until_ms = 0;
@@ -258,7 +257,6 @@ struct JobEntry : SearchEntry {
 
   int64_t arrived_ms = 0;
   int64_t waits_since_ms = 0;         // When it arrived, or last had workers of its own.
-  int64_t timed_ms = 0;               // The moment up to which `spent_ms` is settled.
   int64_t noted_spent_ms = 0;         // What it had spent when `max_time` last had its note saved.
   std::optional<int64_t> time_up_ms;  // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.

@@ -13,6 +13,7 @@
 #include "base/machine_memory.h"
 #include "base/memory_limit.h"
 #include "base/printable.h"
+#include "base/work_time.h"
 #include "job/final_progress.h"
 #include "job/plan.h"
 #include "language/frontend.h"
@@ -84,12 +85,6 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   if (cause == Cause::kMissed)
     spdlog::error("the second search found a violation that the first missed, which is a bug in ringcheck");
   return result;
-}
-
-uint64_t used_us(clockid_t clock) {
-  timespec used{};
-  clock_gettime(clock, &used);
-  return used.tv_sec * 1'000'000 + used.tv_nsec / 1000;
 }
 
 uint64_t most_memory_bytes() { return machine_memory().total_bytes / 20 * 17; }
@@ -173,8 +168,9 @@ class Process final : public WorkerHost {
     return std::chrono::duration_cast<std::chrono::microseconds>(now).count();
   }
 
-  uint64_t cpu_us() override { return used_us(CLOCK_PROCESS_CPUTIME_ID); }
-  std::optional<uint64_t> thread_us() override { return used_us(CLOCK_THREAD_CPUTIME_ID); }
+  uint64_t cpu_us() override { return clock_us(CLOCK_PROCESS_CPUTIME_ID); }
+  uint64_t work_us() override { return clock_us(CLOCK_THREAD_CPUTIME_ID); }
+  std::optional<uint64_t> thread_us() override { return work_us(); }
 
   void send(LinkId link, FromWorker message) override { uplink_->send(link, message); }
   void send(const Peer& peer, const Envelope& envelope, Message message) override {

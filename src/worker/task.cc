@@ -13,7 +13,6 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr uint64_t kDeniedWindowUs = 500'000;
 constexpr size_t kEarlyMessages = 16;  // More are dropped, and their senders repeat them.
 // Two trials fit beside a large job.
 constexpr uint64_t kTrialShare = 16;
@@ -54,8 +53,11 @@ void Task::offload(std::function<void()> work, std::function<void()> then) {
 void Task::attempt(std::function<Product()> work) {
   ++attempts_;
   auto product = std::make_shared<Product>();
+  // A recruit compiles while the group searches, and a simulated host has no processor.
+  const auto spent = (recruit_ && member_ == nullptr) || !host_.thread_us() ? nullptr : spent_;
   offload(
-      [product, work = std::move(work), job = job_, &host = host_, stop = stop_.get_token()] {
+      [product, work = std::move(work), job = job_, &host = host_, spent, stop = stop_.get_token()] {
+        const WorkTime::Scope scope(spent.get());
         try {
           *product = work();
         } catch (const InputError& error) {
@@ -174,7 +176,7 @@ bool Task::work() {
   if (member_ == nullptr) return false;
   host_.entering(job_->id);
   const uint64_t before_us = host_.now_us();
-  const std::optional<uint64_t> ran_us = host_.thread_us();
+  const uint64_t ran_us = host_.work_us();
   bool more = false;
   try {
     more = !broken_ && member_->work();
@@ -192,8 +194,8 @@ bool Task::work() {
   const uint64_t took_us = more ? host_.now_us() - before_us : 0;
   worked_us_ += took_us;
   turn += took_us * (trial() ? 1 : guest_ ? kGuestStride : kResidentStride);
-  worked_ |= has_work_ = more;
-  if (more && ran_us) denied_us_ += took_us - std::min(took_us, host_.thread_us().value() - *ran_us);
+  worked_ |= more;
+  if (more) spent_->add(host_.work_us() - ran_us);
   if (const std::string note = member_->take_note(); !note.empty())
     host_.log(fmt::format("job {} {}", job_->id, note));
   return more;
@@ -257,13 +259,7 @@ void Task::review() {
   // Time during which this process did not run is not time spent waiting.
   const uint64_t before_us = std::exchange(reviewed_us_, host_.now_us());
   idle_us_ += std::min<uint64_t>(reviewed_us_ - before_us, kBeatMs * 1000);
-  if (yields_memory && !worked_) denied_us_ += reviewed_us_ - std::max(before_us, started_us_);
   if (std::exchange(worked_, false) || attempts_ > 0 || yields_memory) idle_us_ = 0;
-  if (const uint64_t passed_us = reviewed_us_ - denied_since_us_; passed_us >= kDeniedWindowUs) {
-    denied_since_us_ = reviewed_us_;
-    denied_share_ =
-        std::min(1.0, static_cast<double>(std::exchange(denied_us_, 0)) / static_cast<double>(passed_us));
-  }
   if (member_ == nullptr) return;
   const MemberStatus before = std::exchange(status_, member_->status());
   if (!status_.last_trouble.empty() && status_.last_trouble != before.last_trouble)
@@ -304,7 +300,7 @@ TaskReport Task::report() const {
   report.saved_names = group_->saved_names;
   report.elapsed_ms = elapsed_ms();
   report.idle_ms = static_cast<int64_t>(idle_us_ / 1000);
-  report.denied_share = denied_share_;
+  report.spent_ms = spent_->ms();
   report.status = status_;
   report.outgrown = outgrown();
   return report;

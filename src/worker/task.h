@@ -7,6 +7,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "base/work_time.h"
 #include "hunt/hunt.h"
 #include "search/search_member.h"
 #include "worker/worker.h"
@@ -30,8 +31,6 @@ class Task final : public MemberNetwork {
   void link_reset(WorkerId peer);
   // As SearchMember::work.
   bool work();
-  // Another task has had the core for so long.
-  void wait_out(uint64_t us) { denied_us_ += has_work_ ? us : 0; }
 
   // Looks at the member's status, and acts on it. report() tells what was last seen.
   void review();
@@ -106,10 +105,7 @@ class Task final : public MemberNetwork {
   uint64_t reviewed_us_ = 0;
   uint64_t idle_us_ = 0;  // Since a review last found that the member had worked.
   bool worked_ = false;
-  bool has_work_ = false;
-  uint64_t denied_us_ = 0;                  // Towards the next TaskReport::denied_share,
-  uint64_t denied_since_us_ = started_us_;  // since this time.
-  double denied_share_ = 0;
+  const std::shared_ptr<WorkTime> spent_ = std::make_shared<WorkTime>();  // Offloaded work may outlast it.
   std::deque<Early> early_;
   bool has_refused_ = false;
 

@@ -75,11 +75,7 @@ void Uplink::say_goodbye(bool hands_over) {
 void Uplink::tick() {
   const int64_t now_ms = net::steady_ms();
   // After a pause of this process, what the coordinators sent meanwhile has not been read yet.
-  const int64_t gap_ms = now_ms - std::exchange(ticked_ms_, now_ms);
-  const bool paused = gap_ms > kPulseMs;
-  // Ahead of any report that is waiting to be sent.
-  if (gap_ms > 2 * kUplinkTickMs)
-    send_in_fragments(endpoint_, spoken_link_, encode(Pulse{.was_paused = true}));
+  const bool paused = now_ms - std::exchange(ticked_ms_, now_ms) > kPulseMs;
   for (Coordinator& coordinator : coordinators_) {
     if (coordinator.link != 0 && !paused && now_ms - coordinator.heard_ms > kUplinkSilenceMs) {
       endpoint_.close(coordinator.link);

@@ -208,13 +208,7 @@ bool Worker::search_in_turn() {
   for (const auto& [job, task] : tasks_) queue.emplace(task->turn, task.get());
   for (const auto& [turn, task] : queue) {
     turn_ = task->turn = std::max(turn, turn_);
-    const uint64_t before_us = host_.now_us();
-    if (!task->work()) continue;
-    const uint64_t took_us = host_.now_us() - before_us;
-    for (const auto& [job, other] : tasks_) {
-      if (other.get() != task) other->wait_out(took_us);
-    }
-    return true;
+    if (task->work()) return true;
   }
   return false;
 }

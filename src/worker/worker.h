@@ -74,6 +74,8 @@ class WorkerHost : public MemberClock {
   virtual std::optional<WorkerLimits> raise_limits() { return {}; }
   // The processor time of this process, without its children.
   virtual uint64_t cpu_us() { return now_us(); }
+  // The clock by which a slice of a search spends its job's `max_time`.
+  virtual uint64_t work_us() = 0;
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 

@@ -1,11 +1,9 @@
 """`check`, `replay`, `simulate` and `completion`: what they print, and how they end."""
-import json
 import os
 import pty
 import select
 import signal
 import subprocess
-import time
 
 import pytest
 from cli_support import (BINARY, BLIND_RETRY, LANES, LITMUS, LONG_TRACE, MARKUP_NAME, MARKUP_VARIANT, ROOT,
@@ -116,7 +114,7 @@ def test_literal_and_repaired_losses_add_states():
     assert (literal["collision_probability"], literal["fingerprint_bits"]) == (0, None)
 
 
-def interrupted_after(progress, *arguments, meanwhile=lambda process: None):
+def interrupted_after(progress, *arguments):
     """What `check` prints when it is interrupted once its terminal has shown that text."""
     terminal, its_other_end = pty.openpty()
     command = [BINARY, "check", *arguments, "--exhaustive", "--workers", "2"]
@@ -127,7 +125,6 @@ def interrupted_after(progress, *arguments, meanwhile=lambda process: None):
             while progress not in shown:
                 assert select.select([terminal], [], [], 60)[0]
                 shown += os.read(terminal, 4096)
-            meanwhile(process)
         finally:
             process.send_signal(signal.SIGINT)
         text = process.communicate(timeout=60)[0]
@@ -135,20 +132,6 @@ def interrupted_after(progress, *arguments, meanwhile=lambda process: None):
     os.close(its_other_end)
     assert process.returncode == 3
     return text
-
-
-def test_pauses_are_not_among_the_seconds_that_max_time_limits():
-    def stutter(process):
-        for _ in range(8):
-            process.send_signal(signal.SIGSTOP)
-            os.waitpid(process.pid, os.WUNTRACED)
-            time.sleep(0.4)
-            process.send_signal(signal.SIGCONT)
-            time.sleep(0.05)
-
-    began = time.monotonic()
-    text = interrupted_after(b"states/s", LANES, "-DLANES=5", "-DSTATES=100", "--json", meanwhile=stutter)
-    assert json.loads(text)["seconds"] < time.monotonic() - began - 2
 
 
 @ENGINES

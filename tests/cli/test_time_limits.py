@@ -1,8 +1,13 @@
 """Limits on time, for searches that would take far longer than any test."""
 import json
+import os
+import resource
+import signal
+import subprocess
+import time
 
 import pytest
-from cli_support import ROOT, WEAK_SAFE, run, run_json
+from cli_support import BINARY, ROOT, WEAK_SAFE, run, run_json
 
 RING = ROOT / "bench/failover-ring.ring"
 HOPELESS = [RING, "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200"]
@@ -17,6 +22,42 @@ def test_a_search_that_is_out_of_time_says_what_made_it_large():
     [result] = run_json("check", *HOPELESS, "--max-time", "0.5s", status=3)
     assert result["cause"] == "max_time" and "time limit of 0.50 s" in result["reason"]
     assert result["profile"]["sources"][0]["name"] in result["reason"]
+
+
+def stutter(process):
+    while process.poll() is None:
+        for sent, seconds in (signal.SIGSTOP, 0.4), (signal.SIGCONT, 0.2):
+            process.send_signal(sent)
+            time.sleep(seconds)
+
+
+def crowd(process):
+    core = {min(os.sched_getaffinity(0))}
+    busy = [subprocess.Popen(["sh", "-c", f"while kill -0 {process.pid}; do :; done"]) for _ in range(2)]
+    for each in (process, *busy):
+        os.sched_setaffinity(each.pid, core)
+    os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+    return busy
+
+
+@pytest.mark.parametrize("hinder", [stutter, crowd])
+def test_a_search_has_the_processor_for_all_of_its_time(hinder, tmp_path):
+    def used():
+        return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+
+    (tmp_path / "a.ring").write_text("""fabric { } host h { mem n[3]: 0..9999; }
+        process busy[i in 3] on h { while (n[i] < 9999) { n[i] += 1; } }
+        invariant h.n[0] + h.n[1] + h.n[2] < 30000;""")
+    before = used()
+    command = [BINARY, "check", tmp_path / "a.ring", "--reference", "--max-time=1s", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        others = hinder(process) or []
+        assert json.loads(process.communicate()[0])["cause"] == "max_time"
+    seconds = used() - before
+    for other in others:
+        other.kill()
+        other.wait()
+    assert seconds >= 1
 
 
 def test_the_reference_checker_heeds_it_too():

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/memory_limit.h"
+#include "base/work_time.h"
 
 namespace ringcheck {
 namespace {
@@ -26,16 +27,18 @@ namespace {
     if (polls == 4) stop.request_stop();
     return polls == 1;
   };
+  WorkTime spent;
   try {
+    const WorkTime::Scope scope(&spent);
     call_child("it", "", {.stop = stop.get_token(), .crowded = is_crowded});
   } catch (const ChildFailed& error) {
     std::cerr << error.what();
   }
-  std::_Exit(0);
+  std::_Exit(spent.ms() < 1000 ? 0 : 1);
 }
 
 // In a process of its own, since a limit on memory cannot be lifted.
-TEST(Child, APauseOfItsParentDoesNotMakeItTooLarge) {
+TEST(Child, APauseOfItsParentDoesNotMakeItTooLargeNorSpendItsTime) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(wait_through_a_pause(), testing::ExitedWithCode(0), "it was stopped");
 }

@@ -78,7 +78,6 @@ TEST_F(Deadlines, NorIsAPauseThatOnlyTheWorkerNotices) {
   const auto paused = std::exchange(reports, {});
   run_for(1500);
   reports = paused;
-  scheduler->receive(1, Pulse{.was_paused = true});
   run_for(500);
   EXPECT_EQ(explained(), Cause::kNone);
 }
@@ -86,7 +85,7 @@ TEST_F(Deadlines, NorIsAPauseThatOnlyTheWorkerNotices) {
 TEST_F(Deadlines, NorIsTheTimeInWhichAllMembersWait) {
   add_workers({4});
   submit({.max_ms = 1000});
-  task().idle_ms = 900;
+  percent_of_core = [](LinkId) { return 0; };
   run_for(4000);
   EXPECT_EQ(explained(), Cause::kNone);
 }
@@ -94,10 +93,29 @@ TEST_F(Deadlines, NorIsTheTimeInWhichAllMembersWait) {
 TEST_F(Deadlines, NorIsTheTimeInWhichOthersHaveItsCore) {
   add_workers({4});
   submit({.max_ms = 10'000});
-  task().denied_share = 0.75;
+  percent_of_core = [](LinkId) { return 25; };
   run_for(38'000);
   EXPECT_EQ(explained(), Cause::kNone);
   run_for(3000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, AGroupSpendsTheMeanOfItsMembersUntilOneMakesTheResult) {
+  add_workers({4, 4});
+  submit({.max_ms = 10'000}, 2);
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching});
+  for (auto& [link, report] : reports) report.tasks.at(0).compiled = true;
+  run_for(300);
+  ASSERT_EQ(assignment.members.size(), 2);
+  percent_of_core = [&](LinkId link) { return static_cast<LinkId>(clock_ms / 400 % 2) == link % 2 ? 20 : 0; };
+  run_for(60'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  percent_of_core = [](LinkId link) { return link == 1 ? 100 : 0; };
+  reports[1].tasks.at(0).status.phase = MemberPhase::kFinished;
+  run_for(2500);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(2000);
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 

@@ -167,6 +167,7 @@ void ModelFleet::step() {
   for (Node& node : nodes) {
     for (; node.audible && !node.paused && !node.inbox.empty(); node.inbox.pop_front())
       obey(node, node.inbox.front());
+    for (auto& [id, run] : node.tasks) run.spent_ms += node.paused ? 0 : kStepMs / std::ssize(node.tasks);
   }
   std::map<JobId, std::pair<std::shared_ptr<const Group>, size_t>> leaders;
   for (size_t i = 0; i < nodes.size(); ++i) {
@@ -471,6 +472,7 @@ Report ModelFleet::report_of(size_t index) {
                     .leader = group.assignment.leader == run.member,
                     .trial = group.trial,
                     .guest = run.guest,
+                    .spent_ms = run.spent_ms,
                     .compiled = compiled};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];

@@ -46,6 +46,7 @@ class ModelFleet final : private SchedulerHost, private SchedulerStore {
     bool describes = false;
     int64_t compiled_ms = 0;
     int64_t optimised_ms = 0;  // 0 until it begins to optimise.
+    int64_t spent_ms = 0;
   };
   struct Node {
     WorkerId id = 0;

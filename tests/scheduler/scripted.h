@@ -80,13 +80,16 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
   }
   void run_for(int64_t ms) {
     for (const int64_t end_ms = clock_ms + ms; clock_ms < end_ms; clock_ms += 100) {
+      for (auto& [link, report] : reports) {
+        for (TaskReport& each : report.tasks) each.spent_ms += each.term != 0 ? percent_of_core(link) : 0;
+      }
       for (const auto& [link, report] : std::map(reports)) scheduler->receive(link, report);
       for (const Done& done : std::exchange(writes, {})) done(WriteFate::kSaved);
       scheduler->tick();
     }
   }
-  void submit(TimeLimits time = {}) {
-    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .time = time});
+  void submit(TimeLimits time = {}, uint32_t workers = 0) {
+    scheduler->add({.id = ++job, .variant = {{{"a.ring", ""}}}, .workers = workers, .time = time});
     run_for(300);
   }
   TaskReport& task() { return reports[placed.back().worker].tasks.at(0); }
@@ -123,6 +126,7 @@ class Scripted : public testing::Test, public SchedulerHost, public SchedulerSto
   int64_t clock_ms = 1'000'000;
   JobId job = 0;
   std::map<LinkId, Report> reports;
+  std::function<int64_t(LinkId)> percent_of_core = [](LinkId) { return 100; };
   std::deque<Placed> placed;
   Assignment assignment;  // The latest.
   std::map<JobId, std::string> saved;

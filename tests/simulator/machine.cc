@@ -109,6 +109,9 @@ uint64_t Machine::now_us() {
   return clock_us_ + (node + 1) * kClockOffsetUs;
 }
 
+// A slice is charged the least that work() lets it take.
+uint64_t Machine::work_us() { return work_us_ += cluster_.scenario.step_us / 2; }
+
 void Machine::tick_uplinks() {
   const uint64_t now_us = world_.now_us();
   if (!up() || now_us < frozen_until_us_) return;

@@ -71,6 +71,7 @@ class Machine final : fleet::WorkerHost {
   void give(Task task);
 
   uint64_t now_us() override;
+  uint64_t work_us() override;
   void send(fleet::LinkId link, fleet::FromWorker message) override;
   void send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) override;
   std::vector<JobId> list_logs() override { return disk.list(); }
@@ -88,6 +89,7 @@ class Machine final : fleet::WorkerHost {
   World& world_;
   Thread thread_;
   fleet::WorkerId id_ = 0;
+  uint64_t work_us_ = 0;
   uint64_t clock_us_ = 0;  // Runs ahead of the world's while it works.
   uint64_t wake_us_ = 0;
   uint64_t frozen_until_us_ = 0;

@@ -21,9 +21,7 @@ class OneWorker : public testing::Test, public WorkerHost {
       : worker({.id = 1, .name = "w", .memory_bytes = memory_bytes, .trial_states = 5000}, *this) {}
 
   uint64_t now_us() override { return clock_us += tick_us; }
-  std::optional<uint64_t> thread_us() override {
-    return slowdown == 0 ? std::nullopt : std::optional(clock_us / slowdown);
-  }
+  uint64_t work_us() override { return clock_us / slowdown; }
   void send(LinkId link, FromWorker message) override { sent.emplace_back(link, std::move(message)); }
   void send(const Peer&, const Envelope&, Message) override {}
   std::vector<JobId> list_logs() override { return {folders.begin(), folders.end()}; }
@@ -78,7 +76,7 @@ class OneWorker : public testing::Test, public WorkerHost {
 
   uint64_t clock_us = 0;
   uint64_t tick_us = 100;
-  uint64_t slowdown = 0;  // If not 0, the worker runs for only this part of the time.
+  uint64_t slowdown = 1;  // The worker runs for only this part of the time.
   bool short_of_memory = false;
   bool unsound = false;
   std::optional<WorkerLimits> more_room;
@@ -96,21 +94,33 @@ class SmallWorker : public OneWorker {
   SmallWorker() : OneWorker(640 << 10) { overflow = std::make_unique<MemoryScratch>(); }
 };
 
-TEST_F(OneWorker, TellsHowLongOtherJobsAndProgramsHadTheCore) {
-  const auto denied_share = [&] {
-    for (const uint64_t end_us = clock_us + 2'000'000; clock_us < end_us;) run(1);
-    return sent_on<Report>(1).back().tasks.at(0).denied_share;
+TEST_F(OneWorker, AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory) {
+  const auto share_spent = [&] {
+    const auto spent_ms = [&] { return sent_on<Report>(1).back().tasks.at(0).spent_ms; };
+    for (const size_t told = sent.size(); sent.size() < told + 2;) run(1);
+    const auto [before_ms, before_us] = std::pair(spent_ms(), clock_us);
+    for (const size_t told = sent.size(); sent.size() < told + 8;) run(1);
+    return static_cast<double>(spent_ms() - before_ms) * 1000 / static_cast<double>(clock_us - before_us);
   };
   tick_us = 5000;
   worker.receive(1, Beat{1});
   start(1, 7, 200);
-  EXPECT_EQ(denied_share(), 0);
+  const double alone = share_spent();
+  EXPECT_GT(alone, 0.3);
   slowdown = 4;
-  EXPECT_GT(denied_share(), 0.1);
-  slowdown = 0;
-  EXPECT_EQ(denied_share(), 0);
+  EXPECT_LT(share_spent(), alone / 3);
+  slowdown = 1;
   start(1, 8, 200);
-  EXPECT_GT(denied_share(), 0.1);
+  EXPECT_LT(share_spent(), alone * 0.7);
+
+  worker.receive(1, Stop{7});
+  worker.receive(1, Stop{8});
+  start(1, 9, 200);
+  const auto compiling = std::exchange(tasks, {});
+  for (const bool is_short : {true, false}) {
+    short_of_memory = is_short;
+    EXPECT_EQ(share_spent(), 0);
+  }
 }
 
 TEST_F(SmallWorker, ADiskThatKeepsDamagingStatesIsItsMachinesFault) {
