@@ -6,10 +6,15 @@ Found by a tester who modelled protocols from the field (a model). It freed a sl
 
 **Cause.** Only arrays that a verb writes were watched.
 
-**Fix.** So is each array that only threads fill, and that a `read` or `write_from` takes words from. A word is reused if a store changes one of its fields to a value other than the initial one, a verb is then posted to take the word, and a store changes that field so again. Clearing a slot does not count.
+**Fix.** So is each array that only threads fill, and that a `read` or `write_from` takes words from. A word is reused if one of its fields is filled and taken twice. To fill is to store a new value other than the initial one.
+A `write_from` takes a word when it is posted. A `read` may only be polling, so it takes the word once a thread has loaded its result and then delivered or made progress.
 
 The first fix counted any two such stores to a word. A tester of it (a model) filled a slot field by field.
+The second counted a store behind a post. A tester of it (a model) marked a slot as free with a value other than its first.
 
-**Test.** `tests/cli/test_empty_passes.py`.
+**Cost.** Not measured. The 23 examples, benchmarks and field bugs that have such a verb name the same arrays as before.
 
-**Left.** A tester of the last fix (a model) marked a slot as free with a value other than its first, which counts as reuse. `test_a_slot_that_is_marked_as_free_is_not_reused` is expected to fail.
+**Test.** `tests/cli/test_empty_passes.py`, of which [one line changed](../changed-tests/slot-that-nobody-takes-again.md).
+
+**Left.** A reader that loads such a mark while it scans the slots, and then delivers from another, is taken to have used the mark. Only following each value to its `deliver` could tell.
+`test_a_slot_whose_mark_a_reader_scans_is_not_reused` is expected to fail.

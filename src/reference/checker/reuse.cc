@@ -2,8 +2,9 @@
 // reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
 // is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
 // packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
-// a store fills one of its fields again, after a verb was posted to take it. To fill is to change to a value
-// other than the first.
+// one of its fields is filled and taken twice. To fill is to change to a value other than the first. A verb
+// takes a word when it is posted. But a `read` may only be polling, so if a thread that makes progress loads
+// where it lands, it takes the word once that is used.
 #include "reference/checker/reuse.h"
 
 #include <array>
@@ -90,7 +91,9 @@ class ReuseWitness {
  private:
   enum class Word : uint8_t { kUnwritten, kWritten, kUsed, kRewritten };
   struct Fields {
-    uint64_t filled = 0;
+    bool was_filled = false;
+    uint64_t filled = 0;  // Since a verb was last posted for the word.
+    uint64_t posted = 0;  // Since it was last taken.
     uint64_t taken = 0;
   };
 
@@ -99,6 +102,8 @@ class ReuseWitness {
     words_.assign(program_.words, Word::kUnwritten);
     fields_.assign(program_.words, {});
     loaded_.assign(program_.threads.size(), {});
+    source_at_.clear();
+    loaded_sources_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
     bool running = fabric_.start(state).ok();
@@ -143,6 +148,7 @@ class ReuseWitness {
     if (!reads_word(at.code)) return;
     const uint32_t address = fabric_.address(state, thread, at.word);
     loaded_[thread][address] = words_[address];
+    if (source_at_.contains(address)) loaded_sources_[thread][address] = source_at_.at(address);
   }
 
   void note_progress(uint32_t thread) {
@@ -150,6 +156,7 @@ class ReuseWitness {
       if (word == Word::kRewritten) note_reuse(address);
       if (word == Word::kWritten && words_[address] == Word::kWritten) words_[address] = Word::kUsed;
     }
+    for (const auto& [landing, source] : std::exchange(loaded_sources_[thread], {})) note_taken(source);
   }
 
   void note_write(uint32_t address, bool changes) {
@@ -169,8 +176,23 @@ class ReuseWitness {
     const WordRef* source = source_of(at);
     if (source == nullptr) return;
     const uint32_t first = fabric_.address(state, thread, *source);
-    for (uint32_t word = 0; word < at.post.words; ++word)
-      fields_[first + word].taken = fields_[first + word].filled;
+    const bool awaits_use = is_read(at.post.verb) && at.post.local.array != kNone &&
+                            consumed_arrays_.contains(at.post.local.array);
+    for (uint32_t word = 0; word < at.post.words; ++word) {
+      Fields& fields = fields_[first + word];
+      fields.posted |= std::exchange(fields.filled, 0);
+      if (awaits_use) {
+        source_at_[fabric_.address(state, thread, at.post.local) + word] = first + word;
+      } else {
+        note_taken(first + word);
+      }
+    }
+  }
+
+  void note_taken(uint32_t address) {
+    Fields& fields = fields_[address];
+    if ((fields.posted & fields.taken) != 0) note_reuse(address);
+    fields.taken |= std::exchange(fields.posted, 0);
   }
 
   void note_store(uint32_t address, int64_t old, int64_t value) {
@@ -180,8 +202,7 @@ class ReuseWitness {
     if (filled == 0) return;
     written_arrays_.insert(array);
     Fields& fields = fields_[address];
-    if ((filled & fields.taken) != 0) note_reuse(address);
-    if (fields.filled == 0) idle_ = 0;
+    if (!std::exchange(fields.was_filled, true)) idle_ = 0;
     fields.filled |= filled;
   }
 
@@ -204,6 +225,8 @@ class ReuseWitness {
   std::vector<Fields> fields_;
   std::vector<int64_t> memory_;
   std::vector<std::map<uint32_t, Word>> loaded_;  // What each thread has loaded since its last progress.
+  std::map<uint32_t, uint32_t> source_at_;        // By the word in which a `read` of it lands.
+  std::vector<std::map<uint32_t, uint32_t>> loaded_sources_;  // The same, as each thread has loaded them.
   uint64_t idle_ = 0;
 };
 
