@@ -9,8 +9,13 @@ Found by a tester who modelled protocols from the field (a model). An `assume` c
 **Fix.** A run in which a host has crashed does not count. What is done, and so `final` and `stuck`, has not changed.
 The first fix left out only crashes that excused a stream or struck a process. A tester of that fix (a model) then let the processes end by `suspects` of a service's host.
 
-**Cost.** A variant that assumes a crash in every run now has status 3. Let the run without one end too.
+A tester of the second fix (a model) found the same for `progress`: a variant passed though only a `recover` block made any.
+The searches that confirm coverage now look for a `progress` with `crashes` set to 0. If they see every run and find none, the result has none.
+
+**Cost.** A variant that needs a crash to finish, or to make any progress, now has status 3. Let a run without one do so too.
+The look ends at the first `progress`. Where it found none among 160,000 states, it took 2 s.
 
 **Test.** `tests/cli/test_empty_passes.py`.
 
-**Left.** A tester of the last fix (a model) found the same for `progress`: a variant passes though only a `recover` block makes any. `test_progress_that_takes_a_crash_does_not_pass` is expected to fail.
+**Left.** That look gives up at 100,000 states, so a larger variant still passes. The search itself could tell, by a point of its own. But each `progress` would then read the marks of all crashes, which changes what the reductions may assume of it. We did not try that.
+`test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant` is expected to fail.

@@ -2,6 +2,7 @@
 
 #include "job/errands.h"
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 #include "reference/checker/checker.h"
 #include "reference/merged/merged.h"
 
@@ -18,6 +19,14 @@ std::vector<uint32_t> claimed_points(const Points& points, const std::vector<boo
   std::ranges::transform(points.statements, std::back_inserter(claimed), &Points::Statement::point);
   std::erase_if(claimed, [&](uint32_t point) { return !reached[point]; });
   return claimed;
+}
+
+bool progress_takes_a_crash(const Program& program, const Errands& errands) {
+  if (program.crashes == 0) return false;
+  Variant sound = program.variant;
+  sound.defines[std::string(kSettingPrefix) + "crashes"] = std::to_string(0);
+  const std::optional<UnconfirmedPoints> left = errands.find_unconfirmed(sound, {Points::kProgress});
+  return left && left->are_unreachable && !left->points.empty();
 }
 
 }  // namespace
@@ -46,8 +55,11 @@ UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t>
 
 void confirm_coverage(JobVerdict& verdict, const Errands& errands) {
   const Program& program = *verdict.program;
+  if (!verdict.is(Verdict::kSafe)) return;
+  if (verdict.reached()[Points::kProgress] && progress_takes_a_crash(program, errands))
+    verdict.outcome.coverage[Points::kProgress] = 0;
   const std::vector<bool> reached = verdict.reached();
-  if (!verdict.is(Verdict::kSafe) || !reached[Points::kNeededNumbers]) return;
+  if (!reached[Points::kNeededNumbers]) return;
   UnconfirmedPoints left{claimed_points(program.points, reached)};
   if (!has_any_length(program)) left = errands.find_unconfirmed(program.variant, left.points).value_or(left);
   if (!left.are_unreachable) {

@@ -16,7 +16,8 @@ struct UnconfirmedPoints {
 // Those of the points that short searches with numbers do not reach. Their work is counted. It is an errand.
 UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t> points);
 
-// Takes from a `safe` what only false runs have reached, and notes what may be such.
+// Takes from a `safe` what only false runs have reached, and notes what may be such. It also takes
+// progress that only runs with a crash make.
 void confirm_coverage(JobVerdict& verdict, const Errands& errands);
 
 }  // namespace ringcheck

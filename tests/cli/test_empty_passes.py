@@ -87,12 +87,15 @@ def test_a_lost_call_counts_in_an_imported_protocol_but_not_in_a_library(check, 
 @pytest.mark.parametrize("fill, is_reused", [
     ("slot[0].a = 1; send(q, 0); slot[0].b = true;", False),
     ("slot[0].a = 1; slot[0].a = 2; send(q, 0);", False),
-    ("slot[0].a = 1; send(q, 0); recv(q); slot[0].a = 2;", True)])
+    ("slot[0].a = 1; send(q, 0); recv(q); slot[0].a = 2;", False),
+    ("slot[0].a = 1; send(q, 0); recv(q); slot[0].a = 2; send(q, 0);", True)])
 def test_a_slot_that_is_filled_in_two_stores_is_not_reused(check, fill, is_reused):
     text = """struct Entry { a: 0..2; b: bool; } fabric { }
         host tx { mem slot[2]: Entry; } host rx { mem copy: Entry; } qp q: tx <-> rx;
         process p on tx { %s }
-        process c on rx { recv(q); read(q, tx.slot[0], copy); poll(q); assert(copy.a != 0); send(q, 0); }"""
+        service c on rx {
+          loop { recv(q); read(q, tx.slot[0], copy); poll(q); assert(copy.a != 0); send(q, 0); }
+        }"""
     assert ("was reused" not in check(text % fill)) == is_reused
 
 
@@ -110,3 +113,33 @@ def test_a_proof_for_every_length_has_reused_slots_that_hold_batches(check):
           var at: mod 16;
           loop { recv(q); deliver(messages, slot[at / 4] + at % 4); at += 1; send(q, 0); poll(q); }
         }""", "-DN=any")
+
+
+@pytest.mark.parametrize("fetch, value", [("read(q, tx.slot[n % 2], copy[0]);", "copy[0]"),
+                                          ("read(q, tx.slot[0], copy[0], words = 2);", "copy[n % 2]")])
+def test_a_polled_slot_that_is_marked_as_free_is_not_reused(check, fetch, value):
+    text = f"""param N = 2; const FREE = N + 1; fabric {{ }}
+        host tx {{ mem slot[2]: 0..FREE; mem head: 0..N; }} host rx {{ mem copy[2]: 0..FREE; }}
+        qp q: tx <-> rx; stream s: N;
+        process p on tx {{
+          slot[0] = FREE; slot[1] = FREE;
+          for (n in 1..N) {{ slot[n % 2] = n; await (head == n); slot[n % 2] = FREE; }}
+        }}
+        process c on rx {{
+          for (n in 1..N) {{
+            loop {{ {fetch} poll(q); if ({value} == n) {{ break; }} }}
+            deliver(s, {value}); write(q, tx.head, n); poll(q);
+          }}
+        }}"""
+    assert "was reused" in check(text)
+    assert "was reused" not in check(text, "-DN=3")
+
+
+@pytest.mark.parametrize("engine", [[], ["--reference"]])
+@pytest.mark.parametrize("after", ["recover service on h { work(); }",
+                                   "service heir on g { await (suspects(h)); work(); }"])
+def test_progress_that_takes_a_crash_does_not_pass(check, after, engine):
+    text = """fabric { crashes = 1; } host h crashes { mem x: bool = %s; } host g { }
+        fn work() { loop { mfence; progress(served); } } service s on h { assume(x); work(); } """ + after
+    assert "No run reached" not in check(text % "true", *engine)
+    assert "No run reached" in check(text % "false", *engine, status=3)

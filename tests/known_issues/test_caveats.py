@@ -3,8 +3,9 @@ from known_bugs import check, expect, known_bug, status_of
 
 
 @known_bug("050-27-crash-counts-as-finished")
-def test_progress_that_takes_a_crash_does_not_pass(tmp_path):
-    text = """fabric { crashes = 1; } host h crashes { mem x: bool; }
+def test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant(tmp_path):
+    text = """fabric { crashes = 1; } host h crashes { mem x: bool; } host g { mem y[2]: 0..199; }
+        service wide on g { y[0] = any(0, 199); y[1] = any(0, 199); } invariant g.y[0] + g.y[1] != 399;
         service s on h { loop { assume(x); progress; } }
         recover service on h { loop { mfence; progress; } }"""
     assert status_of(tmp_path, text, "-Dfabric.crashes=0") == 3
@@ -12,10 +13,16 @@ def test_progress_that_takes_a_crash_does_not_pass(tmp_path):
 
 
 @known_bug("050-30-pulled-ring-has-no-reuse-caveat")
-def test_a_slot_that_is_marked_as_free_is_not_reused(tmp_path):
-    text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy: 0..3; } qp q: tx <-> rx;
-        process p on tx { slot[0] = 1; send(q, 0); recv(q); slot[0] = %d; }
-        process c on rx { recv(q); read(q, tx.slot[0], copy); poll(q); assert(copy == 1); send(q, 0); }"""
+def test_a_slot_whose_mark_a_reader_scans_is_not_reused(tmp_path):
+    text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy[2]: 0..3; }
+        qp q: tx <-> rx; stream s: 2;
+        process p on tx { for (n in 1..2) { slot[n - 1] = n; send(q, 0); recv(q); slot[n - 1] = %d; } }
+        process c on rx {
+          for (n in 1..2) {
+            recv(q); read(q, tx.slot[0], copy[0], words = 2); poll(q);
+            deliver(s, copy[0] == n ? copy[0] : copy[1]); send(q, 0); poll(q);
+          }
+        }"""
     cleared, marked = ("was reused" in " ".join(check(tmp_path, text % free)["caveats"]) for free in (0, 3))
     assert cleared
     expect(marked, right=True, known=False)
