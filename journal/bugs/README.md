@@ -13,7 +13,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a wait for memory](050-new-wait-for-memory-spends-time.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
-| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [damage to an older log file](050-new-damaged-logs-lose-the-store.md) |
+| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [a `fair abort` in a routine](050-new-advice-on-aborts-misleads.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
 
