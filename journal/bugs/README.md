@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 197 bugs of 0.5.0 or later: 140 fixed, 36 partly fixed, 21 open.
+Of the 197 bugs of 0.5.0 or later: 145 fixed, 35 partly fixed, 17 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -12,7 +12,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a wait for memory](050-new-wait-for-memory-spends-time.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a failed replay](050-new-failed-early-replay.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [29](050-29-cover-in-uncalled-routine.md), [a `fair abort` in a routine](050-new-advice-on-aborts-misleads.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K5](050-k5-correct-aborts-need-a-word.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [one origin](050-new-one-origin-for-two-manifests.md), [a renamed container](050-new-renamed-host.md) |
@@ -116,7 +116,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | yes |
-| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed | yes, and found a gap |
+| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | not its last fix |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
 | [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
@@ -169,7 +169,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
 | [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
 | [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed |  |
-| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | open |  |
+| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed | not yet |
 | [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | partly fixed |  |
 | [K24](jobs-new-part-is-searched-again.md) | Work is repeated with no fault. Bug 75 is one such case | open |  |
 | [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
@@ -242,7 +242,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed | not yet |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | fixed | not yet |
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | open |  |
-| [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | partly fixed | not yet |
+| [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | fixed | not yet |
 | [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | partly fixed | not yet |
 | [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | fixed | not yet |
 | [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | fixed | not yet |
@@ -252,9 +252,9 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
 | [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
-| [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | open |  |
-| [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | open |  |
-| [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | open |  |
+| [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | not yet |
+| [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | not yet |
+| [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | fixed | not yet |
 | [new](050-new-stopped-proof-understates-collisions.md) | A stopped search gave a collision probability of 0 | fixed | not yet |
 
 # Earlier entries

@@ -82,9 +82,9 @@ Action define_rejoin(CLI::App& app) {
 
 Action define_restore(CLI::App& app) {
   app.footer(
-      "It has no effect unless two disks are damaged, empty or out of date, and this one has the longest "
-      "log. "
-      "Jobs that it lacks are lost.");
+      "It has no effect on a cluster that is running and works, or if another disk holds more. On a "
+      "stopped cluster it voids all tokens, even if the disks are sound. Jobs that this disk lacks are "
+      "lost.");
   return [dir = add_folder_option(app)] {
     const bool taken = leave_word(*dir, coordinator::kRestoreFile);
     const std::string refusal =
@@ -94,7 +94,7 @@ Action define_restore(CLI::App& app) {
       return ExitStatus::kOk;
     }
     print_output(fmt::format(
-        "{}If the two other disks are lost or copies, this one refills them. Job ids then jump ahead, and "
+        "{}If it takes effect, this disk refills the two others. Job ids then jump ahead, and "
         "every token made until then is void:\n"
         "{}\n",
         taken ? "" : "This takes effect once all three coordinators run, unless another disk holds more.\n",
