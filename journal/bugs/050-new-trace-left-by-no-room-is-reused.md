@@ -1,6 +1,6 @@
 # A deep trace that a lack of room had left was reused
 
-State: partly fixed
+State: fixed
 
 **Found by** a tester who checked the clients' record (a model).
 
@@ -14,5 +14,4 @@ State: partly fixed
 
 **Test.** `test_a_deep_trace_that_a_lack_of_room_left_is_not_reused`.
 
-**Left.** The `states` and `depth` of such a result are those of the search during which the trace was found, and not of the last.
-`test_a_violation_at_a_limit_counts_the_states_of_its_last_search` is expected to fail.
+The `states` and `depth` of such a result were also those of the search during which the trace was found. It now has the counts of its last search, if that got further. See `test_a_violation_at_a_limit_counts_the_states_of_its_last_search`.

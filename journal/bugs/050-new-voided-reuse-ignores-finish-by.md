@@ -1,6 +1,6 @@
 # A voided job that had reused a result ignores its `finish_by`
 
-State: open
+State: fixed
 
 **Found by** a tester who checked the clients' record (a model).
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** Such a job follows its source, and `JobFeed::next` gives no follower to the scheduler, which alone checks deadlines.
 
-**Fix.** None has been tried.
+**Fix.** The feed gives the scheduler a follower once its `finish_by` has passed, and the scheduler ends it.
+It would have been simpler if such a job never followed. But the index derives followers and their endings from the log, so stored jobs would have become unfinished again.
 
-**Test.** `test_a_voided_job_that_had_reused_a_result_keeps_its_finish_by` is expected to fail.
+**Cost.** The leader reads through the unfinished jobs once a second; not measured.
+
+**Test.** `test_a_voided_job_that_had_reused_a_result_keeps_its_finish_by` and `Voiding.AFollowerGoesToTheSchedulerOnceItsFinishByHasPassed`.

@@ -5,3 +5,8 @@ These tested [a mechanism that is gone](../bugs/050-81-pause-makes-a-night-pass.
 - `test_pauses_are_not_among_the_seconds_that_max_time_limits` looked at a result's `seconds`, which are by the clock again, as in 0.5.0. `test_a_search_has_the_processor_for_all_of_its_time` has the same pauses, and busy programs too. It checks the limit itself, against the kernel's account.
 - `OneWorker.TellsHowLongOtherJobsAndProgramsHadTheCore` read the denied share. Its replacement reads the time spent in the same cases, and in a wait for memory.
 - The scripted and modelled workers report the time that they spend. Three tests of `Deadlines` set that, and no longer a pulse, an idle time or a denied share. Their assertions are the same.
+
+Two more changed with other fixes to jobs:
+
+- A test of the job store demanded that a note of 2 MiB be [skipped silently](../bugs/050-new-large-note-is-called-saved.md). It now demands a refusal.
+- `test_a_violation_at_a_limit_counts_the_states_of_its_last_search` is no longer expected to fail. It has a smaller variant, and demands the exact counts of `--exhaustive`.

@@ -112,6 +112,21 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   return {std::make_shared<const Program>(program), plan};
 }
 
+// What random runs have found is replayed first, now that the search has left it the memory.
+JobVerdict call_off(const JobPlan& plan, SearchOutcome outcome, LocalHunt& hunt,
+                    const ChildControl& children) {
+  if (const std::optional<FoundViolation> found = hunt.unreplayed()) {
+    try {
+      if (std::optional<JobVerdict> early = plan.early(*found, Errands(children)))
+        hunt.keep(*std::move(early));
+    } catch (const ChildFailed& error) {
+      outcome.violation = found;
+      return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
+    }
+  }
+  return plan.cut_short(std::move(outcome));
+}
+
 // `model` is that of the search before, which has the code for this one if that is the same.
 JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
                                LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children,
@@ -144,13 +159,13 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     return hunt.alarm();
   };
   SearchOutcome outcome = search_on_threads(model, search);
+  disk.explain(outcome);
+  hunt.finish(outcome, cancel);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
     outcome.cause = alarm.cause();
     outcome.reason = reason_of_alarm(outcome.cause, options);
-    return plan.cut_short(std::move(outcome));
+    return call_off(plan, std::move(outcome), hunt, children);
   }
-  disk.explain(outcome);
-  hunt.finish(outcome, cancel);
   const bool may_search_on =
       outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program);
   try {

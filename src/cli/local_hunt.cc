@@ -31,6 +31,7 @@ void LocalHunt::work(uint64_t searched_states) {
       hunt_->offer_again();
     }
   } else if (std::optional<FoundViolation> found = hunt_->take_news()) {
+    unreplayed_ = found;
     replayed_ = std::async(std::launch::async, [this, found] {
       try {
         return plan_.early(*found, Errands(ChildControl{stop_.get_token()}));
@@ -56,6 +57,7 @@ bool LocalHunt::keep(JobVerdict early) {
 }
 
 void LocalHunt::show(const std::optional<JobVerdict>& early) {
+  unreplayed_.reset();
   const bool first = !shown_;
   if (!early || !keep(*early)) return;
   const Violated& violation = early->violations.at(0);

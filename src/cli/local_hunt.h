@@ -33,6 +33,9 @@ class LocalHunt final : MemberClock {
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 
+  // What it has found, if no trace has been shown and the replay of this has failed or was stopped.
+  std::optional<FoundViolation> unreplayed() const { return has_shown() ? std::nullopt : unreplayed_; }
+
   // Gives a verdict the last violation that was shown, if any, unless it has one that is no deeper.
   // Thread-safe.
   JobVerdict with_shown(JobVerdict verdict) const;
@@ -50,6 +53,7 @@ class LocalHunt final : MemberClock {
   const ShowOptions& options_;
   const Stopwatch& watch_;
   std::optional<Hunt> hunt_;
+  std::optional<FoundViolation> unreplayed_;
   std::stop_source stop_;
   std::future<std::optional<JobVerdict>> replayed_;
   mutable std::mutex mutex_;

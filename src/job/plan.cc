@@ -85,6 +85,17 @@ JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& fou
   return verdict;
 }
 
+// A violation may have been found in an earlier search than the one that got furthest.
+void take_larger_tally(JobVerdict& verdict, JobVerdict later) {
+  if (later.outcome.states <= verdict.outcome.states) return;
+  verdict.is_tallied &= later.is_tallied;
+  verdict.outcome.states = later.outcome.states;
+  verdict.outcome.depth = later.outcome.depth;
+  verdict.outcome.digest = later.outcome.digest;
+  verdict.outcome.transitions = later.outcome.transitions;
+  verdict.outcome.level_widths = std::move(later.outcome.level_widths);
+}
+
 }  // namespace
 
 JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note)
@@ -556,6 +567,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   } else if (!shortens || is_for_want_of_means(outcome.cause)) {
     verdict.outcome.cause = outcome.cause;
     verdict.outcome.reason = outcome.reason;
+    take_larger_tally(verdict, cut_short(outcome, !outcome.level_widths.empty()));
   }
   open.undecided_depth = std::min<uint64_t>(
       open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));

@@ -119,6 +119,8 @@ struct Sighted {
   JobId job = 0;
   std::string identity;
   JobResult result;
+  // Only while there is no trace: what has yet to be replayed, if anything.
+  std::optional<FoundViolation> unreplayed{};
 };
 
 // The process is alive, but its search has been in one step for a while.

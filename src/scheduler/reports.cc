@@ -270,6 +270,8 @@ void take_outcome(State& state, const WorkerEntry& worker, Searched searched) {
 void take_early_trace(State& state, Sighted sighted) {
   JobEntry* job = state.find(sighted.job);
   if (job == nullptr || job->note.identity != sighted.identity || job->result) return;
+  job->unreplayed = std::move(sighted.unreplayed);
+  if (sighted.result.trace.empty()) return;
   job->early_trace = std::move(sighted.result);
   state.unsaved.insert({Record::kEarlyTrace, sighted.job});
 }

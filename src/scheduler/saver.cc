@@ -3,6 +3,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/compression.h"
+#include "base/service_limits.h"
+#include "scheduler/searches.h"
+
 namespace ringcheck {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Reach, states, depth)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerIdentity, name, id)
@@ -42,6 +46,21 @@ size_t most_in_flight(const State& state, Record record) {
   if (record.kind != Record::kResult) return kWritesInFlight;
   const Gist& gist = state.jobs.at(record.job).result->gist;
   return gist.verdict == Verdict::kIncomplete && gist.states == 0 ? kUnsearchedInFlight : kWritesInFlight;
+}
+
+std::string text_of(const JobNote& note) {
+  nlohmann::json json = note;
+  json["format"] = kSavedFormat;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// A stage can hold the path of a very deep violation. Without it the next scheduler repeats the job's
+// searches, but it still knows who had a part in them, and how often they recovered.
+std::string text_that_fits(JobNote note) {
+  std::string text = text_of(note);
+  if (text.size() <= kMaxTransactionBytes / 2 || compress(text).size() <= kMaxTransactionBytes) return text;
+  note.stage.clear();
+  return text_of(lasting_part(std::move(note)));
 }
 
 }  // namespace
@@ -163,10 +182,7 @@ void Saver::write(Record record) {
     JobNote note = job->note;
     note.elapsed_ms = state_.elapsed_ms(*job);
     for (Strike& strike : note.strikes.list) strike.until_ms -= state_.now_ms;
-    nlohmann::json json = note;
-    json["format"] = kSavedFormat;
-    store_.save_note(record.job, json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-                     track(record));
+    store_.save_note(record.job, text_that_fits(std::move(note)), track(record));
   }
 }
 

@@ -72,8 +72,10 @@ WorkerEntry* Scheduler::worker_on(LinkId link) {
 }
 
 void Scheduler::check_cancel(JobEntry& job) {
-  if (!job.cancel_reason.empty() && job.note.finding.empty() && state_.has_heard_of(job))
-    state_.give_up(job, job.cancel_reason);
+  if (job.cancel_reason.empty() || job.result || !job.note.finding.empty() || !state_.has_heard_of(job))
+    return;
+  if (!job.has_unreplayed()) return state_.give_up(job, job.cancel_reason);
+  if (job.phase != Phase::kGathering) stop_search(state_, job, Cause::kStopped, job.cancel_reason);
 }
 
 void Scheduler::plan() {

@@ -1,5 +1,7 @@
 #include "scheduler/searches.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace ringcheck::fleet {
@@ -73,11 +75,18 @@ void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::
 
 void stop_search(State& state, JobEntry& job, Cause cause, std::string reason) {
   const Reach reach = job.search_reach();
+  const std::optional<FoundViolation> find = job.has_unreplayed() ? job.unreplayed : std::nullopt;
+  if (find) {
+    state.note_finding(
+        job, fmt::format("random runs found a violation ({}) at depth {}", name_of(find->kind), find->depth));
+  }
   state.remove_members(job);
-  state.note_outcome(job, SearchOutcome{.cause = cause,
+  state.note_outcome(job, SearchOutcome{.verdict = find ? Verdict::kViolation : Verdict::kIncomplete,
+                                        .cause = cause,
                                         .reason = std::move(reason),
                                         .states = reach.states,
                                         .depth = reach.depth,
+                                        .violation = find,
                                         .recoveries = job.note.recoveries,
                                         .workers = job.peak_workers});
 }

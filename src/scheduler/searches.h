@@ -9,7 +9,8 @@ namespace ringcheck::fleet {
 // search that `stage` names.
 void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose);
 
-// Ends the search from outside. A guest then asks the job's plan what follows from that.
+// Ends the search from outside. A guest then asks the job's plan what follows from that, and replays what
+// random runs had found.
 void stop_search(State& state, JobEntry& job, Cause cause, std::string reason);
 
 // The same from its first search, as a new attempt that uses nothing of the old one.

@@ -205,8 +205,9 @@ struct SearchEntry {
   MemberStatus progress;        // The leader's latest,
   uint64_t progress_term = 0;   // and the latest term that it had been told of then.
   std::vector<LevelSample> levels;
-  std::optional<SearchOutcome> found;  // It is over, and only its result is left to make.
-  int64_t open_level_ms = 0;           // What it has spent since a new level last closed.
+  std::optional<SearchOutcome> found;        // It is over, and only its result is left to make.
+  std::optional<FoundViolation> unreplayed;  // As in Sighted.
+  int64_t open_level_ms = 0;                 // What it has spent since a new level last closed.
   int64_t redo_ms = 0;  // How long it may yet take, at no cost, to get back to that level after a loss.
 
   std::optional<int64_t> suspicion_ms;
@@ -269,6 +270,8 @@ struct JobEntry : SearchEntry {
   // Whether its group may not be told of a change until the note is saved. See State::publish().
   bool awaits_note() const;
   bool has_trace() const { return spec->has_trace || !early_trace.trace.empty(); }
+  // Whether random runs have found what a stop of its search would lose.
+  bool has_unreplayed() const { return unreplayed && !found && !has_trace(); }
   // How far its present search has got, and how far the job has.
   Reach search_reach() const;
   Reach reach() const;

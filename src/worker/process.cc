@@ -47,9 +47,15 @@ JobResult job_result(std::optional<JobVerdict> verdict, double seconds) {
   return {std::move(made.json), std::move(made.trace), made.gist};
 }
 
-// Of a search that it stops, the scheduler knows only how far it got.
+// Of a search that it stops, the scheduler knows only how far it got, and what random runs had found.
 JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const Errands& errands) {
-  if (is_time_limit(outcome.cause)) return plan.cut_short(std::move(outcome), false);
+  if (is_time_limit(outcome.cause) || (outcome.cause == Cause::kStopped && outcome.violation)) {
+    const std::optional<FoundViolation> found = std::exchange(outcome.violation, {});
+    outcome.verdict = Verdict::kIncomplete;
+    JobVerdict verdict = plan.cut_short(std::move(outcome), false);
+    if (const auto early = found ? plan.early(*found, errands) : std::nullopt) verdict.fall_back_on(*early);
+    return verdict;
+  }
   if (outcome.cause != Cause::kNoRoom) return plan.next(std::move(outcome), errands);
   const Search& search = plan.due();
   outcome.coverage.resize(search.program->points.count);

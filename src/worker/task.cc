@@ -220,8 +220,15 @@ bool Task::hunt() {
   return hunt_->work(status_.states);
 }
 
+void Task::tell_unreplayed(std::optional<FoundViolation> found) {
+  if (sighted_ && !sighted_->result.trace.empty()) return;
+  sighted_ = {job_->id, identity_, {}, std::move(found)};
+  tell_(*sighted_);
+}
+
 void Task::show(FoundViolation found) {
   showing_ = true;
+  tell_unreplayed(found);
   auto result = std::make_shared<JobResult>();
   offload(
       [result, describe = compiled_.describe_early, found = std::move(found)] {
@@ -235,6 +242,7 @@ void Task::show(FoundViolation found) {
         showing_ = false;
         const bool has_failed = result->trace.empty() && !result->json.empty();
         if (has_failed && hunt_) hunt_->offer_again();
+        if (result->trace.empty() && !has_failed) tell_unreplayed({});
         if (result->trace.empty())
           return host_.log(fmt::format("job {} has no early trace: {}", job_->id, result->json));
         sighted_ = {job_->id, identity_, std::move(*result)};

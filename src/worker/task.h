@@ -75,6 +75,7 @@ class Task final : public MemberNetwork {
   void fail(Failed failed);
   void begin(Compiled compiled);
   bool hunt();
+  void tell_unreplayed(std::optional<FoundViolation> found);
   void show(FoundViolation found);
   SearchLimits limits() const {
     return compiled_.limits.value_or(limits_of(job_->max_states, job_->max_depth));

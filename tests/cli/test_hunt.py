@@ -44,3 +44,11 @@ def test_a_trace_is_saved_while_the_search_goes_on_and_outlasts_an_interrupt(tmp
     assert (process.returncode, result["verdict"], result["violation"]["minimal"]) == (1, "violation", False)
     assert result["reason"] == "the search was interrupted"
     assert json.loads(trace.read_text())["depth"] == result["violation"]["depth"]
+
+
+def test_a_violation_at_a_limit_counts_the_states_of_its_last_search():
+    flags = [ROOT / "examples/lanes.ring", "-DLANES=7", "-DSTATES=36", "-DREPEAT=1", "--max-states", 300_000]
+    [result] = run_json("check", *flags, status=1)
+    [whole] = run_json("check", *flags, "--exhaustive", status=3)
+    assert result["cause"] == "max_states"
+    assert (result["states"], result["depth"]) == (whole["states"], whole["depth"])

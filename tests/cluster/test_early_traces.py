@@ -1,6 +1,13 @@
 """The trace that random runs save while a job's search goes on."""
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
 import pytest
-from local_cluster import COORDINATORS, ROOT, eventually
+from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually
 
 PORT = 27300
 RING = ROOT / "bench" / "failover-ring.ring"
@@ -42,6 +49,49 @@ def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
     eventually(lambda: cluster.call(0, f"/jobs/{job['job']}")["has_trace"])
     cluster.run("cancel", job["job"])
     assert cluster.jobs("wait", job["job"])[0]["verdict"] == "violation"
+
+
+@pytest.fixture
+def late_bug(tmp_path):
+    """Its first search has no budget and no parts, so it goes on beside the replay."""
+    (tmp_path / "late.ring").write_text("""fabric { cpu = sc; } host h { mem at[8]: 0..200; }
+        stream s[8]: 200;
+        process lane[i in 8] on h {
+          for (m in 1..200) {
+            deliver(s[i], i + 200 == m ? 1 : m); at[i] = m; await (at[(i + 1) % 8] + 9 > m);
+          }
+        }""")
+    return [tmp_path / "late.ring", "--max-depth=100000", "--workers=1"]
+
+
+def hold_replay(parents, is_too_late):
+    """Stops the first child that replays, which its request's first byte tells."""
+    def stop_one():
+        for parent in parents:
+            with contextlib.suppress(OSError):
+                for listing in Path(f"/proc/{parent}/task").glob("*/children"):
+                    for child in listing.read_text().split():
+                        if Path(f"/proc/{child}/fd/0").read_bytes().startswith(b"%d\n\1" % parent):
+                            os.kill(int(child), signal.SIGSTOP)
+                            return int(child)
+        return None
+
+    eventually(lambda: any(stop_one() for _ in range(200)) or is_too_late())
+
+
+def test_a_cancel_replays_what_random_runs_have_found(cluster, late_bug):
+    workers = [node["pid"] for name, node in cluster.nodes().items() if name.startswith("worker")]
+    [job] = cluster.jobs("submit", *late_bug)
+    hold_replay(workers, lambda: cluster.call(0, f"/jobs/{job['job']}")["has_trace"])
+    cluster.run("cancel", job["job"])
+    assert cluster.jobs("wait", job["job"])[0]["verdict"] == "violation"
+
+
+def test_so_does_a_limit_of_check(late_bug):
+    command = [RINGCHECK, "check", *late_bug, "--max-time=3s", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as check:
+        hold_replay([check.pid], lambda: check.poll() is not None)
+        assert json.loads(check.communicate()[0])["verdict"] == "violation"
 
 
 def test_a_running_job_shows_a_trace_that_outlasts_all_workers_the_scheduler_and_a_cancel(cluster, tmp_path):

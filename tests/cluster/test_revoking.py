@@ -6,7 +6,6 @@ import subprocess
 import time
 
 import pytest
-from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, lanes, litmus_job
 from test_sick_workers import start_worker, workers
 
@@ -223,7 +222,6 @@ def test_a_night_with_assumptions_runs_again_whole_across_an_election(start_clus
     assert cluster.run("report", tmp_path / "night.json").returncode == 0
 
 
-@known_bug("050-new-voided-reuse-ignores-finish-by")
 def test_a_voided_job_that_had_reused_a_result_keeps_its_finish_by(start_cluster):
     cluster = start_cluster(1)
     first = finished(cluster, *cluster.submit(0, ring_job(1)))
@@ -234,6 +232,5 @@ def test_a_voided_job_that_had_reused_a_result_keeps_its_finish_by(start_cluster
     if time.time() >= deadline:
         pytest.skip("a revocation this late lifts the limit")
     assert source == first["job"]
-    for n in 3, 5:  # The first shows that the time has come, and the second gives the scheduler a turn.
-        assert finished(cluster, *cluster.submit(0, ring_job(n, finish_by=deadline)))["cause"] == "finish_by"
-    expect(job(cluster, reused["job"])["state"], right="finished", known="queued")
+    assert finished(cluster, reused)["cause"] == "finish_by"
+    assert job(cluster, source)["state"] == "queued"

@@ -370,7 +370,7 @@ TEST_F(Store, ANewSchedulerGetsEveryNoteButOneThatIsTooLarge) {
   store(0).submit(jobs);
   ASSERT_TRUE(store(0).claim({1, 0, 11}));
   for (JobId job = 1; job <= kJobs; ++job) store(0).save_note(job, std::to_string(job), 1);
-  store(0).save_note(1, net::random_bytes(2 << 20), 1);
+  EXPECT_THROW(store(0).save_note(1, net::random_bytes(2 << 20), 1), Refusal);
   store(0).save_roster("roster", 1);
   const StoredFleet fleet = load_fleet(1);
   EXPECT_EQ(fleet.roster, "roster");

@@ -76,6 +76,20 @@ TEST_F(Voiding, AFinishByBindsOnlyTheAttemptsThatBeganBeforeIt) {
   EXPECT_EQ(index.find(2)->time().finish_by_ms, 200);
 }
 
+TEST_F(Voiding, AFollowerGoesToTheSchedulerOnceItsFinishByHasPassed) {
+  end(add("a"), "safe", {bad});
+  index.apply({.submissions = {{.job = 2, .time = {.finish_by_ms = 5000}}},
+               .endings = {{.job = 2, .verdict = "safe", .reused_from = 1}}});
+  ASSERT_THAT(feed.next(index, 1000), IsEmpty());
+  revoke({.ids = {bad.id}});
+  EXPECT_THAT(feed.next(index, 3000), ElementsAre(1));
+  EXPECT_THAT(feed.next(index, 5000), ElementsAre(2));
+  EXPECT_THAT(feed.next(index, 7000), IsEmpty());
+  end(2, "incomplete", {});
+  end(1, "safe", {good});
+  EXPECT_EQ(index.find(2)->ending.value().verdict, "incomplete");
+}
+
 TEST_F(Voiding, ARestoreGivesEachUnfinishedJobANewAttempt) {
   add("a");
   index.apply({.tenures = {{.token = 50}}, .restores = {{10}, {}}});  // Only a cold start.

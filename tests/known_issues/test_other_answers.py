@@ -78,16 +78,6 @@ def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
     expect(check(tmp_path, text % "reset")["verdict"], right="safe", known="violation")
 
 
-@known_bug("050-new-trace-left-by-no-room-is-reused")
-def test_a_violation_at_a_limit_counts_the_states_of_its_last_search(tmp_path):
-    text = """fabric { cpu = sc; } host h { mem at[8]: 0..50; } stream s[8]: 50;
-        process lane[i in 8] on h { for (m in 1..50) { deliver(s[i], m == 50 ? 1 : m); at[i] = m; } }
-        invariant h.at[0] + h.at[1] + h.at[2] + h.at[3] + h.at[4] + h.at[5] + h.at[6] + h.at[7] < 400;"""
-    result = check(tmp_path, text, "--max-states=500000")
-    assert (result["verdict"], result["cause"]) == ("violation", "max_states")
-    expect(result["states"] >= 250_000, right=True, known=False)
-
-
 @known_bug("050-new-heartbeat-makes-minimal-slow")
 def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
     text = """fabric { } host a { } host b { mem beat: mod 2; mem x: 0..8; } qp side: a <-> b; qp q: a <-> b;

@@ -1,6 +1,9 @@
 // Limits on time, and jobs that have no end.
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "base/service_limits.h"
 #include "scheduler/model_fleet.h"
 #include "scheduler/scripted.h"
 
@@ -194,6 +197,48 @@ TEST_F(Deadlines, AViolationThatIsFoundStillGetsItsTrace) {
   go_on({"", "a trace"});
   EXPECT_EQ(early_trace, "a trace");
   EXPECT_THAT(saved[job], HasSubstr(R"("cause":"max_time")"));
+}
+
+TEST_F(Deadlines, ALimitOrACancelFirstReplaysWhatRandomRunsHaveFound) {
+  add_workers({4});
+  for (const Cause cause : {Cause::kMaxTime, Cause::kStopped}) {
+    submit({.max_ms = 2000});
+    scheduler->receive(1, Sighted{job, task().identity, {}, violation.value().violation});
+    if (cause == Cause::kStopped) scheduler->cancel(job, "cancelled");
+    run_for(3 * kExplainingMs);
+    ASSERT_EQ(explained(), cause);
+    EXPECT_EQ(placed.back().start.found.value().violation.value().depth, 2);
+    finish();
+    EXPECT_EQ(saved[job], "done");
+    confirm_result(WriteFate::kSaved);
+  }
+}
+
+TEST_F(Deadlines, ACancelDoesNotWaitForAFindThatDidNotStand) {
+  add_workers({4});
+  submit();
+  scheduler->receive(1, Sighted{job, task().identity, {}, violation.value().violation});
+  scheduler->receive(1, Sighted{job, task().identity});
+  scheduler->cancel(job, "cancelled");
+  run_for(200);
+  EXPECT_THAT(saved[job], HasSubstr("cancelled"));
+}
+
+TEST_F(Deadlines, TheTimeAndTheNamesOutlastAStageThatIsTooLargeToSave) {
+  add_workers({4});
+  submit({.max_ms = 60'000});
+  run_for(10'000);
+  JobResult next;
+  next.next_stage.resize(kMaxTransactionBytes + 1000);
+  std::ranges::generate(next.next_stage, std::mt19937());
+  scheduler->receive(1, Finished{job, task().identity, std::move(next)});
+  run_for(1100);
+  EXPECT_LT(note.size(), kMaxTransactionBytes);
+  change_scheduler();
+  run_for(55'000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+  finish();
+  EXPECT_EQ(last_result.searched_by.size(), 1);
 }
 
 TEST_F(Deadlines, TheFirstTraceEndsOnlyAJobThatAskedForIt) {

@@ -1,9 +1,12 @@
 #include "coordinator/leader/job_feed.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace ringcheck::coordinator {
 namespace {
+
+constexpr int64_t kFollowersGapMs = 1000;
 
 QueueLoad load_in_scheduler(const Submission& job) {
   return {1, job.text_bytes + job.defines.memory_bytes()};
@@ -11,8 +14,9 @@ QueueLoad load_in_scheduler(const Submission& job) {
 
 }  // namespace
 
-std::vector<JobId> JobFeed::next(const JobIndex& index) {
+std::vector<JobId> JobFeed::next(const JobIndex& index, int64_t now_ms) {
   std::vector<JobId> jobs;
+  take_late_followers(index, now_ms);
   for (; reopened_seen_ < index.reopened().size(); ++reopened_seen_) {
     const JobId id = index.reopened()[reopened_seen_];
     if (id <= seen_up_to_ && index.unfinished().contains(id)) hold_back(index.find(id)->submission);
@@ -58,6 +62,17 @@ std::vector<JobId> JobFeed::next(const JobIndex& index) {
   if (waiting_ == waited) stalled_at_ = state;
   std::ranges::sort(jobs);
   return jobs;
+}
+
+void JobFeed::take_late_followers(const JobIndex& index, int64_t now_ms) {
+  if (std::abs(now_ms - followers_seen_ms_) < kFollowersGapMs) return;
+  followers_seen_ms_ = now_ms;
+  for (const JobId id : index.unfinished()) {
+    if (!index.follows_another(id)) continue;
+    const Job& job = *index.find(id);
+    const bool is_late = job.time().reached(0, now_ms, false) == Cause::kFinishBy;
+    if (is_late && late_followers_.insert(id).second) hold_back(job.submission);
+  }
 }
 
 void JobFeed::hold_back(const Submission& job) {

@@ -4,7 +4,7 @@
 // each job, and a `safe` can add many with the same one, so those wait here until it has room. So do
 // those that run again because a worker was revoked. Their users take turns, and some room is kept for users
 // who have few, and for jobs that only need to be cancelled. A rung of a ladder waits for the end of the one
-// below. Not thread-safe.
+// below. A job that follows another comes only once its `finish_by` has passed, to be ended. Not thread-safe.
 #pragma once
 
 #include <array>
@@ -12,6 +12,7 @@
 #include <set>
 #include <vector>
 
+#include "coordinator/common/clock.h"
 #include "coordinator/store/job_index.h"
 
 namespace ringcheck::coordinator {
@@ -24,7 +25,7 @@ inline constexpr QueueLoad kLargestFeed = {15'000, kFedTextBytes};
 class JobFeed {
  public:
   // The jobs that the scheduler is to get now, in order. Each attempt comes once.
-  std::vector<JobId> next(const JobIndex& index);
+  std::vector<JobId> next(const JobIndex& index, int64_t now_ms = unix_time_ms());
   JobId seen_up_to() const { return seen_up_to_; }
 
  private:
@@ -33,6 +34,7 @@ class JobFeed {
     QueueLoad fed;
   };
 
+  void take_late_followers(const JobIndex& index, int64_t now_ms);
   void hold_back(const Submission& job);
   void forget(const Submission& job);
   void forget_finished(const JobIndex& index);
@@ -42,6 +44,8 @@ class JobFeed {
   std::array<uint64_t, 3> stalled_at_{};
   JobId seen_up_to_ = 0;
   size_t reopened_seen_ = 0;
+  int64_t followers_seen_ms_ = 0;
+  std::set<JobId> late_followers_;
   std::map<std::string, User> users_;
   size_t waiting_ = 0;
   std::map<JobId, JobId> rungs_;  // Those that wait, each with the one below.

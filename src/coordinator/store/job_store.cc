@@ -576,12 +576,11 @@ void JobStore::save_for_scheduler(const std::string& key, const std::string& val
   });
 }
 
-// The next scheduler can go on from an earlier note, so one that etcd would refuse is not tried.
 void JobStore::save_note(JobId job, const std::string& note, uint32_t token) {
   if (!log_.read([&](const JobIndex& index) { return index.unfinished().contains(job); })) return;
   const std::string frame = compress(note);
   if (frame.size() > kMaxTransactionBytes)
-    return spdlog::debug("the note on job {} is too large to save", job);
+    throw Refusal(kTooLarge, fmt::format("the note on job {} is too large to save", job));
   save_for_scheduler(note_key(job), frame, token);
 }
 

@@ -62,7 +62,7 @@ class JobStore {
   bool claim(const Tenure& tenure);
 
   // These four also throw Deposed. One thread at a time may call them. A job that has an early trace ends as
-  // a violation, whatever its result says. A note of over 1 MiB, compressed, is dropped.
+  // a violation, whatever its result says. A note of over 1 MiB, compressed, is refused.
   void save_results(const std::vector<std::pair<JobId, JobResult>>& results, uint32_t token);
   void save_early_trace(JobId job, const JobResult& result, uint32_t token);
   void save_note(JobId job, const std::string& note, uint32_t token);
