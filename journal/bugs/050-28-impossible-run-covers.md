@@ -10,4 +10,4 @@ Found by a tester of resets (a model). `--require-covers` passed on a cover that
 
 **Cost.** Up to 160,000 states on the reference checker, only for a `safe` that has taken an old packet. They stop once all is confirmed. With a length of `any`, nothing is confirmed, so such a variant cannot pass `--require-covers`.
 
-**Test.** `test_only_a_run_that_numbers_allow_reaches_a_cover`. The unconfirmed outcome has no test, since it needs a large variant.
+**Test.** `test_only_a_run_that_numbers_allow_reaches_a_cover`. The unconfirmed outcome has [an entry of its own](050-new-unconfirmed-finish-passes.md).

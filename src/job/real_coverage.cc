@@ -21,12 +21,34 @@ std::vector<uint32_t> claimed_points(const Points& points, const std::vector<boo
   return claimed;
 }
 
+Variant without_budgets(Variant variant, std::initializer_list<const char*> budgets) {
+  for (const char* budget : budgets)
+    variant.defines[std::string(kSettingPrefix) + budget] = std::to_string(0);
+  return variant;
+}
+
 bool progress_takes_a_crash(const Program& program, const Errands& errands) {
   if (program.crashes == 0) return false;
-  Variant sound = program.variant;
-  sound.defines[std::string(kSettingPrefix) + "crashes"] = std::to_string(0);
-  const std::optional<UnconfirmedPoints> left = errands.find_unconfirmed(sound, {Points::kProgress});
+  const std::optional<UnconfirmedPoints> left =
+      errands.find_unconfirmed(without_budgets(program.variant, {"crashes"}), {Points::kProgress});
   return left && left->are_unreachable && !left->points.empty();
+}
+
+// A pass rests on a run that finishes or makes progress. Most beams find one once no fault can end a run
+// early.
+void confirm_by_runs_without_faults(const Program& program, std::vector<uint32_t>& points,
+                                    const Errands& errands) {
+  const uint32_t end = program.has_progress ? Points::kProgress : Points::kDone;
+  if (std::ranges::count(points, end) == 0) return;
+  Variant variant = program.variant;
+  if (has_any_length(program)) {
+    const std::optional<Program> fixed = program_at_length(program, telling_length(program));
+    if (!fixed) return;
+    variant = fixed->variant;
+  }
+  const std::optional<UnconfirmedPoints> left = errands.find_unconfirmed(
+      without_budgets(std::move(variant), {"crashes", "link_failures", "loss", "nic_failures"}), {end});
+  if (left && left->points.empty()) std::erase(points, end);
 }
 
 }  // namespace
@@ -42,9 +64,9 @@ UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t>
   options.why_stop = [&](const ReferenceResult& so_far) {
     return is_confirmed_by(so_far) ? "confirmed" : "";
   };
-  for (const uint32_t width : {4U, 32U, 256U, UINT32_MAX}) {
+  for (const uint32_t width : {4U, 32U, 256U, UINT32_MAX, 1U}) {
     options.beam = width;
-    options.max_states = width == UINT32_MAX ? kStatesToConfirm : kStatesToConfirmByBeam;
+    options.max_states = width == UINT32_MAX || width == 1 ? kStatesToConfirm : kStatesToConfirmByBeam;
     const ReferenceResult found = check_reference(*semantics, options);
     const bool has_seen_all =
         found.verdict == ReferenceResult::kSafe && std::ranges::max(found.levels) <= width;
@@ -63,6 +85,7 @@ void confirm_coverage(JobVerdict& verdict, const Errands& errands) {
   UnconfirmedPoints left{claimed_points(program.points, reached)};
   if (!has_any_length(program)) left = errands.find_unconfirmed(program.variant, left.points).value_or(left);
   if (!left.are_unreachable) {
+    confirm_by_runs_without_faults(program, left.points, errands);
     verdict.unconfirmed = std::move(left.points);
     return;
   }

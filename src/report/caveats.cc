@@ -208,9 +208,18 @@ std::vector<std::string> caveats(const json& result) {
   const json larger_bounds = result.value("larger_bounds", json::array());
   note_hidden_violations(larger_bounds, out);
   const json progressed = result.value("progress_reached", json());
-  if (progressed == false) out.emplace_back("No run reached a `progress` statement.");
-  if (progressed.is_null() && !result.at("done_reached"))
-    out.emplace_back("No run finished: no state has every process ended and every message delivered.");
+  const bool is_empty = progressed.is_null() ? !result.at("done_reached") : progressed == false;
+  if (is_empty && coverage.contains("unconfirmed")) {
+    out.push_back(fmt::format("No run that sequence numbers allow was seen to {}. Check a smaller size.",
+                              progressed.is_null() ? "finish" : "make progress"));
+  } else if (is_empty) {
+    out.push_back(fmt::format(
+        "{}{}",
+        progressed.is_null()
+            ? "No run finished: no state has every process ended and every message delivered."
+            : "No run reached a `progress` statement.",
+        result.at("bounds").at("fabric").value("crashes", 0) > 0 ? " Runs with a crash do not count." : ""));
+  }
   if (result.at("aborts_reached"))
     out.emplace_back(
         "Some runs end in `abort`, after a queue pair went into error. A failover that fails unseen can end "

@@ -128,13 +128,18 @@ void add_violations(json& result, const JobVerdict& verdict) {
     result["violations"].push_back(violation_json(violation));
 }
 
-void add_unconfirmed(json& coverage, const JobVerdict& verdict) {
+void add_unconfirmed(json& result, const JobVerdict& verdict) {
   if (verdict.unconfirmed.empty()) return;
+  const auto is_unconfirmed = [&](uint32_t point) {
+    return std::ranges::count(verdict.unconfirmed, point) != 0;
+  };
+  if (is_unconfirmed(Points::kDone)) result["done_reached"] = false;
+  if (is_unconfirmed(Points::kProgress)) result["progress_reached"] = false;
+  json& coverage = result["coverage"];
   coverage["unconfirmed"] = true;
   for (size_t index = 0; const Points::Goal& goal : verdict.program->points.goals) {
     json& cover = coverage["covers"][index++];
-    if (std::ranges::count(verdict.unconfirmed, goal.point) != 0)
-      cover.update({{"reached", false}, {"possible", true}});
+    if (is_unconfirmed(goal.point)) cover.update({{"reached", false}, {"possible", true}});
   }
 }
 
@@ -280,7 +285,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (verdict.is_tallied) {
     result["coverage"] = coverage_json(program, reached, verdict.is(Verdict::kSafe));
     result["coverage"]["unknown"] = unknown_keys(result, program, reached, verdict.outcome.unknown_points);
-    add_unconfirmed(result["coverage"], verdict);
+    add_unconfirmed(result, verdict);
   }
   if (verdict.job) result["params"] = params_json(*verdict.job);
   if (!verdict.raised.empty()) result["raised"] = verdict.raised;

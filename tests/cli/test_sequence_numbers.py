@@ -142,3 +142,32 @@ def test_a_fix_is_not_blamed_for_a_run_that_no_numbers_allow(tmp_path):
     run("check", ring, "-DREAL=true", "--trace-out", trace, status=1)
     run("replay", trace, "--on", ring, "-DREAL=true", status=1)
     run("replay", trace, "--on", ring, "-DREAL=false", status=0)
+
+
+@pytest.mark.parametrize("work, end, key", [("process", "", "done_reached"),
+                                            ("service", "loop { mfence; progress; }", "progress_reached")])
+def test_a_run_that_may_be_false_gives_no_pass(tmp_path, work, end, key):
+    (tmp_path / "a.ring").write_text("""param N = 2; param REAL = false; fabric { }
+        host tx { } host rx { mem x: 0..2; } qp q: tx <-> rx; stream s: N;
+        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
+        host far { mem y[2]: 0..99; } invariant far.y[0] + far.y[1] + rx.x != 201;
+        service wide on far { y[0] = any(0, 99); y[1] = any(0, 99); }
+        %s receiver on rx {
+          if (x == 2 && x == 1) { } else { assume(REAL); }
+          for (n in 1..N) { deliver(s, n); }
+          %s
+        }""" % (work, end))
+    result, = run_json("check", tmp_path / "a.ring", status=3)
+    assert (result["verdict"], result[key], result["coverage"]["unconfirmed"]) == ("safe", False, True)
+    run("check", tmp_path / "a.ring", "-DREAL=true", status=0)
+
+
+def test_a_proof_for_every_length_passes_by_a_real_run(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 2; fabric { } host tx { } host rx { mem x: 0..2; }
+        qp q: tx <-> rx; qp side: tx <-> rx; stream s: N;
+        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
+        process reader on rx { if (x == 2) { await (x != 0); } }
+        process p on tx { for (n in 1..N) { send(side, 0); poll(side); recv(side); } }
+        process c on rx { for (n in 1..N) { recv(side); deliver(s, n); send(side, 0); poll(side); } }""")
+    result, = run_json("check", tmp_path / "a.ring", "-DN=any", status=0)
+    assert result["coverage"]["unconfirmed"]

@@ -26,3 +26,13 @@ def test_a_slot_whose_mark_a_reader_scans_is_not_reused(tmp_path):
     cleared, marked = ("was reused" in " ".join(check(tmp_path, text % free)["caveats"]) for free in (0, 3))
     assert cleared
     expect(marked, right=True, known=False)
+
+
+@known_bug("050-new-unconfirmed-finish-passes")
+def test_a_cover_that_no_real_run_reaches_is_ruled_out_in_little_memory_too(tmp_path):
+    text = """fabric { } host tx { } host rx { mem x: 0..2; mem ring[8000]: 0..100000; } qp q: tx <-> rx;
+        process sender on tx { write(q, rx.x, 1); reset(q); write(q, rx.x, 2); }
+        process receiver on rx { if (x == 2 && x == 1) { cover("undone"); } else { await (ring[23] != 0); } }
+        process filler on rx { for (i in 0..24) { ring[i] = 100000 - i; } }"""
+    [cover] = check(tmp_path, text, "--memory=256M")["coverage"]["covers"]
+    expect(cover.get("possible", False), right=False, known=True)
