@@ -1,7 +1,7 @@
 # When a protocol may give up
 
 **The problem.** Testers (models) found eight false `safe`s in the rules for `abort`. Two let a failover pass that cannot outlive one fault. Six let an optional probe hide a hang, because passes
-guessed from a thread's code what its `abort` gives up and which requests it cannot shun. Those passes had been patched in each release. There are two questions. Our first answers left gaps, and [the last part](#the-rules-as-they-stand) has the rules that replaced them.
+guessed from a thread's code what its `abort` gives up and which requests it cannot shun. Those passes had been patched in each release. There are two questions. Our first answers left gaps. [Rails](#the-rules-as-they-stand) replaced them, and [the last part](#every-queue-pair-is-a-rail) has today's rule.
 
 ## Is the `abort` excused?
 
@@ -126,9 +126,36 @@ The last two rows go by the thread's flow, which we had wanted to avoid. A rule 
 
 We did not exempt a `reliable` channel that carries only a constant, though it would give back alarms and managers. A standby whose resend is dead code, but whose greeting is not, looks the same. Nor did we exempt lanes that write other words, since a standby often has its own mailbox.
 
-**What it leaves.**
+## Every queue pair is a rail
 
-- `abort(primary)` passes a broken standby on another path. It states that the primary's loss is reason enough, and a correct teardown has the same text and runs.
-- From the second fault on, a plain `abort` takes a third rail for a probe if it has no verb in common with the others, is `reliable` or shares a path, and only variables tell that it comes last. The logs found that if its error was seen. Names find it.
-- A queue pair that is posted on only from the other side, with no read or atomic, is taken for credits and not for a standby, unless the flow shows that the thread must find it failed.
-- A sender that posts on a `reliable` standby by another verb, and then gives up without waiting, has said goodbye.
+Another tester (a model) passed five more broken failovers. Each time the pass had looked for a reason to count a queue pair, had found none, and had dropped it.
+So we turned the burden round. A plain `abort` gives up for every queue pair of its ring, and a fault must have struck each. An exception must hold on every way through the thread.
+The search for main rails, stand-ins and last resorts went, as did the exceptions for goodbyes, reconnects, loopbacks and datagrams. The engines did not change.
+
+| rule | lines that change, of the 385 in 0.5.0's litmus files with an `abort` | false `safe`s that we had cases for | why not |
+|---|---|---|---|
+| Rails by verbs and flow, as above | 137 | 7 | |
+| Mend each case | not built | | That is what the last three readings did. |
+| Every queue pair, with no exception | not built | | By reading, it fails `cursor-rewind` with a dying adapter, `nccl-port-failover` with two faults, and the correct lines of two bugs' cases. |
+| Every queue pair, but for probes, a control channel and refusals | 154 | 1, of a ring's extent | It fails each ring with `reliable` credits, and masks the violations of three earlier bugs' cases. |
+| The same, and any `reliable` queue pair that runs against the rails is credits | 146 | 1, the same | It would pass a client that waits in vain for its answer on the standby. |
+| The same, but credits only if the thread gives up straight at an error (chosen) | 149 | 0 | |
+
+The counts include the lines that the rules for hangs change. We found no sound rule that changes fewer than the last one did: each line that it could give back has the text of a broken failover.
+We had meant to give a ring that asks for `quiet()` all queue pairs. That failed a correct hedge, and no `abort` can depend on such a standby's outcome.
+One case was left after the first build: a standby that only its server uses was a ring by itself. A queue pair now also counts if no thread of the aborting host is in touch with it.
+
+**What no default can tell apart.** Each exception stays for a correct variant that must hold unedited, and each has a broken twin with the same text. Names tell them apart.
+
+| the text | correct | broken |
+|---|---|---|
+| `write(rail[0]); if (poll(rail[0]) != OK) { send(c); recv(c); write(rail[1]); if (poll(rail[1]) != OK) { abort; } }`, with `c` reliable | `c` asks for the failover. | `c` is the second of three rails, and its answer is ignored. |
+| `await (word); write(q); if (poll(q) != OK) { abort; }`, where the peer writes `word` on a reliable `back` | `back` returns credits. | `back` could bring the answer, and the wait for it was left out. |
+| `s = poll(q); if (s == RETRY_EXC) { abort; } if (s == RNR_EXC) { send(spare); }` | A time-out leaves the message's fate unknown. | The two statuses are swapped. |
+| `data[i]` and `probe[i]` on path `i`, and an `abort` once both paths have failed | `nccl-port-failover` | Four rails, which by a slip share two paths. |
+| `if (recv(standby) > cursor) { abort; }`, reached only once the receiver's adapter has died | `cursor-rewind` has lost data. | The receiver has miscounted. |
+
+`abort(primary)` still passes a broken standby on another path. It states that the primary's loss is reason enough, and a correct teardown has the same text and runs.
+
+**Cost.** The examples and benchmarks with an `abort` have the states that they had, such as 86,123 for `nccl-port-failover` with two faults and 1,718,463 for two rings of `cursor-rewind` with a dying adapter.
+A ring that reconnects over a manager, or says goodbye, needs a name. `abort(data)` needs `failover = false` on any other queue pair of its path, credits included, where paths can fail.

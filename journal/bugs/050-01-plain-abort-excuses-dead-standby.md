@@ -17,13 +17,15 @@ A tester of the rails (a model) found standbys that were none: beside a loopback
 
 **Test.** `tests/litmus/abort-of-a-failover-in-any-spelling.ring`, `abort-of-a-failover-by-other-means.ring`, `abort-beside-an-unlike-standby.ring` and `abort-of-a-receiver-that-lost-data.ring`.
 
-**Left.** A standby on which only the peer posts is taken for credits, unless the thread must find it `failed`. From the second fault on, a third rail with a verb of its own is taken for a probe, unless the thread's flow shows that it comes last. `tests/known_issues/test_rails.py` is expected to fail.
+**A tester of that fix** (a model) found four more false `safe`s, which 0.5.0 has too.
 
-**A tester of the last fix** (a model) found four more false `safe`s, which are open. 0.5.0 has them too, and earlier forms of this fix caught some. Their causes are known from reading `rails.cc`.
+- A `reliable` channel for reconnecting was taken for the standby if it was declared first, and was then exempt.
+- A probe's lost packet counted as a strike of a standby on its path.
+- A sender that tested for `RNR_EXC` in place of `RETRY_EXC` passed.
+- So did one that polled a `reliable` standby and ignored its status, which was taken for a goodbye.
 
-- A `reliable` channel for reconnecting is taken for the standby if it is declared first, and is then exempt. `given_up` takes the first stand-in.
-- A probe's lost packet counts as a strike of a standby on its path. `witnesses` does not ask whether a path or an adapter can fail.
-- A sender that tests for `RNR_EXC` in place of `RETRY_EXC` passes. `has_another_use` does not ask whether its post can be refused.
-- So does one that polls a `reliable` standby and ignores its status, which is taken for a goodbye.
+They had one cause with two that we knew of, a standby on which only the peer posts and one that only its server uses: a queue pair was dropped unless it looked like a standby.
+Now [every queue pair is a rail](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail), but for a few narrow shapes. A goodbye, a reconnect or a control channel needs a name more often.
+`tests/cli/test_standbys.py`, `tests/litmus/abort-beside-probes-and-a-control-channel.ring` and `abort-beside-a-queue-pair-with-another-use.ring` show it.
 
-`test_a_plain_abort_needs_a_fault_of_the_standby` is expected to fail for each. An `abort` that names both rails is a violation in all four.
+**Left.** A broken failover passes a plain `abort` if it has the very text of one of those shapes. The decision shows each pair, and `tests/known_issues/test_rails.py` is expected to fail for one.

@@ -17,5 +17,8 @@ Found by a tester who wrote variants as a user would (a model). A standby with n
 A tester of the next fix (a model) found that on a host that only receives, one dead adapter excused a plain `abort` though it carried both rails, or though the receiver's own recovery was broken.
 That excuse now needs a standby that outlives the adapter, and whose errors the host never looks for. `abort-of-a-receiver-that-fails-over.ring` shows it.
 
-**Left.** A tester of the last fix (a model) showed that two rails on a receiver's one adapter pass again once the ring also has a `reliable` channel for its set-up. By reading, `only_follows` takes that for the standby.
-`test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter` is expected to fail.
+A third tester (a model) showed that two rails on a receiver's one adapter passed again once the ring also had a `reliable` channel for its set-up, which was taken for the standby.
+The thread must now use only one rail that can fail, and give up on what it last received on the standby. `test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter` shows it.
+And any other queue pair of the ring on its path now counts for a lone name, whichever way it carries data.
+
+**Left.** A receiver with the [very text](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail) of `cursor-rewind` is still excused by its own adapter's death.

@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** A state keeps a bit for each rail that was ever struck, and a plain `abort` needs them all. A probe on a rail's path stands for it. The end in error must be of the ring, and `suspects` joins all of its host.
 
-**What failed.** The old bit `struck` would not do, since a `reset` clears it, and a correct ring may mend its primary. To ask it of every rail failed a ring that only reconnects over a `reliable` manager, so such a channel is exempt.
+**What failed.** The old bit `struck` would not do, since a `reset` clears it, and a correct ring may mend its primary. To ask it of every rail failed a ring that only reconnects over a `reliable` manager, so we exempted such a channel. That and the probe's strike [passed broken failovers](050-01-plain-abort-excuses-dead-standby.md). The first went, and the second is narrower.
 
 **Cost.** A bit for each rail and probe. A correct ring that reconnects, beside a second queue pair that could be a standby, now needs a name.
 

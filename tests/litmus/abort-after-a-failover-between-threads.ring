@@ -17,7 +17,7 @@ host tx { mem go: bool; }
 host rx { }
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { path = PATH; }
-qp control: tx <-> rx { reliable = true; }
+qp control: tx <-> rx { reliable = true; failover = false; }
 
 process first on tx {
   if (WAKES == AT_THE_START) { go = true; }

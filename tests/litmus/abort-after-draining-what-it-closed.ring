@@ -9,7 +9,7 @@ host tx { }
 host rx { }
 receives spare on rx: 1 = BROKEN ? 0 : 1;
 qp primary: tx <-> rx;
-qp control: tx <-> rx;
+qp control: tx <-> rx { failover = false; }
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; }
 
 process sender on tx {

@@ -13,7 +13,7 @@ fabric { link_failures = 1; }
 host a { mem go: bool; }
 host b { }
 qp q: a <-> b;
-qp echo: a <-> a { path = 1; reliable = true; }
+qp echo: a <-> a { path = 1; reliable = true; failover = false; }
 
 service sender on a {
   var count: 0..2;

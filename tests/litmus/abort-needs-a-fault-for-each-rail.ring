@@ -20,8 +20,10 @@ fabric { link_failures = 3; reuse = fresh; }
 host tx { mem answer: bool; }
 host rx crashes { mem alive: bool = true; }
 completions all on tx: 2;
-qp rail[i in 3]: tx <-> rx { path = min(i, PATHS - 1); }
-qp pooled[i in 3]: tx <-> rx { path = min(i, PATHS - 1); completions = all; reliable = LEARNS != FROM_ONE_QUEUE; }
+qp rail[i in 3]: tx <-> rx { path = min(i, PATHS - 1); failover = LEARNS != FROM_ONE_QUEUE; }
+qp pooled[i in 3]: tx <-> rx {
+  path = min(i, PATHS - 1); completions = all; reliable = LEARNS != FROM_ONE_QUEUE; failover = LEARNS == FROM_ONE_QUEUE;
+}
 
 fn works(i: 0..2) -> bool {
   if (LEARNS == FROM_ONE_QUEUE) { flush(pooled[i]); return poll(all) == OK; }

@@ -18,7 +18,7 @@ region window on rx { slot }
 receives spare on rx: 1 = BUG == NO_RECEIVE ? 0 : 1;
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; signaled = false; }
-qp back: tx <-> rx { reliable = true; path = 2; }
+qp back: tx <-> rx { reliable = true; path = 2; failover = false; }
 
 process sender on tx {
   send(primary, 0);

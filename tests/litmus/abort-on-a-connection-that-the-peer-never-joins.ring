@@ -12,7 +12,7 @@ fabric { loss = BUG == NONE ? 2 : 1; reuse = fresh; }
 host tx { }
 host rx { mem slot: bool; }
 qp data: tx <-> rx;
-qp manager: tx <-> rx { reliable = true; path = 1; }
+qp manager: tx <-> rx { reliable = true; path = 1; failover = false; }
 
 process sender on tx {
   write(data, rx.slot, true);

@@ -22,8 +22,8 @@ host rx { }
 receives spare on rx: 1 = BROKEN ? 0 : 1;
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; }
-qp alarm: tx <-> rx { reliable = true; }
-qp old: tx <-> rx { reliable = true; }
+qp alarm: tx <-> rx { reliable = true; failover = false; }
+qp old: tx <-> rx { reliable = true; failover = false; }
 
 fn give_up() { if (NAMES) { abort(primary, standby); } abort; }
 

@@ -10,7 +10,7 @@ host a { mem never: bool; mem lamp: bool; }
 host b { mem x: bool; }
 
 qp data: a <-> b;
-qp wire: b <-> a { reliable = true; unplaced = 1; }
+qp wire: b <-> a { reliable = true; unplaced = 1; failover = false; }
 
 process sender on a {
   write(data, b.x, true);

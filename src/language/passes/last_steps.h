@@ -1,12 +1,14 @@
-// What a thread does with one queue pair on its way to a plain `abort`. passes/rails.cc asks.
+// What a thread does on its way to a plain `abort`. passes/rails.cc asks.
 #pragma once
 
-#include <vector>
+#include <functional>
 
 #include "language/program.h"
 #include "language/traverse.h"
 
 namespace ringcheck::language {
+
+using StepTest = std::function<bool(const Instruction&)>;
 
 bool can_reach(const Thread& thread, Pc start, const auto& is_wanted) {
   bool found = false;
@@ -14,34 +16,14 @@ bool can_reach(const Thread& thread, Pc start, const auto& is_wanted) {
   return found;
 }
 
-class LastSteps {
- public:
-  using Pairs = std::vector<uint32_t>;  // Indexes in Program::queue_pairs, as `pair` is.
+// Whether each way from `start` to a plain `abort` has such a step.
+bool comes_before_aborts(const Thread& thread, Pc start, const StepTest& is_wanted);
 
-  LastSteps(const Program& program, const Thread& thread, uint32_t pair)
-      : program_(program), thread_(thread), pair_(pair) {}
+// Whether such a step is the last by which the thread learns anything, on each way to a plain `abort`.
+bool is_last_news(const Thread& thread, const StepTest& is_wanted);
 
-  // It can give up behind a look for the errors of those others, but only once it has done this.
-  bool must_post(const Pairs& others) const;
-  bool must_find_failed(const Pairs& others) const;
-
-  bool may_work_on() const;            // Behind some post, it can end or come to that post again.
-  bool posts_only_if_refused() const;  // Each post is behind a test for RNR_EXC.
-
-  // It can give up behind a look at it, or at anything behind a post, with no look at those others between.
-  bool may_heed_outcome(const Pairs& others) const;
-
- private:
-  bool looks_at(const Instruction& at, const Pairs& others) const;
-  bool is_on_it(const Instruction& at) const;
-  bool is_post(const Instruction& at) const { return at.code == Code::kPost && is_on_it(at); }
-  bool cuts_off_aborts(const Thread& pruned, const Pairs& others) const;
-
-  const Program& program_;
-  const Thread& thread_;
-  uint32_t pair_;
-};
-
-bool looks_for_errors(const Instruction& at);
+// Whether the thread comes to such a step only once it has found that a `poll` gave that status.
+bool is_behind_status(const Program& program, const Thread& thread, int64_t status,
+                      const StepTest& is_wanted);
 
 }  // namespace ringcheck::language

@@ -1,12 +1,11 @@
 // Which queue pairs an `abort` gives up for besides those that it names. docs/language.md, "Giving up", has
 // the rule.
 //
-// A broken failover can have the very runs of a correct ring that has none. So any two queue pairs of a ring
-// that could stand in for each other are taken for *rails*, unless the variant says that they are not. Where
-// the verbs leave that open, the last steps of the thread that gives up decide.
+// A broken failover can have the very runs of a correct ring that has none. So every queue pair of a ring is
+// taken for a *rail*, unless the variant says that it is none, or it has one of a few narrow shapes. Each
+// shape must hold on all ways through the code, so that a doubt gives a violation.
 #include <algorithm>
 #include <boost/pending/disjoint_sets.hpp>
-#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -18,6 +17,8 @@
 
 namespace ringcheck::language {
 namespace {
+
+constexpr int64_t kTimedOutStatus = 1;  // RETRY_EXC.
 
 // A ring is a set of threads that are in touch, with the directions of queue pairs that they use. A direction
 // goes by its requester's end.
@@ -107,12 +108,21 @@ Verbs find_verbs(const Program& program) {
 // The rails of one thread's ring. Each is an index in Program::queue_pairs.
 class Rails {
  public:
-  // A queue pair that nobody posts on may be the standby that a ring never turns to, so each ring has it.
+  using Pairs = std::vector<uint32_t>;
+
+  // The standby that a ring never turns to is in touch with none of it. So the ring has each queue pair that
+  // nobody posts on, and each of the thread's host that no thread there is in touch with.
   Rails(const Program& program, const Verbs& verbs, Rings& rings, uint32_t thread)
       : program_(program), thread_(program.threads[thread]), verbs_(verbs.size()) {
     const size_t ring = rings.of_thread(thread);
+    std::set<size_t> rings_here;
+    bool hears_all = false;  // Any queue pair's error can bring `quiet()` about.
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
-      if (rings.of_thread(id) == ring) note_steps(program.threads[id]);
+      const Thread& member = program.threads[id];
+      if (member.host == thread_.host && !member.is_clock) rings_here.insert(rings.of_thread(id));
+      if (rings.of_thread(id) != ring) continue;
+      hears_all |= std::ranges::count(member.code, Code::kQuiet, &Instruction::code) != 0;
+      if (member.host == thread_.host) neighbours_.push_back(&member);
     }
     for (uint32_t id = 0; id < program.queue_pairs.size(); ++id) {
       bool belongs = !rings.is_used(2 * id) && !rings.is_used(2 * id + 1);
@@ -121,109 +131,148 @@ class Rails {
         verbs_[end] = verbs[end];
         belongs = true;
       }
-      if (!belongs && !hears_all_) foreign_.push_back(id);
-      const bool is_spare = verbs[2 * id].empty() && verbs[2 * id + 1].empty();
-      if ((belongs || is_spare) && pair(id).fails_over) pairs_.push_back(id);
+      if (!belongs && !hears_all) foreign_.push_back(id);
+      const auto has_it = [&](size_t other) {
+        return rings.uses(other, 2 * id) || rings.uses(other, 2 * id + 1);
+      };
+      const bool is_spare =
+          (verbs[2 * id].empty() && verbs[2 * id + 1].empty()) ||
+          (std::ranges::count(pair(id).hosts, thread_.host) != 0 && std::ranges::none_of(rings_here, has_it));
+      if (!(belongs || is_spare) || !pair(id).fails_over) continue;
+      pairs_.push_back(id);
+      if (!pair(id).reliable) weak_.push_back(id);
     }
-    std::vector<uint32_t> able;
-    std::ranges::copy_if(pairs_, std::back_inserter(able), [&](uint32_t id) { return !has_another_use(id); });
-    std::ranges::copy_if(able, std::back_inserter(rails_), [&](uint32_t id) {
-      return std::ranges::any_of(able, [&](uint32_t other) { return stand_in(id, other); });
-    });
   }
 
-  const std::vector<uint32_t>& foreign() const { return foreign_; }
+  const Pairs& foreign() const { return foreign_; }
 
-  // By queue pair of the ring, a rail that fails with its path.
+  // By queue pair of the ring, another that fails with its path.
   std::map<uint32_t, uint32_t> twins() const {
     std::map<uint32_t, uint32_t> twins;
-    for (const uint32_t id : pairs_) {
-      for (const uint32_t rail : rails_) {
-        if (rail != id && fail_together(id, rail)) twins.emplace(id, rail);
+    for (const uint32_t id : weak_) {
+      for (const uint32_t other : weak_) {
+        if (other != id && pair(other).path == pair(id).path) twins.emplace(id, other);
       }
     }
     return twins;
   }
 
-  // Those that a plain `abort` gives up for: the main ones, each that outlives them, the last resorts, and at
-  // least two. That leaves out the probes and control channels of a failover.
-  std::vector<uint32_t> given_up() const {
-    std::vector<uint32_t> chosen = main_rails();
-    if (chosen.empty()) return chosen;
-    for (const uint32_t id : rails_) {
-      const auto goes_with = [&](uint32_t other) {
-        return (is_idle(id) || std::ranges::is_permutation(pair(id).hosts, pair(other).hosts)) &&
-               (pair(id).reliable || fail_together(id, other));
-      };
-      if (std::ranges::count(chosen, id) == 0 &&
-          (std::ranges::none_of(chosen, goes_with) || is_last_resort(id, chosen)))
-        chosen.push_back(id);
+  // By rail that a plain `abort` gives up for, the queue pairs whose strike counts for it.
+  std::map<uint32_t, Pairs> given_up() const {
+    std::map<uint32_t, Pairs> rails;
+    const std::map<uint32_t, Pairs> paths = like_paths();
+    for (const auto& [path, ids] : paths) rails[ids[0]] = ids;
+    for (const uint32_t id : pairs_) {
+      if (pair(id).reliable ? !has_another_use(id) : paths.empty()) rails[id] = {id};
     }
-    if (chosen.size() == 1)
-      chosen.push_back(*std::ranges::find_if(rails_, [&](uint32_t id) { return stand_in(id, chosen[0]); }));
-    return chosen;
+    if (rails.size() == 1) rails.clear();  // It has no standby.
+    return rails;
   }
 
-  // A ring may learn from a probe that a rail's path has failed. No fault strikes a rail of datagrams.
-  std::map<uint32_t, std::vector<uint32_t>> witnesses(const std::vector<uint32_t>& chosen) const {
-    std::map<uint32_t, std::vector<uint32_t>> witnesses;
-    for (const uint32_t rail : chosen) {
-      if (pair(rail).is_ud() || only_reconnects(rail, chosen)) continue;
-      for (uint32_t id = 0; id < program_.queue_pairs.size(); ++id) {
-        if (id == rail || (fail_together(id, rail) && !is_idle(id) && std::ranges::count(chosen, id) == 0))
-          witnesses[rail].push_back(id);
-      }
-    }
-    return witnesses;
-  }
-
-  // Whether the thread's host leaves the failover to its peer. Then it has a rail that outlives some adapter,
-  // and whose errors it never looks for, so it cannot give up for lack of rails.
-  bool only_follows(const std::vector<uint32_t>& chosen) const {
-    const auto is_trusted = [&](uint32_t id) {
-      return !watched_.contains(id) && std::ranges::any_of(chosen, [&](uint32_t other) {
-        return !pair(other).reliable && !fail_together(id, other);
-      });
+  // Whether the thread leaves the failover to its peer. It takes in one rail that can fail, and gives up only
+  // on what it then receives on a `reliable` one, whose errors its host never looks for.
+  bool only_follows() const {
+    const auto only_brings_data = [&](uint32_t id) {
+      return std::ranges::none_of(posts_on(id),
+                                  [&](const Post& post) { return post.first == thread_.host; }) &&
+             std::ranges::any_of(posts_on(id), [](const Post& post) { return !replies(post.second); });
     };
-    return only_receives() && std::ranges::any_of(chosen, is_trusted);
+    const auto tells_last = [&](uint32_t id) {
+      const auto is_told = [&](const Instruction& at) {
+        return at.code == Code::kRecv && is_only_on(at, {id});
+      };
+      const auto waits_to_be_told = [&](const Instruction& at) {
+        return !looks_for_errors(at) || comes_before_aborts(thread_, at.next, is_told);
+      };
+      return pair(id).reliable && !is_watched(id) && comes_before_aborts(thread_, 0, is_told) &&
+             std::ranges::all_of(thread_.code, waits_to_be_told);
+    };
+    return std::ranges::count_if(weak_, [&](uint32_t id) { return uses(thread_, id); }) == 1 &&
+           std::ranges::all_of(weak_, only_brings_data) && std::ranges::any_of(pairs_, tells_last);
   }
 
  private:
-  void note_steps(const Thread& thread) {
-    for (const Instruction& at : thread.code) {
-      hears_all_ |= at.code == Code::kQuiet;
-      if (!is_on_end(at.code)) continue;
-      for (const EndId end : at.pick.ids) {
-        const bool is_here = thread.host == thread_.host;
-        if (is_here && looks_for_errors(at)) watched_.insert(end / 2);
-        if (is_here || at.code == Code::kPost) (&thread == &thread_ ? own_ : shared_).insert(end / 2);
-      }
-    }
-  }
-
-  bool only_receives() const {
-    bool receives = false;
-    for (EndId end = 0; end < verbs_.size(); ++end) {
-      if (program_.host_of(end) != thread_.host || pair(end / 2).reliable) continue;
-      if (!verbs_[end].empty()) return false;
-      receives |= !std::ranges::all_of(verbs_[peer_of(end)], replies);
-    }
-    return receives;
-  }
+  using Post = std::pair<uint32_t, Verb>;  // With its host.
 
   const QueuePair& pair(uint32_t id) const { return program_.queue_pairs[id]; }
-  bool is_idle(uint32_t id) const { return verbs_[2 * id].empty() && verbs_[2 * id + 1].empty(); }
-  bool is_loopback(uint32_t id) const { return pair(id).hosts[0] == pair(id).hosts[1]; }
 
-  bool can_fail(uint32_t id) const {
-    return !pair(id).reliable ||
-           std::ranges::any_of(pair(id).hosts, [&](uint32_t host) { return can_crash(program_, host); });
+  static bool is_on(const Instruction& at, const Pairs& ids) {
+    return is_on_end(at.code) &&
+           std::ranges::any_of(at.pick.ids, [&](EndId end) { return std::ranges::count(ids, end / 2) != 0; });
   }
 
-  bool can_break(uint32_t id) const { return can_fail(id) || pair(id).notes_mistakes; }
+  static bool is_only_on(const Instruction& at, const Pairs& ids) {
+    return is_on(at, ids) &&
+           std::ranges::all_of(at.pick.ids, [&](EndId end) { return std::ranges::count(ids, end / 2) != 0; });
+  }
 
-  bool fail_together(uint32_t one, uint32_t other) const {
-    return !pair(one).reliable && !pair(other).reliable && pair(one).path == pair(other).path;
+  static bool uses(const Thread& thread, uint32_t id) {
+    return std::ranges::any_of(thread.code, [&](const Instruction& at) { return is_on(at, {id}); });
+  }
+
+  static bool looks_for_errors(const Instruction& at) {
+    using enum Code;
+    return at.code == kPoll || at.code == kHasCompletion || at.code == kFailed || at.code == kDrained;
+  }
+
+  bool is_watched(uint32_t id) const {
+    return std::ranges::any_of(neighbours_, [&](const Thread* thread) {
+      return std::ranges::any_of(
+          thread->code, [&](const Instruction& at) { return looks_for_errors(at) && is_on(at, {id}); });
+    });
+  }
+
+  std::set<Post> posts_on(uint32_t id) const {
+    std::set<Post> posts;
+    for (const EndId end : {2 * id, 2 * id + 1}) {
+      for (const Verb verb : verbs_[end]) posts.emplace(program_.host_of(end), verb);
+    }
+    return posts;
+  }
+
+  bool has_hosts_of(uint32_t id, const Pairs& others) const {
+    return std::ranges::all_of(others, [&](uint32_t other) {
+      return std::ranges::is_permutation(pair(id).hosts, pair(other).hosts);
+    });
+  }
+
+  bool has_own_verbs(uint32_t id, const Pairs& others) const {
+    const std::set<Post> own = posts_on(id);
+    return !own.empty() && std::ranges::none_of(others, [&](uint32_t other) {
+      return other != id && std::ranges::find_first_of(own, posts_on(other)) != own.end();
+    });
+  }
+
+  // The queue pairs that can fail, by path, if each of several paths has the same division of labour, as into
+  // data and a probe. Then each path is one rail. A loss would strike only a part of it.
+  std::map<uint32_t, Pairs> like_paths() const {
+    std::map<uint32_t, Pairs> paths;
+    for (const uint32_t id : weak_) paths[pair(id).path].push_back(id);
+    if (paths.size() < 2 || program_.loss > 0) return {};
+    const Pairs& first = paths.begin()->second;
+    const auto posts = [&](uint32_t id) { return posts_on(id); };
+    for (const auto& [path, ids] : paths) {
+      if (!std::ranges::is_permutation(ids, first, {}, posts, posts)) return {};
+      for (const uint32_t id : ids) {
+        if (!has_own_verbs(id, ids) || !has_hosts_of(id, first)) return {};
+      }
+    }
+    return paths;
+  }
+
+  bool is_private(uint32_t id) const {
+    return std::ranges::all_of(
+        neighbours_, [&](const Thread* thread) { return uses(*thread, id) == (thread == &thread_); });
+  }
+
+  bool is_followed_by(uint32_t id, const StepTest& is_wanted) const {
+    return std::ranges::all_of(thread_.code, [&](const Instruction& at) {
+      return !is_on(at, {id}) || comes_before_aborts(thread_, at.next, is_wanted);
+    });
+  }
+
+  bool has_another_use(uint32_t id) const {
+    return returns_credits(id) || controls_a_failover(id) || serves_refusals(id);
   }
 
   // Whether data may go from that end to its peer. With no post at all, it may be meant to go either way.
@@ -232,93 +281,50 @@ class Rails {
     return !verbs_[end].empty() || of_peer.empty() || std::ranges::any_of(of_peer, has_result);
   }
 
-  static bool any_ends(uint32_t one, uint32_t other, const auto& match) {
-    return match(2 * one, 2 * other) || match(2 * one, 2 * other + 1) || match(2 * one + 1, 2 * other) ||
-           match(2 * one + 1, 2 * other + 1);
-  }
-
-  // Whether one host posts on both, with verbs for which `kind` gives the same.
-  bool post_alike(uint32_t one, uint32_t other, auto kind) const {
-    return any_ends(one, other, [&](EndId first, EndId second) {
-      return program_.host_of(first) == program_.host_of(second) &&
-             std::ranges::find_first_of(verbs_[first], verbs_[second], {}, kind, kind) != verbs_[first].end();
-    });
-  }
-
-  bool has_own_verbs(uint32_t id, const std::vector<uint32_t>& others) const {
-    return std::ranges::none_of(
-        others, [&](uint32_t other) { return other != id && post_alike(id, other, std::identity()); });
-  }
-
-  // Nothing breaks it, and the thread does not turn to it at last. So a second fault elsewhere pays for it.
-  bool only_reconnects(uint32_t id, const std::vector<uint32_t>& others) const {
-    return !can_break(id) && !is_idle(id) && has_own_verbs(id, others) &&
-           !LastSteps(program_, thread_, id).must_post(others);
-  }
-
-  // A `reliable` one can never carry what a fault lost if it serves only refusals, or only a goodbye by
-  // another verb. The thread gives up whatever becomes of either.
-  bool has_another_use(uint32_t id) const {
-    if (can_fail(id) || is_idle(id) || shared_.contains(id)) return false;
-    const LastSteps steps(program_, thread_, id);
-    const auto refuses = [&](uint32_t other) { return other != id && pair(other).rnr_fails; };
-    return (has_own_verbs(id, pairs_) && steps.must_post(pairs_) && !steps.may_heed_outcome(pairs_)) ||
-           (std::ranges::any_of(pairs_, refuses) && steps.posts_only_if_refused() &&
-            !steps.may_heed_outcome({}));
-  }
-
-  bool is_last_resort(uint32_t id, const std::vector<uint32_t>& others) const {
-    const LastSteps steps(program_, thread_, id);
-    return can_break(id) && steps.may_work_on() && steps.must_post(others);
-  }
-
-  // Whichever way it carries data, the thread hopes for `spare` when `id` has failed.
-  bool falls_back(uint32_t id, uint32_t spare) const {
-    return own_.contains(id) && own_.contains(spare) &&
-           LastSteps(program_, thread_, spare).must_find_failed({id});
-  }
-
-  bool stand_in(uint32_t one, uint32_t other) const {
-    if (one == other || !(can_fail(one) || can_fail(other))) return false;
-    const auto run_alike = [&](EndId first, EndId second) {
-      const bool meet = program_.host_of(first) == program_.host_of(second) ||
-                        program_.host_of(peer_of(first)) == program_.host_of(peer_of(second));
-      return meet && carries_from(first) && carries_from(second);
+  // It carries data only against each rail that can fail, and the thread gives up straight at an error.
+  bool returns_credits(uint32_t id) const {
+    const EndId from = carries_from(2 * id) ? 2 * id : 2 * id + 1;
+    const auto runs_against = [&](uint32_t other) {
+      const EndId end = carries_from(2 * other) ? 2 * other : 2 * other + 1;
+      return !carries_from(peer_of(end)) && !pair(other).is_loopback() &&
+             program_.host_of(end) == program_.host_of(peer_of(from)) &&
+             program_.host_of(peer_of(end)) == program_.host_of(from);
     };
-    // A loopback meets all that its host has, but one that only flushes stands in for no write.
-    const bool are_alike = is_loopback(one) == is_loopback(other)
-                               ? any_ends(one, other, run_alike)
-                               : can_break(is_loopback(one) ? one : other) && post_alike(one, other, replies);
-    return are_alike || falls_back(one, other) || falls_back(other, one);
+    const auto sees_error = [&](const Instruction& at) {
+      return looks_for_errors(at) && is_only_on(at, weak_);
+    };
+    return !carries_from(peer_of(from)) && std::ranges::all_of(weak_, runs_against) &&
+           is_last_news(thread_, sees_error);
   }
 
-  // Of the sets of rails on which one host posts one verb, that with the most that are not `reliable`.
-  std::vector<uint32_t> main_rails() const {
-    std::map<std::pair<uint32_t, Verb>, std::set<uint32_t>> sets;
-    for (const uint32_t id : rails_) {
-      for (const EndId end : {2 * id, 2 * id + 1}) {
-        for (const Verb verb : verbs_[end]) sets[{program_.host_of(end), verb}].insert(id);
-      }
-    }
-    const auto rank = [&](const std::set<uint32_t>& ids) {
-      return std::pair(std::ranges::count_if(ids, [&](uint32_t id) { return !pair(id).reliable; }),
-                       ids.size());
+  // It is no last resort, since the thread always goes on from it to one of several rails that can fail.
+  bool controls_a_failover(uint32_t id) const {
+    return weak_.size() > 1 && is_private(id) && has_hosts_of(id, weak_) && has_own_verbs(id, weak_) &&
+           is_followed_by(
+               id, [&](const Instruction& at) { return at.code == Code::kPost && is_only_on(at, weak_); });
+  }
+
+  // The thread says in so many words that it gives up at a time-out, and turns to this one at a refusal.
+  bool serves_refusals(uint32_t id) const {
+    const auto is_refusable = [&](const Instruction& at) {
+      return at.code == Code::kPost && at.post.notice != kNone &&
+             std::ranges::any_of(weak_,
+                                 [&](uint32_t other) { return pair(other).rnr_fails && is_on(at, {other}); });
     };
-    std::set<uint32_t> most;
-    for (const auto& [post, ids] : sets) most = std::ranges::max(most, ids, {}, rank);
-    return {most.begin(), most.end()};
+    return is_private(id) && !posts_on(id).empty() && std::ranges::any_of(thread_.code, is_refusable) &&
+           is_followed_by(id, [](const Instruction&) { return false; }) &&
+           is_behind_status(program_, thread_, kTimedOutStatus, is_plain_abort) &&
+           is_behind_status(program_, thread_, kRefusedStatus,
+                            [&](const Instruction& at) { return is_on(at, {id}); });
   }
 
   const Program& program_;
   const Thread& thread_;
-  bool hears_all_ = false;       // The ring asks for `quiet()`, which any queue pair's error can bring about.
-  std::set<uint32_t> own_;       // Those that the thread has a step on.
-  std::set<uint32_t> shared_;    // Those that another thread of its host has one on, or any other posts on.
-  std::set<uint32_t> watched_;   // Those whose errors its host looks for.
-  Verbs verbs_;                  // Only those of this ring.
-  std::vector<uint32_t> pairs_;  // Those of the ring that may have a part in a failover.
-  std::vector<uint32_t> rails_;
-  std::vector<uint32_t> foreign_;
+  Verbs verbs_;                            // Only those of this ring.
+  std::vector<const Thread*> neighbours_;  // The ring's threads on its host, with itself.
+  Pairs pairs_;                            // Those of the ring that may have a part in a failover.
+  Pairs weak_;                             // Those of them that are not `reliable`.
+  Pairs foreign_;
 };
 
 }  // namespace
@@ -335,10 +341,12 @@ void find_rails(Program& program) {
     Failover& failover = thread.failover;
     failover.foreign = rails.foreign();
     if (program.link_failures + program.nic_failures > 0) failover.twins = rails.twins();
-    if (std::ranges::any_of(thread.code, is_plain_abort)) failover.rails = rails.given_up();
-    failover.may_lose_data = program.nic_failures > 0 && rails.only_follows(failover.rails);
-    failover.witnesses = rails.witnesses(failover.rails);
+    if (std::ranges::any_of(thread.code, is_plain_abort)) {
+      failover.witnesses = rails.given_up();
+      failover.may_lose_data = program.nic_failures > 0 && rails.only_follows();
+    }
     for (const auto& [rail, witnesses] : failover.witnesses) {
+      failover.rails.push_back(rail);
       for (const uint32_t pair : witnesses) program.queue_pairs[pair].is_witness = true;
     }
     most = std::max<size_t>({most, failover.rails.size(), failover.twins.empty() ? 0U : 2U});

@@ -1,0 +1,88 @@
+"""A plain `abort` excuses no broken standby, whatever else that looks like."""
+import pytest
+from cli_support import run_json
+
+UNASKED_STANDBYS = {
+    "a standby whose own server would answer, but is never asked": """fabric { link_failures = 1; }
+        host a { } host b { } qp q[i in 2]: a <-> b { path = i; }
+        process p on a { send(q[0], 0); if (poll(q[0]) != OK) { %s; } }
+        service server[i in 2] on b { recv(q[i]); send(q[i], 0); }""",
+    "a standby on which only the peer posts": """fabric { link_failures = 1; } host a { } host b { }
+        qp q[i in 2]: a <-> b { path = 0; }
+        process p on a {
+          send(q[0], 0);
+          if (poll(q[0]) == OK) { return; }
+          await (quiet());
+          if (!has_notice(q[1])) { %s; }
+        }
+        service heir on b { await (failed(q[0])); send(q[1], 0); }"""}
+
+DISGUISED_STANDBYS = {
+    "a manager is declared first": """fabric { loss = 2; } qp first: a <-> b { reuse = fresh; }
+        qp manager: a <-> b { reliable = true; } qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          for (attempt in 0..1) {
+            if (attempt > 0) { reset(first); send(manager, 0); recv(manager); }
+            write(first, b.slot, true);
+            if (poll(first) == OK) { return; }
+          }
+          read(standby, b.yes, got); poll(standby);
+          if (!got) { %s; }
+        }
+        service handler on b { loop { recv(manager); reset(first); send(manager, 0); } }""",
+    "a probe is lost": """fabric { loss = 2; } qp first: a <-> b; qp probe: a <-> b; qp standby: a <-> b;
+        qp manager: a <-> b { reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          if (poll(first) == OK) { return; }
+          read(probe, b.slot, got);
+          if (poll(probe) == OK) { return; }
+          send(manager, 0); recv(manager);
+          write(standby, b.slot, true);
+          if (poll(standby) != OK) { %s; }
+        }
+        service handler on b { recv(manager); close(standby); send(manager, 0); }""",
+    "the wrong status is tested": """fabric { loss = 1; rnr = fail; } receives pool on b: 1 = 1;
+        qp first: a <-> b { receives = pool; } qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          var status: 0..4 = poll(first);
+          if (status == RNR_EXC) { write(standby, b.slot, true); assert(poll(standby) == OK); }
+          else if (status != OK) { %s; }
+        }""",
+    "its status is ignored": """fabric { loss = 1; }
+        qp first: a <-> b; qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          write(first, b.slot, true);
+          if (poll(first) != OK) { close(standby); send(standby, 1); poll(standby); %s; }
+        }"""}
+
+
+def expect_both_to_fail(folder, text, names="first, standby"):
+    for statement in f"abort({names})", "abort":
+        (folder / "a.ring").write_text(text % statement)
+        [result] = run_json("check", folder / "a.ring", "--workers", 2, status=1)
+        assert result["violation"]["kind"] == "abort"
+
+
+@pytest.mark.parametrize("case", UNASKED_STANDBYS)
+def test_a_plain_abort_gives_up_for_every_rail(tmp_path, case):
+    expect_both_to_fail(tmp_path, UNASKED_STANDBYS[case], names="q[0], q[1]")
+
+
+@pytest.mark.parametrize("case", DISGUISED_STANDBYS)
+def test_a_plain_abort_needs_a_fault_of_the_standby(tmp_path, case):
+    hosts = "host a { mem got: bool; } host b { mem slot: bool; mem yes: bool; }"
+    expect_both_to_fail(tmp_path, hosts + DISGUISED_STANDBYS[case])
+
+
+def test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter(tmp_path):
+    expect_both_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
+        host a { } host b { } qp first: a <-> b; qp standby: a <-> b; qp setup: a <-> b { reliable = true; }
+        process p on a { send(setup, 0); send(first, 1); send(standby, 1); }
+        service c on b {
+          recv(setup);
+          choose { when (has_notice(first)) { return; } when (failed(first)) { } }
+          choose { when (has_notice(standby)) { return; } when (failed(standby)) { } }
+          %s;
+        }""")
