@@ -29,6 +29,8 @@ std::string plain(const json& value) {
 
 std::string as_sentence(std::string text) {
   if (text.empty()) return text;
+  // The compiler's starts with a file's name, and goes on with an excerpt, which no paragraph can hold.
+  if (text.find(": error: ") != text.npos) return text.substr(0, text.find('\n'));
   text[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(text[0])));
   return text.ends_with('.') ? text : text + '.';
 }

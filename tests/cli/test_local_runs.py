@@ -145,6 +145,14 @@ def test_the_manifest_of_expect_lines_gives_the_same_answers(tmp_path):
     assert len(tested) == example.read_text().count("// expect")
 
 
+def test_the_manifest_of_expect_lines_that_overlap_lists_each_variant_once(counter, tmp_path):
+    counter.write_text(f"// expect with N=0,1 MOST=5: safe\n// expect with N=1,2,4 MOST=5: safe\n{COUNTER}")
+    (tmp_path / "all.json").write_text(run("test", counter, "--manifest", status=0).stdout)
+    assert [one["params"]["N"] for one in run_json("check", tmp_path / "all.json", status=0)] == [0, 1, 4]
+    counter.write_text(f"// expect: safe\n// expect: violation\n{COUNTER}")
+    assert "cannot expect both" in run("test", counter, "--manifest", status=2).stderr
+
+
 @pytest.mark.parametrize("workers", [1, 2])
 def test_an_interrupt_leaves_the_rest_undecided(workers):
     command = [BINARY, "check", LANES, "-DLANES=3", "-DSTATES=3,20000,4", "--exhaustive",

@@ -117,3 +117,14 @@ def test_an_edit_that_leaves_the_bug_of_an_example_does_not_pass(tmp_path, name,
         assert edited != text
         (folder / "new.ring").write_text(edited)
         replay(trace, "--on", folder / "new.ring", status=1)
+
+
+def test_an_edit_that_hides_the_violation_behind_a_bound_gets_the_caveat(tmp_path):
+    text = """fabric { %s } host h { mem a[3]: bool; mem y: bool; mem early[2]: bool; }
+        process p on h { a[0] = true; a[1] = true; a[2] = true; early[0] = !y; }
+        process q on h { y = true; mfence; early[1] = !a[0]; }
+        final !(h.early[0] && h.early[1]);"""
+    (tmp_path / "new.ring").write_text(text % "stores = 2;")
+    arguments = trace_of(tmp_path, text % ""), "--on", tmp_path / "new.ring"
+    assert "A bound hides a violation" in replay(*arguments, status=0)["caveats"][0]
+    assert "! A bound hides a violation" in run("replay", *arguments, status=0).stdout

@@ -102,6 +102,12 @@ TEST(Result, APathThatDoesNotReplayIsIncompleteAndKept) {
   }
 }
 
+TEST(Result, ShowsTheCompilersErrorAsItIsAndWithoutItsExcerpt) {
+  json result = result_json({.program = std::make_shared<const Program>(program_of(kDeliversTwice))}, 0);
+  result["reason"] = "a.ring:7:1: error: too many threads\nprocess p\n^";
+  EXPECT_THAT(verdict_text(result, {}), HasSubstr(" a.ring:7:1: error: too many threads\n"));
+}
+
 TEST(Result, DoesNotClaimItsDepthForTheProofThatWasStopped) {
   const json result = result_json({.program = std::make_shared<const Program>(program_of(kDeliversTwice)),
                                    .is_tallied = false,

@@ -59,6 +59,7 @@ Program changed_program(const Variant& written, const ReplayOptions& options) {
 struct Retried {
   Transplant tried;
   ExitStatus status = ExitStatus::kViolation;
+  std::vector<std::string> caveats;  // Of a check that found it safe.
 };
 
 // Unless the old run still leads to a violation, the status is that of a check of the whole variant.
@@ -95,11 +96,13 @@ Retried retry_and_check(const Program& program, const Trace& trace, const Progra
                 " That rules out nothing, and may rest on a default bound: a check of the whole variant, "
                 "up to {}, gives {}.",
                 counted(kStatesToCheck, "state"), verdict_label(result));
-  return {std::move(tried), status_of(result, {})};
+  return {std::move(tried), status_of(result, {}), result.at("caveats")};
 }
 
 std::string transplant_text(const Program& program, const Narration& old, const Program& other,
-                            const Transplant& tried, bool decided) {
+                            const Retried& retried) {
+  const Transplant& tried = retried.tried;
+  const bool decided = retried.status != ExitStatus::kIncomplete;
   const TextStyle style = output_style();
   const bool violates = tried.result == Transplant::kViolates;
   std::string out = fmt::format("{}: {}\n",
@@ -122,6 +125,8 @@ std::string transplant_text(const Program& program, const Narration& old, const 
                                                source_line(other.variant, tried.where)));
   }
   if (violates) return out + '\n';
+  for (const std::string& caveat : retried.caveats)
+    out += style.paragraph("  ! ", caveat, TextStyle::kYellow);
   if (tried.result == Transplant::kBlocked && tried.event < old.events.size()) {
     out += "\nThe old trace, up to the event that cannot happen:\n";
     out += events_excerpt(program, old, tried.event - std::min<size_t>(tried.event, kEventsBeforeBlock),
@@ -134,8 +139,8 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
   Variant written = trace.variant;
   const Bounds raised = take_raised_bounds(written);
   const Program other = changed_program(written, options);
-  const auto [tried, status] = retry_and_check(program, trace, other, raised);
-  const bool decided = status != ExitStatus::kIncomplete;
+  const Retried retried = retry_and_check(program, trace, other, raised);
+  const auto& [tried, status, caveats] = retried;
   const Narration old = narrate(program, trace);
   const std::string new_trace = tried.trace ? write_trace(*tried.trace) : "";
   if (options.show.json) {
@@ -146,17 +151,18 @@ ExitStatus replay_changed(const Program& program, const Trace& trace, const Repl
              {"params", params_json(other)},
              {"fabric_version", other.variant.fabric},
              {"outcome", kTransplantOutcomes.at(tried.result)},
-             {"decided", decided},
+             {"decided", status != ExitStatus::kIncomplete},
              {"event", tried.event < old.events.size() ? json(tried.event + 1) : json()},
              {"events", old.events.size()},
              {"where", tried.where.line == 0 ? json() : json(file_and_line(other.variant, tried.where))},
              {"explanation", tried.explanation},
+             {"caveats", caveats},
              {"violation",
               tried.trace ? violation_json(violated_in(build_program(tried.trace->variant), *tried.trace))
                           : json()}}) +
         '\n');
   }
-  if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, tried, decided));
+  if (!options.show.output_is_taken()) print_output(transplant_text(program, old, other, retried));
   if (tried.trace && !options.show.json) {
     show_trace(new_trace, options.show);
   } else {

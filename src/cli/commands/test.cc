@@ -1,6 +1,8 @@
 // `ringcheck test`: holds variants to their `// expect` lines, on this machine.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "cli/local_run.h"
@@ -31,23 +33,51 @@ std::string expectation_text(const ExpectLine& line) {
                          : fmt::format("violation {}", fmt::join(kinds, "|"));
 }
 
+// A manifest may list a variant only once. So a line that overlaps an earlier one gives its other variants
+// singly.
+nlohmann::json jobs_of(const std::vector<std::pair<ManifestEntry, Sweep>>& lines) {
+  nlohmann::json jobs;
+  std::map<std::string, std::string> expected;  // By label.
+  for (const auto& [entry, sweep] : lines) {
+    const auto add_job = [&, &line = entry](const nlohmann::json& params) {
+      jobs.push_back({{"file", line.file}, {"params", params}, {"expect", line.expect}});
+    };
+    Manifest one;
+    add_sweep(one, entry, sweep);
+    if (std::ranges::none_of(one.entries,
+                             [&](const auto& each) { return expected.contains(each.label()); })) {
+      add_job(std::map(sweep.begin(), sweep.end()));
+    } else {
+      for (const LoadedEntry& loaded : load_entries(one)) {
+        const auto earlier = expected.find(loaded.listed->label());
+        if (earlier == expected.end()) {
+          add_job(loaded.listed->defines);
+        } else if (earlier->second != entry.expect) {
+          throw InputError(fmt::format("{}: error: a manifest cannot expect both `{}` and `{}`",
+                                       earlier->first, earlier->second, entry.expect));
+        }
+      }
+    }
+    for (const ManifestEntry& each : one.entries) expected.emplace(each.label(), each.expect);
+  }
+  return jobs;
+}
+
 ExitStatus run_test(const TestCommand& command) {
   if (!command.as_manifest) void_old_reports({.junit = command.junit});
   check_outputs(command.options.show);
   Manifest manifest;
-  nlohmann::json jobs;
+  std::vector<std::pair<ManifestEntry, Sweep>> lines;
   for (const std::string& file : command.files) {
     for (const ExpectLine& line : parse_expect_lines(file, read_input_file(file, limits::kSourceBytes))) {
-      const Sweep sweep = line.sweep();
-      add_sweep(manifest, {.file = file, .expect = expectation_text(line)}, sweep);
-      jobs.push_back({{"file", file},
-                      {"params", std::map(sweep.begin(), sweep.end())},
-                      {"expect", expectation_text(line)}});
+      const auto& [entry, sweep] =
+          lines.emplace_back(ManifestEntry{.file = file, .expect = expectation_text(line)}, line.sweep());
+      add_sweep(manifest, entry, sweep);
     }
   }
   if (command.as_manifest) {
     const CheckOptions& options = command.options;
-    nlohmann::json text = {{"jobs", jobs}};
+    nlohmann::json text = {{"jobs", jobs_of(lines)}};
     if (options.show.require_covers) text["require_covers"] = true;
     if (options.exhaustive) text["exhaustive"] = true;
     if (options.max_states != CheckOptions().max_states) text["max_states"] = options.max_states;
