@@ -12,4 +12,4 @@ An import with no thread is a library. Its uncalled routines are there for other
 
 **Test.** `tests/cli/test_empty_passes.py`.
 
-**Left.** So a lost call into a library still passes with no caveat. It has the same text as a variant that needs no such call, so there is no answer to demand, and no test is expected to fail.
+**Left.** So a lost call into a library still passes with no caveat. It has the same text as a variant that needs no such call, so a fix would fail those. `test_a_lost_call_into_a_library_leaves_its_cover_required` shows it, and is expected to fail.

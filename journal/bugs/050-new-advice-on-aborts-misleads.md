@@ -19,3 +19,4 @@ State: partly fixed
 **Test.** `test_a_report_advises_no_setting_that_would_do_nothing` and `test_a_report_names_the_rails_and_how_to_say_that_they_are_none`.
 
 **Left.** `fair abort` in a routine still holds for all of its calls.
+`test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure` is expected to fail. It shows the harm, though the word does what the manual says.

@@ -21,4 +21,4 @@ Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that 
 | Add a hash of the manifest. | Two projects can have the same text, and an edit of an expectation would replace nothing. |
 | Refuse a stated origin outside a checkout. | That stops each CI that copies its sources into an image, even one with a single manifest. |
 
-**Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart` and `test_one_stated_origin_tells_manifests_apart_outside_git`. What is left has none, since there is no answer to demand.
+**Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart` and `test_one_stated_origin_tells_manifests_apart_outside_git`. `test_two_projects_outside_any_checkout_keep_their_jobs_under_one_origin` shows what is left, and is expected to fail.

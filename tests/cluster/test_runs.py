@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 import pytest
+from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, litmus_job
 from night_support import BROKEN, TOO_WIDE, VARIANT, holding_proxy, manifest_of, request_of_killed
 
@@ -217,6 +218,15 @@ def test_one_stated_origin_tells_manifests_apart_outside_git(cluster, tmp_path, 
     run("first", paths[0], BROKEN)
     assert run("first", paths[1], VARIANT) == ["as_expected", "unexpected"]
     assert run("second", paths[0], VARIANT) == ["as_expected"]
+
+
+@known_bug("050-new-one-origin-for-two-manifests")
+def test_two_projects_outside_any_checkout_keep_their_jobs_under_one_origin(cluster, tmp_path):
+    for folder, text in ("one", BROKEN), ("two", VARIANT):
+        manifest = manifest_of(tmp_path / folder, "loose", "a.ring")
+        (manifest.parent / "a.ring").write_text(text)
+        cluster.run(*nightly_of("loose"), manifest, "--origin=rings")
+    expect(standings(cluster, "loose"), right=["as_expected", "unexpected"], known=["as_expected"])
 
 
 def test_covers_that_nightly_requires_are_required_by_the_report(cluster, tmp_path):

@@ -36,3 +36,33 @@ def test_a_cover_that_no_real_run_reaches_is_ruled_out_in_little_memory_too(tmp_
         process filler on rx { for (i in 0..24) { ring[i] = 100000 - i; } }"""
     [cover] = check(tmp_path, text, "--memory=256M")["coverage"]["covers"]
     expect(cover.get("possible", False), right=False, known=True)
+
+
+@known_bug("050-29-cover-in-uncalled-routine")
+def test_a_lost_call_into_a_library_leaves_its_cover_required(tmp_path):
+    library = 'host h { } fn audit() { cover("audited"); }'
+    (tmp_path / "library.ring").write_text(library)
+    lost = " fabric { } process p on h { }"
+    assert status_of(tmp_path, library + lost, "--require-covers") == 3
+    expect(status_of(tmp_path, 'import "library.ring";' + lost, "--require-covers"), right=3, known=0)
+
+
+@known_bug("050-new-advice-on-aborts-misleads")
+def test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure(tmp_path):
+    text = """fabric { loss = 1; } host tx { } host rx { mem x: bool; }
+        qp q[i in 2]: tx <-> rx { path = i; reliable = i == 1; }
+        fn give_up() { %s abort(q[0]); }
+        process sender on tx {
+          var busy[2]: bool;
+          loop {
+            choose {
+              when (i in 0..1: !busy[i]) { write(q[i], rx.x, true); busy[i] = true; }
+              when (i in 0..1: has_completion(q[i])) {
+                if (poll(q[i]) == OK) { busy[i] = false; progress(lane[i]); }
+              }
+              when (failed(q[0])) { give_up(); }
+            }
+          }
+        }"""
+    assert check(tmp_path, text % "")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "fair")["verdict"], right="violation", known="safe")

@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import check, expect, known_bug
+from known_bugs import ROOT, check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -88,3 +88,10 @@ def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
                      for bound in (["-Dfabric.unplaced.side=32"], []))
     assert stated["minimal"] and stated["depth"] == plain["depth"]
     expect(plain["minimal"], right=True, known=False)
+
+
+@known_bug("050-k5-correct-aborts-need-a-word")
+def test_a_plain_abort_after_a_fault_is_excused_beside_a_refusal_that_is_retried(tmp_path):
+    text = (ROOT / "tests/litmus/abort-beside-the-routine-errors-of-a-peer.ring").read_text()
+    assert check(tmp_path, text, "-DNAMES=true")["verdict"] == "safe"
+    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
