@@ -74,7 +74,10 @@ def test_of_those_that_were_stopped_at_once_one_may_stay_away(cluster, stopped):
 
 
 def test_one_whose_etcd_hangs_is_as_absent_as_a_dead_one(cluster):
-    time.sleep(1)  # It must have been heard once.
+    """It hangs just after its start, when the watch may not yet have asked it."""
+    cluster.kill(2)
+    start(cluster, 2)
+    eventually(lambda: cluster.api(2, "/api/v1/jobs")[0] == 200)
     (hung,) = cluster.etcd_pids(2)
     os.kill(hung, signal.SIGSTOP)
     job = go_on_with(cluster, 0, 1)

@@ -73,6 +73,7 @@ json delete_operation(const std::string& key) {
 }  // namespace
 
 json EtcdClient::post(const char* path, const json& body, Duration timeout) const {
+  const Clock::time_point began = Clock::now();
   const net::HttpReply reply = net::http_exchange(
       {.socket_path = socket_path_, .target = path, .body = body.dump(), .timeout = timeout});
   if (reply.status == 0) throw EtcdError("etcd did not answer: " + reply.body);
@@ -80,6 +81,7 @@ json EtcdClient::post(const char* path, const json& body, Duration timeout) cons
   if (reply.status != 200 || !answer.is_object()) {
     throw EtcdError(fmt::format("etcd answered {}: {:.200}", reply.status, reply.body));
   }
+  heard_at_ = began;
   return answer;
 }
 

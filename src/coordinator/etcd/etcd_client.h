@@ -1,6 +1,7 @@
 // The few calls that a coordinator makes to its own etcd, through etcd's JSON gateway. Thread-safe.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
@@ -78,10 +79,14 @@ class EtcdClient {
   // Lifts the ban on writes that etcd keeps in a store which once reached etcd's own quota.
   void clear_space_alarms(Duration timeout) const;
 
+  // When the last request began that etcd has answered.
+  Clock::time_point heard_at() const { return heard_at_; }
+
  private:
   nlohmann::json post(const char* path, const nlohmann::json& body, Duration timeout) const;
 
   std::string socket_path_;
+  mutable std::atomic<Clock::time_point> heard_at_{};
 };
 
 }  // namespace ringcheck::coordinator

@@ -19,7 +19,6 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "base/printable.h"
-#include "coordinator/common/clock.h"
 #include "coordinator/etcd/etcd_client.h"
 #include "net/http_client.h"
 
@@ -141,8 +140,8 @@ void EtcdProcess::make_folder() const {
 }
 
 void EtcdProcess::start(std::optional<uint64_t> seed) {
-  ++starts_;
   stop();
+  started_at_ = Clock::now();
   const fs::path socket = folder_.socket_path(Folder::member_socket(member_));
   fs::remove(socket);
   fs::remove(folder_.socket_path(Folder::client_socket()));
@@ -153,11 +152,11 @@ void EtcdProcess::start(std::optional<uint64_t> seed) {
   while (running_ && !fs::exists(socket) && Clock::now() < deadline) std::this_thread::sleep_for(5ms);
 }
 
-bool EtcdProcess::names_all_members() const {
+bool EtcdProcess::names_all_members(Duration timeout) const {
   const net::HttpReply reply =
       net::http_exchange({.socket_path = folder_.socket_path(Folder::member_socket(member_)),
                           .target = "/members",
-                          .timeout = 200ms});
+                          .timeout = timeout});
   return reply.status == 200 && nlohmann::json::parse(reply.body, nullptr, false).size() == kCoordinatorCount;
 }
 

@@ -16,6 +16,7 @@
 #include <thread>
 #include <vector>
 
+#include "coordinator/common/clock.h"
 #include "coordinator/common/folder.h"
 
 namespace ringcheck::coordinator {
@@ -34,10 +35,10 @@ class EtcdProcess {
   void stop();
 
   bool running() const { return running_; }
-  uint64_t starts() const { return starts_; }
+  Clock::time_point started_at() const { return started_at_; }
 
   // Whether etcd has opened its data, and gives the answer without which an empty member cannot start.
-  bool names_all_members() const;
+  bool names_all_members(Duration timeout) const;
 
   // Whether etcd gave up soon after its last start, and whether its data is to blame.
   bool failing() const { return failing_; }
@@ -62,7 +63,7 @@ class EtcdProcess {
   int pid_ = 0;  // Not 0 only while that pid is certain to be etcd's.
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> running_ = false;
-  std::atomic<uint64_t> starts_ = 0;
+  std::atomic<Clock::time_point> started_at_{};
   std::atomic<bool> failing_ = false;
   std::atomic<int> failures_on_data_ = 0;
   std::thread supervisor_;

@@ -398,7 +398,7 @@ void Gatekeeper::survey_etcd() {
     self_.opening = false;
   } catch (const EtcdError&) {
     self_.leader = false;  // etcd answers no client until it has first seen a majority.
-    self_.opening = !process_.names_all_members();
+    self_.opening = !process_.names_all_members(200ms);
   }
 }
 

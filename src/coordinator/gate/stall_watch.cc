@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kStallProbeGap = 500ms;
 constexpr Duration kLongestWrite = 6s;
 constexpr Duration kLongestAnswer = 2500ms;
+constexpr Duration kLongestOpening = 30s;
 constexpr int kMostUnanswered = 1;
 
 }  // namespace
@@ -33,16 +34,20 @@ void StallWatch::watch_disk(const std::stop_token& stop, int file) {
   }
 }
 
-// etcd answers no client until it has first seen a majority, so only silence after an answer counts.
+// etcd answers no client until it has first seen a majority. Until then it must answer on its peers' socket,
+// once it has opened its data.
 void StallWatch::watch_etcd(const std::stop_token& stop, const EtcdProcess& process, const EtcdClient& etcd) {
-  for (uint64_t answered_in = 0; rest(stop, kStallProbeGap);) {
-    const uint64_t start = process.starts();
+  const auto is_overdue = [&] {
+    const Clock::time_point heard_at = etcd.heard_at();
+    return heard_at > process.started_at() || (Clock::now() - process.started_at() > kLongestOpening &&
+                                               !process.names_all_members(kLongestAnswer));
+  };
+  while (rest(stop, kStallProbeGap)) {
     try {
       etcd.status(kLongestAnswer);
-      answered_in = start;
       unanswered_ = 0;
     } catch (const EtcdError&) {
-      unanswered_ = process.running() && answered_in == process.starts() ? unanswered_ + 1 : 0;
+      unanswered_ = process.running() && is_overdue() ? unanswered_ + 1 : 0;
     }
   }
 }
