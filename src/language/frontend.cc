@@ -26,6 +26,11 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     add_clock(builder);
     number_points(program, builder.marks);
     find_progress_goals(program);
+    if (!builder.length.name.empty()) {
+      program.sequences = {{.least_length = builder.length.least()}};
+    }
+    exempt_endless_processes(program);
+    find_excused_streams(program);
     if (!program.old.code_counts_as_written) settle_constants(program);
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
@@ -34,16 +39,11 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
       keep_closes_behind_receives(program);
     }
     find_fair_goals(program, builder.length.name);
-    if (!builder.length.name.empty()) {
-      program.sequences = {{.least_length = builder.length.least()}};
-    }
   } catch (const BrokenRequirement& error) {
     throw Excluded(render(program.variant, error));
   } catch (const SourceError& error) {
     throw InputError(render(program.variant, error));
   }
-  exempt_endless_processes(program);
-  find_excused_streams(program);
   for (Thread& thread : program.threads) simplify_flow(program, thread);
   for (Thread& thread : program.threads) keep_receives_behind_stores(program, thread);
   return program;

@@ -45,6 +45,11 @@ TEST(OldTraces, KeepTheirEarlyTestsWhetherOrNotAnAbortWasAvoidable) {
   }
 }
 
+TEST(OldTraces, KeepTheStreamsThatACrashExcused) {
+  const Trace trace = trace_of("0.5.0", "closed-standby-owes-nothing");
+  EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message);
+}
+
 TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
   for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
     const Trace trace = trace_of("0.3.0", name);

@@ -150,6 +150,11 @@ std::string Lowering::name_of_goal(const Node& goal) {
   return name;
 }
 
+void Lowering::note_given(const Symbol& symbol, Variable::Given given) {
+  const size_t count = is_split(symbol) ? symbol.record->fields.size() : 1;
+  for (size_t field = 0; field < count; ++field) thread_.variables[symbol.id + field].given = given;
+}
+
 void Lowering::declare_variable(const Binding& binding, Location where) {
   Symbol symbol{.kind = Symbol::kVariable, .record = record_of(*binding.type, *scope_)};
   if (!binding.shape.empty()) {
@@ -161,7 +166,7 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   const auto given = !binding.value                          ? kNothing
                      : is_spelt_out(*binding.value, *scope_) ? kLiteral
                                                              : kExpression;
-  for (uint32_t id = symbol.id; id < thread_.variables.size(); ++id) thread_.variables[id].given = given;
+  note_given(symbol, given);
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {
     check_record(symbol.type, *binding.value);
@@ -325,6 +330,7 @@ void Lowering::return_from(const Statement& statement) {
     if (statement.operands.empty()) {
       refuse(statement.where, "this return needs a value, {}", subject);
     }
+    if (!is_spelt_out(statement.operands[0], *scope_)) note_given(frame.result, Variable::Given::kExpression);
     set_variable({&frame.result}, right_side(statement.operands[0]), subject, statement.where);
     check_record(frame.result.type, statement.operands[0]);
   }

@@ -81,6 +81,7 @@ class Lowering {
   void mark_progress(std::string goal, const Statement& statement);
   std::string goal_named_by(const Node& call);
   std::string name_of_goal(const Node& goal);
+  void note_given(const Symbol& symbol, Variable::Given given);
   void declare_variable(const Binding& binding, Location where);
   void assignment(const Statement& statement);
   void check_settable(const Symbol& symbol, const Name& name);

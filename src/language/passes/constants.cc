@@ -6,10 +6,11 @@
 // that waits for it is dead, not switched off. So is a result that is returned from within a wait. No step
 // gives a constant, so every dependency on a load is kept.
 //
-// For goals, and for whether a process is endless, a variable that starts at a literal is also state wherever
-// a wait reads it. No parameter can be meant to switch anything by it, and the statement that should move it
-// may be the one that is missing.
+// What a thread owes is decided with fewer constants. A variable or a result that only ever gets one literal
+// is state from the thread's first step or loop on. No parameter can be meant to switch anything by it, and
+// the statement that should move it may be the one that is missing.
 #include <functional>
+#include <map>
 #include <optional>
 #include <queue>
 
@@ -25,13 +26,12 @@ namespace {
 // It takes the instructions that it can reach in the order of the text, in which only loops lead back.
 class ConstantSettler {
  public:
-  ConstantSettler(Program& program, Thread& thread, bool polls_literals)
+  ConstantSettler(Program& program, Thread& thread)
       : program_(program),
         thread_(thread),
         cells_(thread.variables.size()),
         seen_(thread.code.size()),
-        ways_out_(thread.code.size()),
-        polls_(thread.code.size()) {
+        ways_out_(thread.code.size()) {
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const uint32_t variable = thread.code[pc].variable;
       if (variable == kNone) continue;
@@ -41,7 +41,15 @@ class ConstantSettler {
           !thread.variables[variable].name.empty();
       cell.last_set = pc;
     }
-    for (const WaitInCode& wait : waits_of(program, thread)) note(wait, polls_literals);
+    for (const WaitInCode& wait : waits_of(program, thread)) note(wait);
+  }
+
+  void forget_after(Pc pc, uint32_t variable) {
+    cells_[variable].known_until = std::min(cells_[variable].known_until, pc);
+  }
+
+  ExprId constant(int64_t value, Location where) {
+    return make({.value = value, .range = {value, value}, .where = where});
   }
 
   void run() {
@@ -72,12 +80,11 @@ class ConstantSettler {
     std::optional<int64_t> value;
   };
 
-  void note(const WaitInCode& wait, bool polls) {
+  void note(const WaitInCode& wait) {
     for (const Pc pc : wait.repeats) ways_out_[pc] = wait.ways_out;
     for (const Pc pc : wait.code) {
-      polls_[pc] = polls;
       if (const uint32_t variable = thread_.code[pc].variable; variable != kNone)
-        cells_[variable].known_until = std::min(cells_[variable].known_until, wait.code.back());
+        forget_after(wait.code.back(), variable);
     }
   }
 
@@ -91,7 +98,6 @@ class ConstantSettler {
     return known_value(program_, id, [&](uint32_t variable) -> std::optional<int64_t> {
       Cell& cell = cells_[variable];
       if (cell.varies || cell.last_set >= pc || pc > cell.known_until) return std::nullopt;
-      if (polls_[pc] && thread_.variables[variable].given == Variable::Given::kLiteral) return std::nullopt;
       cell.is_read = true;
       return cell.value;
     });
@@ -107,10 +113,6 @@ class ConstantSettler {
   ExprId make(Expr expr) {
     program_.exprs.push_back(std::move(expr));
     return program_.exprs.size() - 1;
-  }
-
-  ExprId constant(int64_t value, Location where) {
-    return make({.value = value, .range = {value, value}, .where = where});
   }
 
   // The condition stays, for the range violation that it may be.
@@ -151,20 +153,61 @@ class ConstantSettler {
   std::vector<Cell> cells_;
   std::vector<bool> seen_;
   std::vector<std::vector<Pc>> ways_out_;
-  std::vector<bool> polls_;
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
+
+// By variable: all that sets it gives it the same literal.
+std::vector<bool> stay_at_a_literal(const Program& program, const Thread& thread) {
+  std::vector<bool> stays;
+  for (const Variable& variable : thread.variables)
+    stays.push_back(variable.given != Variable::Given::kExpression);
+  std::map<uint32_t, int64_t> values;
+  for (const Instruction& at : thread.code) {
+    if (at.variable == kNone || !stays[at.variable]) continue;
+    const std::optional<int64_t> value =
+        at.code == Code::kAssign
+            ? known_value(program, at.value, [](uint32_t) { return std::optional<int64_t>(); })
+            : std::nullopt;
+    stays[at.variable] = value && values.try_emplace(at.variable, *value).first->second == *value;
+  }
+  return stays;
+}
+
+Pc first_step_or_loop(const Thread& thread) {
+  const auto is_local = [](const Instruction& at) {
+    return at.code == Code::kAssign || at.code == Code::kBranch || at.code == Code::kJump ||
+           at.code == Code::kReach;
+  };
+  return std::ranges::find_if_not(thread.code, is_local) - thread.code.begin();
+}
 
 }  // namespace
 
 void settle_constants(Program& program) {
-  for (Thread& thread : program.threads)
-    ConstantSettler(program, thread, program.has_progress && !thread.is_service).run();
+  for (Thread& thread : program.threads) ConstantSettler(program, thread).run();
 }
 
-std::vector<bool> on_for_goals(Program& program, Thread thread) {
-  if (!program.old.code_counts_as_written) ConstantSettler(program, thread, true).run();
-  return switched_on(program, thread);
+Thread settled_for_duties(Program& program, Thread thread) {
+  if (program.old.code_counts_as_written) return thread;
+  const std::vector<bool> stays = stay_at_a_literal(program, thread);
+  const Pc opening = first_step_or_loop(thread);
+  ConstantSettler settler(program, thread);
+  for (uint32_t variable = 0; variable < stays.size(); ++variable) {
+    if (stays[variable]) settler.forget_after(opening, variable);
+  }
+  settler.run();
+  for (Instruction& at : thread.code) {
+    if (at.variable == kNone || !stays[at.variable]) continue;
+    const Type& type = thread.variables[at.variable].type;
+    at.code = Code::kAny;
+    at.value = settler.constant(type.low, at.where);
+    at.last = settler.constant(type.high, at.where);
+  }
+  return thread;
+}
+
+std::vector<bool> on_for_goals(Program& program, const Thread& thread) {
+  return switched_on(program, settled_for_duties(program, thread));
 }
 
 }  // namespace ringcheck::language

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "language/crashes.h"
+#include "language/passes/flow.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -10,10 +11,15 @@ namespace ringcheck::language {
 void find_excused_streams(Program& program) {
   if (program.crashes == 0 || program.streams.empty()) return;
   std::vector<std::set<uint32_t>> hosts(program.streams.size());
-  const Program narrowed = program.old.code_counts_as_written ? program : with_narrow_picks(program);
+  Program settled = program;
+  for (Thread& thread : settled.threads) thread = settled_for_duties(settled, thread);
+  const bool is_as_written = program.old.code_counts_as_written;
+  const Program narrowed = is_as_written ? settled : with_narrow_picks(settled);
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     const Thread& thread = narrowed.threads[id];
-    const std::vector<bool> is_on = switched_on(program, program.threads[id]);
+    Thread& flow = settled.threads[id];
+    if (is_as_written) take_constant_branches(settled, flow);
+    const std::vector<bool> is_on = is_as_written ? reachable(flow) : switched_on(settled, flow);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       if (!is_on[pc] || !is_on_stream(thread.code[pc].code)) continue;
       for (const uint32_t stream : thread.code[pc].pick.ids) hosts[stream].insert(thread.host);

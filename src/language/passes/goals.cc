@@ -146,7 +146,8 @@ void find_progress_goals(Program& program) {
 
 void exempt_endless_processes(Program& program) {
   for (Thread& thread : program.threads) {
-    if (!thread.is_service && program.has_progress) thread.is_service = is_endless(program, thread);
+    if (!thread.is_service && program.has_progress)
+      thread.is_service = is_endless(program, settled_for_duties(program, thread));
   }
 }
 

@@ -16,11 +16,15 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // must not be simplified yet.
 void settle_constants(Program& program);
 
+// The same for a copy by which to decide what the thread owes: its goals, its end and its streams. There, a
+// variable whose every setting is one literal can have any value. The thread must not be settled yet.
+Thread settled_for_duties(Program& program, Thread thread);
+
 // By pc: constants do not switch it off. What follows a wait is on. See waits.h.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
-// Likewise, for a thread whose constants are not yet settled. It takes fewer variables for constants.
-std::vector<bool> on_for_goals(Program& program, Thread thread);
+// Likewise, for a thread whose constants are not yet settled, by settled_for_duties().
+std::vector<bool> on_for_goals(Program& program, const Thread& thread);
 
 // Adds the threads that find a timer which is held back for ever. The points must not be numbered yet.
 void add_clock(ProgramBuilder& builder);
@@ -41,7 +45,7 @@ void find_computed_mods(Program& program);
 void find_hand_wraps(Program& program);
 
 // In a variant with `progress`, makes a service of each process that, at every length, loops and has no way
-// to end. The flow must not be simplified yet.
+// to end. The constants must not be settled yet.
 void exempt_endless_processes(Program& program);
 
 // Sets Instruction::is_avoidable. The flow must be simplified.
@@ -122,7 +126,7 @@ std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 
-// Sets Stream::excused_by. It goes by what is switched on, so it must come before the flow is simplified.
+// Sets Stream::excused_by. The constants must not be settled yet.
 void find_excused_streams(Program& program);
 
 // Gives a kEnd to each endless thread that a crash can end or start. No code leads there, so it comes last.
