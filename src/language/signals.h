@@ -14,6 +14,12 @@ inline constexpr int64_t kTimerRuns = 1;
 constexpr int64_t holding_back(uint32_t longer) { return int64_t{2} << longer; }
 inline bool has_left(const Instruction& at, uint32_t timer) { return (at.left_timers >> timer & 1U) != 0; }
 
+// See passes/clock.cc. A clock that has not ended rests at an instruction whose `number` is its timer.
+inline bool has_clock(const Program& program) {
+  return std::ranges::any_of(program.threads, &Thread::is_clock);
+}
+inline bool is_early_end(const Instruction& at) { return at.code == Code::kAbort || at.code == Code::kCut; }
+
 // The values of ArmedQueue::event, besides 0. An `arm` that waits in a store buffer hides the first from
 // other threads.
 inline constexpr int64_t kNewEvent = 1;

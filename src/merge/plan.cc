@@ -4,6 +4,7 @@
 
 #include "language/doorbells.h"
 #include "language/failures.h"
+#include "language/signals.h"
 #include "language/traverse.h"
 #include "merge/buffered_posts.h"
 #include "merge/eager.h"
@@ -173,7 +174,10 @@ Plan::Plan(const Program& checked, Reductions asked)
     for (Pc pc = 0; pc < eager[thread].size(); ++pc) {
       const Instruction& at = program.threads[thread].code[pc];
       // A longer timer can expire just while the thread stands where it has left its own.
-      if (at.left_timers != 0 || readers.hold_back(*this, thread, at)) eager[thread][pc] = false;
+      // A clock can hold up the end of a run.
+      if (at.left_timers != 0 || (is_early_end(at) && has_clock(program)) ||
+          readers.hold_back(*this, thread, at))
+        eager[thread][pc] = false;
     }
   }
   buffered_posts = find_buffered_posts(*this, keeps_every_step);

@@ -28,15 +28,3 @@ def test_a_dead_adapter_can_still_place_what_it_has_accepted(expect_both_broken)
         qp q: a <-> b;
         process p on a { write(q, b.x, 1); }
         process r on b { %s if (failed(q)) { x = 2; assert(x == 2); } }""", caught="close(q);", missed="")
-
-
-@known_bug("050-16-lease-stops-time")
-def test_anothers_abort_hides_no_timer_that_is_held_back(expect_both_broken):
-    expect_both_broken("""fabric { link_failures = 1; }
-        host a { mem owns: bool; } host b { mem owns: bool; } host c { }
-        qp q: a <-> b { reliable = true; } qp data: c <-> a;
-        timer lease on a; timer grace on b outlasts lease;
-        service owner on a { start(lease); owns = true; send(q, 0); recv(data); owns = false; stop(lease); }
-        process heir on b { recv(q); start(grace); await (expired(grace)); owns = true; }
-        process client on c { send(data, 0); if (poll(data) != OK) { %s; } }
-        invariant !a.owns || !b.owns;""", caught="return", missed="abort(data)")

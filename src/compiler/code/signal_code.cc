@@ -61,19 +61,39 @@ void buffer_arm(const Codegen& codegen, const ArmedQueue& queue, uint32_t thread
   });
 }
 
+Value rests_at(const Codegen& codegen, uint32_t id, const auto& is_wanted) {
+  const ThreadLayout& thread = codegen.layout.threads[id];
+  const Value position = thread.position.get(codegen.code);
+  Value rests = 0;
+  for (const Pc pc : thread.rests) {
+    if (is_wanted(codegen.program.threads[id].code[pc])) rests = rests || position == thread.position_of(pc);
+  }
+  return rests;
+}
+
 Value is_left_running(const Codegen& codegen, uint32_t timer) {
   Value by_all = 1;
   for (const uint32_t id : codegen.program.timers[timer].holders) {
-    const ThreadLayout& holder = codegen.layout.threads[id];
-    const Value position = holder.position.get(codegen.code);
-    Value left = 0;
-    for (const Pc pc : holder.rests) {
-      if (has_left(codegen.program.threads[id].code[pc], timer))
-        left = left || position == holder.position_of(pc);
-    }
-    by_all = by_all && left && !holder.stores.size(codegen.code);
+    const Value left = rests_at(codegen, id, [&](const Instruction& at) { return has_left(at, timer); });
+    by_all = by_all && left && !codegen.layout.threads[id].stores.size(codegen.code);
   }
   return by_all;
+}
+
+Value holds_back(const Codegen& codegen, uint32_t shorter, uint32_t longer) {
+  return (signal_value(codegen, shorter) & holding_back(longer)) != 0 && !is_left_running(codegen, shorter);
+}
+
+Value is_held_beyond_ends(const Codegen& codegen, uint32_t timer) {
+  Value is_held = 0;
+  Value quits = 0;
+  for (const uint32_t shorter : codegen.program.timers[timer].outlasts) {
+    const Value holds = holds_back(codegen, shorter, timer);
+    is_held = is_held || holds;
+    for (const uint32_t id : codegen.program.timers[shorter].holders)
+      quits = quits || (holds && rests_at(codegen, id, is_early_end));
+  }
+  return is_held && !quits;
 }
 
 }  // namespace
@@ -113,9 +133,20 @@ void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer) {
 Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer) {
   Value can = !any_signal_of(codegen, lags_before_expiry(codegen.program, thread, timer));
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts)
-    can =
-        can && (!(signal_value(codegen, shorter) & holding_back(timer)) || is_left_running(codegen, shorter));
+    can = can && !holds_back(codegen, shorter, timer);
   return codegen.program.threads[thread].is_clock ? can : can && signal_value(codegen, timer) != 0;
+}
+
+Value must_wait_for_clock(const Codegen& codegen) {
+  const Program& program = codegen.program;
+  Value waits = 0;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    for (uint32_t timer = 0; program.threads[id].is_clock && timer < program.timers.size(); ++timer) {
+      const auto watches = [&](const Instruction& at) { return at.code != Code::kEnd && at.number == timer; };
+      waits = waits || (rests_at(codegen, id, watches) && is_held_beyond_ends(codegen, timer));
+    }
+  }
+  return waits && codegen.layout.paths_are_cut.get(codegen.code);
 }
 
 void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end) {

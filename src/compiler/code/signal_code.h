@@ -8,6 +8,7 @@ namespace ringcheck::compiler {
 void start_timer(const Codegen& codegen, uint32_t thread, uint32_t timer);
 void stop_timer(const Codegen& codegen, uint32_t thread, uint32_t timer);
 Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer);
+Value must_wait_for_clock(const Codegen& codegen);
 
 void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end);
 Value has_event(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end);

@@ -323,6 +323,7 @@ Value ThreadWriter::is_excused(const Instruction& abort) const {
 
 void ThreadWriter::write_abort(const Instruction& at) const {
   const Value excused = is_excused(at);
+  code_.leave_if(excused && must_wait_for_clock(codegen_), kNotEnabled);
   code_.reach_if(excused, Points::kAborted);
   const bool is_cut = at.is_avoidable && codegen_.plan.cuts != Cuts::kWaysOut;
   code_.leave(select(excused, is_cut ? kCutShort : kAborted, status_of(ViolationKind::kAbort)));

@@ -116,8 +116,9 @@ bool RestJudge::is_quiet() {
                         [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 
-// After is_quiet(). No fair run goes on from a state in which a thread has come to an avoidable end.
+// After is_quiet(). No fair run goes on from a state in which a thread can take an avoidable end.
 bool RestJudge::must_be_cut() {
+  here_ = rest_;
   return any_candidate(kCuts, kCuts, [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 

@@ -597,7 +597,8 @@ void lay_out_faults(const Program& program, Layout& layout, Packer& packer, size
   packer.add(layout.failed_paths, faults);
   const bool can_half_reset = std::ranges::any_of(
       layout.directions, [](const DirectionLayout& each) { return each.displaced.total_bits() != 0; });
-  place_counter(layout.paths_are_cut, layout.lengths.empty() && !can_half_reset ? paths_fail : 1, packer,
+  place_counter(layout.paths_are_cut,
+                layout.lengths.empty() && !can_half_reset && !has_clock(program) ? paths_fail : 1, packer,
                 faults);
 }
 

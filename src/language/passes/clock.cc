@@ -3,6 +3,10 @@
 // *clock* is a process that waits, for each longer timer in turn, until nothing holds it back. It changes
 // nothing, and any run can put its steps off. So the variant is `stuck` just if some state holds a timer back
 // for good.
+//
+// The longer timer may be due before any other thread ends the run by an `abort` or an assumption. So in the
+// runs that judge `stuck`, such an end waits while a clock is held up, unless one of the holders is at such
+// an end. That makes no other hang: if the holders can let go, the clock can end, which is progress.
 #include <map>
 
 #include "language/crashes.h"

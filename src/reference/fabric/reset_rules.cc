@@ -212,7 +212,7 @@ Wait accept_alone(Move& move, EndId requester, std::vector<Packet> packets, Prec
 bool is_refused(const Program& program, const State& state, EndId requester) {
   return reaches_no_responder(program, state, requester) || state.ends[requester].severed ||
          state.ends[requester].denied ||
-         ((!program.queue_pair_of(requester).reuses || state.needs_handshakes) &&
+         ((!program.queue_pair_of(requester).reuses || state.seeks_way_out) &&
           is_disconnected(state, requester));
 }
 

@@ -47,6 +47,24 @@ bool is_left_running(const Program& program, const State& state, uint32_t timer)
          });
 }
 
+bool holds_back(const Program& program, const State& state, uint32_t shorter, uint32_t longer) {
+  return (state.signals[shorter] & holding_back(longer)) != 0 && !is_left_running(program, state, shorter);
+}
+
+// Whether the timer is held back, and by none whose holder is about to end the run.
+bool is_held_beyond_ends(const Program& program, const State& state, uint32_t timer) {
+  const auto quits = [&](uint32_t id) {
+    return is_early_end(program.threads[id].code[state.threads[id].pc]);
+  };
+  bool is_held = false;
+  for (const uint32_t shorter : program.timers[timer].outlasts) {
+    if (!holds_back(program, state, shorter, timer)) continue;
+    if (std::ranges::any_of(program.timers[shorter].holders, quits)) return false;
+    is_held = true;
+  }
+  return is_held;
+}
+
 }  // namespace
 
 void note_new_entry(State& state, const ArmedQueue& queue) {
@@ -85,10 +103,18 @@ void start_timer(const Program& program, State& state, uint32_t thread, uint32_t
 bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer) {
   return (state.signals[timer] != 0 || program.threads[thread].is_clock) &&
          !any_is_set(state, lags_before_expiry(program, thread, timer)) &&
-         std::ranges::none_of(program.timers[timer].outlasts, [&](uint32_t shorter) {
-           return (state.signals[shorter] & holding_back(timer)) != 0 &&
-                  !is_left_running(program, state, shorter);
-         });
+         std::ranges::none_of(program.timers[timer].outlasts,
+                              [&](uint32_t shorter) { return holds_back(program, state, shorter, timer); });
+}
+
+bool must_wait_for_clock(const Program& program, const State& state) {
+  for (uint32_t id = 0; state.seeks_way_out && id < program.threads.size(); ++id) {
+    const Instruction& at = program.threads[id].code[state.threads[id].pc];
+    if (program.threads[id].is_clock && at.code != Code::kEnd &&
+        is_held_beyond_ends(program, state, at.number))
+      return true;
+  }
+  return false;
 }
 
 void arm_queue(const Program& program, State& state, uint32_t thread, const Instruction& at, EndId end) {

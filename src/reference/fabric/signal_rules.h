@@ -8,6 +8,8 @@ namespace ringcheck::rules {
 void start_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
 void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
 bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer);
+// Whether an excused `abort` or a false assumption must wait. See language/passes/clock.cc.
+bool must_wait_for_clock(const Program& program, const State& state);
 
 // These take the queue that the instruction names at this end.
 void arm_queue(const Program& program, State& state, uint32_t thread, const Instruction& at, EndId end);

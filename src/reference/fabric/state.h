@@ -309,9 +309,9 @@ struct State {
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
   uint32_t crashes = 0;
-  bool fault_fired = false;       // Only where that can excuse an `abort`.
-  bool needs_handshakes = false;  // Nothing crosses a disconnected pair, as in the runs that judge `stuck`.
-  uint32_t faults = 0;            // How many of them were no crashes, up to Program::counted_faults.
+  bool fault_fired = false;           // Only where that can excuse an `abort`.
+  bool seeks_way_out = false;         // Set only in the runs that judge `stuck`.
+  uint32_t faults = 0;                // How many of them were no crashes, up to Program::counted_faults.
   std::vector<uint8_t> adapter_died;  // By host, if it notes_deaths(). It ends at the last that is set.
   std::vector<uint8_t> was_struck;    // Likewise by queue pair, if it is a witness.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.

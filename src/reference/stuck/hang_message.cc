@@ -6,6 +6,7 @@
 
 #include "language/frontend.h"
 #include "language/locks.h"
+#include "language/signals.h"
 #include "merge/usage.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
@@ -85,6 +86,9 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
   if (activity.moves) {
     return fmt::format("loops for ever through {}, `{}`", place,
                        statement_at(program.variant, activity.where));
+  }
+  if (is_early_end(fabric_.instruction(rest, thread))) {
+    return fmt::format("can end the run at {}, but the timer may be due before that", place);
   }
   const EndId end = fabric_.picked(rest, thread);
   const QueuePair& queue_pair = program.queue_pair_of(end);

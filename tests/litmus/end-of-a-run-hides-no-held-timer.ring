@@ -1,0 +1,42 @@
+// The longer timer may be due before another thread ends the run, so that is no way out for a holder that waits for ever.
+// expect with END=ABORTS,IS_SURE,ASSUMES: violation stuck
+// expect with END=ABORTS,IS_SURE,ASSUMES HEEDS=true: safe
+// expect with END=ABORTS,IS_SURE,ASSUMES OWN=true: safe
+// expect with END=ABORTS OWN=true IDLES=true: violation stuck
+// expect with END=HASTY fabric.link_failures=0: violation abort
+enum End { ABORTS, IS_SURE, ASSUMES, HASTY }
+param END = ABORTS;
+param HEEDS = false;
+param OWN = false;  // It is the holder that ends the run.
+param IDLES = false;
+
+fabric { link_failures = 1; }
+host old { mem leads: bool; }
+host new { mem leads: bool; }
+host far { }
+qp q: old <-> new { reliable = true; }
+qp data: far <-> old;
+timer lease on old;
+timer grace on new outlasts lease;
+
+fn call() {
+  if (END == HASTY) { abort(data); }
+  send(data, 0);
+  if (poll(data) == OK) { return; }
+  while (IDLES) { choose { when (has_notice(data)) { return; } when (true) { mfence; } when (true) { break; } } }
+  if (END == ABORTS) { abort(data); }
+  if (END == IS_SURE) { fair abort(data); }
+  assume(false);
+}
+
+service holder on old {
+  start(lease);
+  leads = true;
+  send(q, 0);
+  if (OWN) { call(); } else { choose { when (has_notice(data)) { } when (HEEDS && expired(lease)) { } } }
+  leads = false;
+  stop(lease);
+}
+service heir on new { recv(q); start(grace); await (expired(grace)); leads = true; }
+process client on far { if (!OWN) { call(); } }
+invariant !(old.leads && new.leads);
