@@ -19,14 +19,27 @@ A death pulls what a `close` does, and also what a time-out does if the end can 
 
 `Assumes` lacked these, and now names each where a variant can feel it: a `poll` or `recv` as other threads see it, keys across a crash, copies after a reset, a result that lands twice, and what is left below.
 
+**A second fix.** A death lost all that its responders had accepted, so a ring that reused a slot on `failed`, with no `settle`, was `safe`. A death now has further ways, in which the adapter still places all of that, as an end that is closed does. That holds on every transport.
+
+We chose all or nothing. A count of the items that stay would depend on their order, which the fast engine sorts away, and would multiply the states by the length of the queue. A later step that loses the rest would be exact, but each reduction would need a rule for it.
+
+It costs states only with `nic_failures`. `cursor-rewind` keeps its verdicts with `ADAPTER_FAILURES=1`, which 48 of the full night's 300 jobs have:
+
+| file and parameters | states before | after |
+|---|---|---|
+| the example, `MESSAGES=3` | 53,590 | 69,395 |
+| the night's, `SLOTS=4 MESSAGES=24` | 1,221,482 | 2,036,546 |
+| the night's, `SLOTS=6 MESSAGES=24` | 4,000,121 | 7,938,862 |
+| the night's, `SLOTS=8 WINDOW=4 MESSAGES=24` | 13,037,470 | 29,881,928 |
+
 **What is left.** The same source allows these, and the model does not:
 
-- A dead adapter places or serves as a responder.
+- A dead adapter accepts a new packet, or places some of what it has accepted and loses the rest.
 - A request that never gets a completion uses its words. So can one after its completion for a kernel client, since `mlx5_ib_poll_sw_comp` makes those up.
-- Any of this on `srd` or `ud`.
+- A dead adapter's requests go on, on `srd` or `ud`.
 
-**Cost.** Not measured. The `expect` lines of `cursor-rewind` and `nccl-port-failover` keep their verdicts.
+**Cost of the first fix.** Not measured. The `expect` lines of `cursor-rewind` and `nccl-port-failover` keep their verdicts.
 
 **What failed.** An unsignaled request that succeeded on a silent end left a count in the fast engine's state that the reference had dropped. Three of 240 random variants showed it.
 
-**Tests.** `tests/litmus/dead-adapter-finishes-its-requests.ring`, of which four cases were `safe`, and `Grounds` in `tests/report/grounds_test.cc`. `test_a_dead_adapter_can_still_place_what_it_has_accepted` is expected to fail.
+**Tests.** `tests/litmus/dead-adapter-finishes-its-requests.ring`, of which four cases were `safe`, and `Grounds` in `tests/report/grounds_test.cc`. `dead-adapter-still-places.ring` has four more. `test_a_dead_adapter_can_place_one_write_and_lose_the_next` is expected to fail.

@@ -255,7 +255,9 @@ class ModelLimits {
            fmt::format("{}a dead adapter reads no source, lands no result and makes no `OK` completion",
                        program_.old.death_stops_requests ? "" : "on `srd` and `ud`, "));
     add_if(an_end([&](EndId id, const EndUsage& end) { return dies(peer_of(id)) && !end.posts.empty(); }),
-           "a dead adapter serves and places nothing more");
+           program_.old.death_stops_requests
+               ? "a dead adapter serves and places nothing more"
+               : "a dead adapter accepts nothing more, and places all that it has accepted or none of it");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
            }),

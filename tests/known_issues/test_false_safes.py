@@ -23,8 +23,9 @@ def test_an_accepted_read_can_be_denied_whatever_its_requester_does(expect_both_
 
 
 @known_bug("050-k6-runs-that-the-model-lacks")
-def test_a_dead_adapter_can_still_place_what_it_has_accepted(expect_both_broken):
-    expect_both_broken("""fabric { nic_failures = 1; cpu = sc; } host a { } host b { mem x: 0..2; }
-        qp q: a <-> b;
-        process p on a { write(q, b.x, 1); }
-        process r on b { %s if (failed(q)) { x = 2; assert(x == 2); } }""", caught="close(q);", missed="")
+def test_a_dead_adapter_can_place_one_write_and_lose_the_next(expect_both_broken):
+    expect_both_broken("""fabric { nic_failures = 1; dead_adapter = flushes; cpu = sc; }
+        host a { mem done: bool; } host b { mem x: 0..2; mem y: bool; mem saw: bool; } qp q: a <-> b;
+        process p on a { write(q, b.x, 1, signaled = false); write(q, b.y, true); done = poll(q) == OK; }
+        process r on b { if (failed(q)) { saw = true; x = 2; } }
+        final !(a.done && b.saw && b.x == 1 && %s);""", caught="b.y", missed="!b.y")

@@ -64,7 +64,7 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "write(q, b.x, 1); reset(q);", "outlives 2^23"},
         std::array{"", "write(q, b.x, 1); reset(q);", "numbers of retransmitted copies"},
-        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "serves and places nothing"},
+        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "accepts nothing more"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));

@@ -178,18 +178,21 @@ void fire_vanish(const Writing& at, Value /*choice*/) {
 
 Offered offers_kill(const Site& at) {
   const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
-  return only_if(at.program.nic_failures > 0 && !ends.empty() && ends.front() == at.actor,
-                 can_fall_silent(at.program, at.actor));
+  return only_if(at.program.nic_failures > 0 && !ends.empty() && ends.front() == at.actor, true);
 }
 
 void fire_kill(const Writing& at, Value way) {
-  const bool silently = at.action.choice != 0;
-  Value digits = silently ? way - 1 : 0;
+  const bool silently = at.action.choice != 0 && can_fall_silent(at.program, at.actor);
+  const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
+  Value digits = at.action.choice == 0 ? 0 : silently ? way - 1 : way;
   at.layout.nic_failures.add(at.code, -1);
   at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
   at.code.reach(Points::kNicFailure);
   int64_t wakes = 0;
-  for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor)) {
+  Value can_place = 0;
+  for (const EndId end : ends) {
+    const DirectionCode& arriving = at.directions[peer_of(end)];
+    can_place = can_place || arriving.placing() || arriving.delayed() || arriving.unexecuted();
     Value falls_silent = 0;
     if (silently) {
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
@@ -200,9 +203,12 @@ void fire_kill(const Writing& at, Value way) {
                  [&] { at.directions[end].stop_failed_requests(); });
     at.directions[end].fade();
     at.code.when(falls_silent, [&] { at.directions[end].fall_silent(); });
-    at.directions[peer_of(end)].lose_placement_queue();
   }
-  at.code.leave(select(digits == 0, wakes, kNoMoreChoices));
+  // The last digit says whether its ends still place what they have accepted.
+  at.code.when(digits == 0, [&] {
+    for (const EndId end : ends) at.directions[peer_of(end)].lose_placement_queue();
+  });
+  at.code.leave(select(digits == 0 || (digits == 1 && can_place), wakes, kNoMoreChoices));
 }
 
 constexpr auto kErrorTable = std::to_array<NativeRule>({

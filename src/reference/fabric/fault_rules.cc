@@ -139,10 +139,18 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
 
 // Kill an adapter. In way 0 every end still gives its completions, for now. Any other way, less one, has a
 // digit for each of its ends: how many of that end's requests complete before it falls silent, or one more
-// than all if it does not yet.
+// than all if it does not yet. In all of those, its ends lose what they have accepted. If there is any such
+// thing, the ways with digits then come once more, or else way 0 does, and in these they still place it.
 
 static uint32_t ways_of_end(const Program& program, const EndState& end) {
   return end.requests.size() + (program.old.silence_is_at_death ? 1 : 2);
+}
+
+static uint32_t silent_ways(const Fabric& fabric, const State& state, uint32_t adapter) {
+  uint64_t ways = fabric.program().dead_adapters_flush ? 0 : 1;
+  for (const EndId end : fabric.adapters()[adapter].unreliable_ends)
+    ways = std::min<uint64_t>(ways * ways_of_end(fabric.program(), state.ends[end]), UINT32_MAX / 2);
+  return ways;
 }
 
 uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter) {
@@ -150,19 +158,24 @@ uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter)
   if (state.nic_failures == 0 || ends.empty()) {
     return 0;
   }
-  uint64_t silent_ways = fabric.program().dead_adapters_flush ? 0 : 1;
-  for (const EndId end : ends) {
-    silent_ways =
-        std::min<uint64_t>(silent_ways * ways_of_end(fabric.program(), state.ends[end]), UINT32_MAX - 1);
-  }
-  return 1 + silent_ways;
+  const bool can_place =
+      !fabric.program().old.death_stops_requests && std::ranges::any_of(ends, [&](EndId id) {
+        const EndState& end = state.ends[id];
+        return !end.placement.empty() || end.delayed != 0 || !state.ends[peer_of(id)].unexecuted.empty();
+      });
+  const uint32_t silent = silent_ways(fabric, state, adapter);
+  return 1 + silent + (can_place ? std::max(silent, 1U) : 0);
+}
+
+static void strike(Move& move, EndId id) {
+  note_strike(move, id);
+  go_into_error(move, id, Status::kFlushed);
 }
 
 void cut_off(Move& move, EndId id) {
   State& state = move.state;
   EndState& end = state.ends[id];
-  note_strike(move, id);
-  go_into_error(move, id, Status::kFlushed);
+  strike(move, id);
   drop_atomics(state, peer_of(id));
   end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
   end.revocations.clear();
@@ -176,11 +189,12 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
   --state.nic_failures;
   state.failed_paths[move.fabric.adapters()[adapter].path] = kPathFailed;
   move.reach(Points::kNicFailure);
+  const uint32_t silent = silent_ways(move.fabric, state, adapter);
   uint32_t digits = way - 1;
   for (const EndId id : move.fabric.adapters()[adapter].unreliable_ends) {
     EndState& end = state.ends[id];
     const uint32_t ways = ways_of_end(move.program, end);
-    const uint32_t answered = way == 0 ? kNone : digits % ways;
+    const uint32_t answered = way == 0 || silent == 0 ? kNone : digits % ways;
     digits /= ways;
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
     if (answered <= end.requests.size()) {
@@ -189,7 +203,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
-    cut_off(move, id);
+    way > silent ? strike(move, id) : cut_off(move, id);
     if (answered <= end.requests.size() || !outlives_death(move.program, id)) stop_failed_requests(end);
   }
 }
@@ -284,9 +298,13 @@ uint32_t first_to_vanish(const Attempt& at, const Tracked& tracked) {
 }
 
 Subject way_of_death(const Attempt& at) {
-  return {.remark = at.step.which == 0   ? ""
-                    : at.step.which == 1 ? ", and gives no more completions"
-                                         : ", and gives only some more completions"};
+  const uint32_t silent = silent_ways(at.fabric, at.state, at.step.actor);
+  const bool places = at.step.which > silent;
+  const uint32_t way = !places ? at.step.which : at.step.which < 2 * silent ? at.step.which - silent : 0;
+  const char* silence = way == 0   ? ""
+                        : way == 1 ? ", and gives no more completions"
+                                   : ", and gives only some more completions";
+  return {.remark = silence + std::string(places ? ", but still places what it has accepted" : "")};
 }
 
 void track_kill(Tracking& taken) {
@@ -296,7 +314,8 @@ void track_kill(Tracking& taken) {
     const auto lost = end.notices.begin() + std::ssize(taken.after.ends[id].notices);
     taken.lost.insert(taken.lost.end(), lost, end.notices.end());
     end.notices.erase(lost, end.notices.end());
-    std::ranges::unique_copy(std::exchange(end.placement, {}), std::back_inserter(taken.lost));
+    if (taken.after.ends[id].placement.empty())
+      std::ranges::unique_copy(std::exchange(end.placement, {}), std::back_inserter(taken.lost));
   }
   for (const uint32_t number : taken.lost) {
     taken.tracked.stories[number - 1].lost_with_adapter = true;
