@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: partly fixed
+State: fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -19,16 +19,29 @@ A first clock was content once the longer timer had been stopped, which let an h
 With that net beneath it, the reading of the code no longer takes a `while` that counts for a wait, which gave a false violation.
 
 The clock can double the states of a variant with one longer timer, and adds a step to its traces of hangs and of `final`. No example or benchmark has `outlasts`.
-As with any hang, a state from which some process can still give up with an excuse is not reported.
 The test is `tests/litmus/timer-that-is-held-back-for-ever-is-stuck.ring`.
 
 **Options.** Letting go as soon as no `stop` can follow would blame a holder that steps down and ends. `timer-outlasts-an-earlier-one.ring` with `STOPS=0` is one. It expected `stuck`, and is now `safe`.
 
-**A tester of the clock** (a model) found four gaps. Three are mended, and their cost was not measured:
+**A tester of the clock** (a model) found four gaps. The cost of mending three was not measured:
 
 - A `while` that added to a variable was taken to end, though it might also reset it. That made a new false `safe`. Now all that sets the variable in the loop must move it one way, by more than 0 (`timer-is-left-by-a-spin-whose-count-never-ends.ring`).
 - If every host could crash, so could every clock. The timer's host then has a second clock, which each crash starts (`timer-is-watched-though-every-host-crashes.ring`).
 - An `expired` that a parameter switched off still got a clock.
 
-The fourth is left: any thread's excused `abort`, or a false `assume`, is a way out for the clock too. What follows the expiry then goes unchecked, which is a false `safe`.
-`test_anothers_abort_hides_no_timer_that_is_held_back` is expected to fail.
+**The fourth.** Any thread's excused `abort`, or a false `assume`, was a way out for the clock too, so what follows the expiry went unchecked.
+In the runs that judge `stuck`, such an end now waits while a clock is held up. The variant's own runs are as before, so no other violation can be lost.
+
+Two ends still count. One is the holder's own: its margin covers the way there, and the run ends before the expiry. The other is an assumption with no wait or loop before it, which only picks among the runs.
+
+| option | why not |
+|---|---|
+| The end waits in every run. | A fair goal could starve behind an `abort` that is only now and then enabled, and traces of aborts would get longer. |
+| A holder at an `abort` has left its timer. | The clock's end would be real progress, which hides a holder that can idle beside that `abort`. |
+| The end waits until all other holders have let go. | With several leases and a timer that is restarted for ever, a holder's own `abort` would look shunned. |
+
+A first version was missed by the fast engine, whose shortcut for a thread at an avoidable end tried that end outside the runs that judge `stuck`. The search in literal steps that precedes a `safe` caught it.
+
+**Its cost.** One bit of state, and an `abort` or `assume` is a step of its own, in variants with `outlasts` only. Time was not measured. A holder that waits, with no arm for its lease, for a thread that an `assume` in a loop can cut off is now `stuck`, though that assumption may only be meant to bound the loop.
+
+**Its test.** `tests/litmus/end-of-a-run-hides-no-held-timer.ring`, of which three rows were `safe`. On 210 random variants of it, the default, exhaustive and literal searches agreed, but for one in which the literal search passed its limit.

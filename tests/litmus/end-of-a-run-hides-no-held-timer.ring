@@ -3,8 +3,9 @@
 // expect with END=ABORTS,IS_SURE,ASSUMES HEEDS=true: safe
 // expect with END=ABORTS,IS_SURE,ASSUMES OWN=true: safe
 // expect with END=ABORTS OWN=true IDLES=true: violation stuck
+// expect with END=PICKS fabric.link_failures=0: safe
 // expect with END=HASTY fabric.link_failures=0: violation abort
-enum End { ABORTS, IS_SURE, ASSUMES, HASTY }
+enum End { ABORTS, IS_SURE, ASSUMES, PICKS, HASTY }
 param END = ABORTS;
 param HEEDS = false;
 param OWN = false;  // It is the holder that ends the run.
@@ -21,6 +22,7 @@ timer grace on new outlasts lease;
 
 fn call() {
   if (END == HASTY) { abort(data); }
+  if (END == PICKS) { var size: 0..1 = any(0, 1); assume(size != 0); }
   send(data, 0);
   if (poll(data) == OK) { return; }
   while (IDLES) { choose { when (has_notice(data)) { return; } when (true) { mfence; } when (true) { break; } } }

@@ -6,7 +6,8 @@
 //
 // The longer timer may be due before any other thread ends the run by an `abort` or an assumption. So in the
 // runs that judge `stuck`, such an end waits while a clock is held up, unless one of the holders is at such
-// an end. That makes no other hang: if the holders can let go, the clock can end, which is progress.
+// an end. That makes no other hang: if the holders can let go, the clock can end, which is progress. An
+// assumption with no wait or loop before it only picks the variant's runs, and does not wait.
 #include <map>
 
 #include "language/crashes.h"

@@ -508,7 +508,8 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
     return Wait::kForOthers;
   }
   if ((code == Code::kCut || code == Code::kAbort) && must_wait_for_clock(fabric.program(), state) &&
-      (code == Code::kCut || !lack_of_excuse(fabric, state, thread))) {
+      (code == Code::kCut ? fabric.instruction(state, thread).is_avoidable
+                          : !lack_of_excuse(fabric, state, thread))) {
     return Wait::kForOthers;
   }
   return is_step(code) ? Wait::kNot : Wait::kForEver;
