@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: fixed
+State: partly fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -32,7 +32,7 @@ The test is `tests/litmus/timer-that-is-held-back-for-ever-is-stuck.ring`.
 **The fourth.** Any thread's excused `abort`, or a false `assume`, was a way out for the clock too, so what follows the expiry went unchecked.
 In the runs that judge `stuck`, such an end now waits while a clock is held up. The variant's own runs are as before, so no other violation can be lost.
 
-Two ends still count. One is the holder's own: its margin covers the way there, and the run ends before the expiry. The other is an assumption with no wait or loop before it, which only picks among the runs.
+Two ends still count. One is the holder's own: its margin covers the way there, and the run ends before the expiry. The other is an assumption straight after an `any`, which only narrows its values. We first excused those with no wait or loop before them, but the rewriting test showed that a `for` of one round then changed the verdict.
 
 | option | why not |
 |---|---|
@@ -42,6 +42,12 @@ Two ends still count. One is the holder's own: its margin covers the way there, 
 
 A first version was missed by the fast engine, whose shortcut for a thread at an avoidable end tried that end outside the runs that judge `stuck`. The search in literal steps that precedes a `safe` caught it.
 
-**Its cost.** One bit of state, and an `abort` or `assume` is a step of its own, in variants with `outlasts` only. Time was not measured. A holder that waits, with no arm for its lease, for a thread that an `assume` in a loop can cut off is now `stuck`, though that assumption may only be meant to bound the loop.
+**Its cost.** One bit of state, and an `abort` or `assume` is a step of its own, in variants with `outlasts` only. Time was not measured. A holder that waits, with no arm for its lease, for a thread that an `assume` can cut off is now `stuck`, though that assumption may only be meant to bound a loop.
 
 **Its test.** `tests/litmus/end-of-a-run-hides-no-held-timer.ring`, of which three rows were `safe`. On 210 random variants of it, the default, exhaustive and literal searches agreed, but for one in which the literal search passed its limit.
+
+**An optional release.** A tester who read the rules (a model) showed a leader that never looks at its lease, and steps down when an operator says so, which may be never. The clock asks only that a release stays possible, so that was `safe`.
+While a clock is held up in the runs that judge `stuck`, a thread that holds no timer now takes only the always open arm that leads back to its `choose` soonest. A run may always prefer that arm, so each such hang is real. The test is `timer-holder-counts-on-no-optional-arm.ring`.
+
+**Left.** A release that is put off in another way still counts: by an `any` in a loop, by an arm that state keeps open, or by a thread that holds some timer. `test_a_holder_cannot_count_on_a_pick_that_may_never_come` is expected to fail.
+The whole answer is a search for a fair cycle among the states in which a timer is held, whatever other progress they can make. It must also spare a holder that merely prefers work to its `expired` arm. That is a new question for both engines and the replay, and was not tried.

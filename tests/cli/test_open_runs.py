@@ -168,8 +168,9 @@ def test_no_unwatched_bound_makes_a_minimal_trace_longer(file_of):
     assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
 
 
-def test_a_write_passes_a_revoked_read_after_its_path_has_failed():
-    result = check(LITMUS / "write-passes-a-revoked-read.ring", "-DERROR=LINK", status=1)
+@pytest.mark.parametrize("error", ["LINK", "DEATH"])
+def test_a_write_passes_a_revoked_read_after_its_path_has_failed(error):
+    result = check(LITMUS / "write-passes-a-revoked-read.ring", f"-DERROR={error}", status=1)
     assert result["violation"]["kind"] == "final"
 
 

@@ -1,7 +1,7 @@
 // The read is accepted, and waits behind the write of `y` while its key changes. A later write can still pass it,
 // whatever becomes of the requester.
-// expect with ERROR=NONE,CLOSE,LOSS,DEATH: violation final
-// Random runs seldom meet it with ERROR=LINK, so tests/cli/test_open_runs.py has that case.
+// expect with ERROR=NONE,CLOSE,LOSS: violation final
+// Random runs seldom meet it with ERROR=LINK or DEATH, so tests/cli/test_open_runs.py has those cases.
 enum Error { NONE, CLOSE, LOSS, LINK, DEATH }
 param ERROR: Error = CLOSE;
 

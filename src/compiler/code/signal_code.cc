@@ -142,7 +142,9 @@ Value must_wait_for_clock(const Codegen& codegen) {
   Value waits = 0;
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     for (uint32_t timer = 0; program.threads[id].is_clock && timer < program.timers.size(); ++timer) {
-      const auto watches = [&](const Instruction& at) { return at.code != Code::kEnd && at.number == timer; };
+      const auto watches = [&](const Instruction& at) {
+        return (at.code == Code::kAwait || at.code == Code::kExpired) && at.number == timer;
+      };
       waits = waits || (rests_at(codegen, id, watches) && is_held_beyond_ends(codegen, timer));
     }
   }

@@ -7,7 +7,10 @@
 // The longer timer may be due before any other thread ends the run by an `abort` or an assumption. So in the
 // runs that judge `stuck`, such an end waits while a clock is held up, unless one of the holders is at such
 // an end. That makes no other hang: if the holders can let go, the clock can end, which is progress. An
-// assumption with no wait or loop before it only picks the variant's runs, and does not wait.
+// assumption that only narrows an `any` does not wait.
+//
+// Nor can a holder count on what another thread may put off for ever. So while a clock is held up in those
+// runs, a thread that holds no timer takes only its idle arm, where it has one: see language/held_clocks.h.
 #include <map>
 
 #include "language/crashes.h"
@@ -61,6 +64,20 @@ void await_release(Emitter& out, uint32_t timer, Location where) {
   out.place(passed);
 }
 
+// A `final` is judged only once every clock has ended, so each state needs a twin in which they have. A first
+// clock can end at the start. One that a crash starts may be held up at once, so it is free not to watch.
+void let_it_skip_to(Pc end, Emitter& out, Location where) {
+  const uint32_t watches = out.temporary();
+  out.emit({.code = Code::kAny,
+            .where = where,
+            .variable = watches,
+            .value = out.constant(0, where),
+            .last = out.constant(1, where)});
+  const Pc watch = out.label(where);
+  out.branch(out.read(watches, where), watch, end, where);
+  out.place(watch);
+}
+
 }  // namespace
 
 void add_clock(ProgramBuilder& builder) {
@@ -77,8 +94,13 @@ void add_clock(ProgramBuilder& builder) {
          .recovers = clock.recovers,
          .is_clock = true});
     Emitter out(builder, program.threads.back());
+    const Location first = timers.begin()->second;
+    out.place(out.label(first));
+    const Pc end = out.label(first);
+    if (clock.recovers) let_it_skip_to(end, out, first);
     for (const auto& [timer, where] : timers) await_release(out, timer, where);
-    out.finish({.code = Code::kEnd, .where = timers.begin()->second});
+    out.place(end);
+    out.finish({.code = Code::kEnd, .where = first});
   }
 }
 

@@ -110,7 +110,7 @@ bool can_expire(const Program& program, const State& state, uint32_t thread, uin
 bool must_wait_for_clock(const Program& program, const State& state) {
   for (uint32_t id = 0; state.seeks_way_out && id < program.threads.size(); ++id) {
     const Instruction& at = program.threads[id].code[state.threads[id].pc];
-    if (program.threads[id].is_clock && at.code != Code::kEnd &&
+    if (program.threads[id].is_clock && (at.code == Code::kAwait || at.code == Code::kExpired) &&
         is_held_beyond_ends(program, state, at.number))
       return true;
   }

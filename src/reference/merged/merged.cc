@@ -132,7 +132,7 @@ class MergedSteps {
     const Thread& code = plan_.program.threads[thread];
     bool step_due = true;
     if (code.code[origin].code == Code::kChoose) {
-      run.take({StepKind::kThread, thread, arm});
+      if (!run.take({StepKind::kThread, thread, arm})) return Tried::kNorAtGreaterAges;
       const std::vector<Pc> in_guard = next_steps(code, code.code[origin].arms[arm], true);
       step_due = run.outcome.ok() && std::ranges::count(in_guard, run.state.threads[thread].pc) != 0;
     }
