@@ -9,4 +9,4 @@ That row needs the death between two neighbouring tests. With the seeds 1 to 6, 
 | before | 7,731; 62,486; 12,046; 68,205; 72,820; 127,954 |
 | after | 51,835; 50,414; 59,828; 59,697; 609; 324,989 |
 
-So most seeds would have failed before too. The row moved to `tests/cli/test_open_runs.py`, beside `ERROR=LINK`, and `check` must still give `final`. No test now demands that random runs find it, and the tests that go through all litmus rows no longer see it.
+So most seeds would have failed before too. The row moved to `tests/cli/test_open_runs.py`, beside `ERROR=LINK`, and both `check` and `simulate` must still give `final`. The latter may take 1,000,000 runs, so it is less strict about speed. The tests that go through all litmus rows no longer see this one.

@@ -174,5 +174,11 @@ def test_a_write_passes_a_revoked_read_after_its_path_has_failed(error):
     assert result["violation"]["kind"] == "final"
 
 
+def test_random_runs_meet_that_write_after_a_death():
+    file = LITMUS / "write-passes-a-revoked-read.ring"
+    result, = run_json("simulate", file, "-DERROR=DEATH", "--runs", "1000000", status=1)
+    assert result["violation"]["kind"] == "final"
+
+
 def test_all_kinds_says_that_it_sought_no_cycle(file_of):
     assert "`starved` is sought only" in all_kinds(file_of(MOTH + "process bad on a { assert(lit); }"))[1]
