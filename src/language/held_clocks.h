@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <queue>
 #include <vector>
 
 #include "language/flow_graph.h"
@@ -27,17 +28,17 @@ inline uint32_t idle_arm(const Program& program, uint32_t id, const Instruction&
   if (std::ranges::any_of(program.timers, is_its_own)) return kNone;
   const Thread& thread = program.threads[id];
   std::vector<uint32_t> arm_of(thread.code.size(), kNone);
-  std::vector<Pc> work;
+  std::queue<Pc> work;
   const auto reach = [&](Pc pc, uint32_t arm) {
     if (arm_of[pc] != kNone) return;
     arm_of[pc] = arm;
-    work.push_back(pc);
+    work.push(pc);
   };
   for (uint32_t arm = 0; arm < choose.arms.size(); ++arm) {
     if (!thread.code[choose.arms[arm]].in_guard) reach(choose.arms[arm], arm);
   }
-  for (size_t done = 0; done < work.size(); ++done) {
-    const Pc pc = work[done];
+  for (; !work.empty(); work.pop()) {
+    const Pc pc = work.front();
     if (&thread.code[pc] == &choose) return arm_of[pc];
     for_each_target(thread.code[pc], [&](Pc next) { reach(next, arm_of[pc]); });
   }
