@@ -15,3 +15,4 @@ State: partly fixed
 **Test.** `Room.AJobThatHasFoundItsViolationWaitsForItsWorkerThoughASmallerHasReplacedIt`.
 
 **Left.** Waypoints still go with their worker, so the search is repeated. If that worker never returns and no other has the room, there is no trace. `Tracing.KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain` is expected to fail.
+No fix was tried for that. The path to a violation is known only through the waypoints or a search up to them, so they would have to be copied while the search runs, and a job on one worker has no keeper for them.

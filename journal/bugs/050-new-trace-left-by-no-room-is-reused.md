@@ -14,4 +14,4 @@ State: fixed
 
 **Test.** `test_a_deep_trace_that_a_lack_of_room_left_is_not_reused`.
 
-The `states` and `depth` of such a result were also those of the search during which the trace was found. It now has the counts of its last search, if that got further. See `test_a_violation_at_a_limit_counts_the_states_of_its_last_search`.
+The `states` and `depth` of such a result were also those of the search during which the trace was found. It now has the counts of its last search, if that got further and then met a limit. A first fix left out the limit, and two litmus files then differed from the reference checker in their counts. See `test_a_violation_at_a_limit_counts_the_states_of_its_last_search`.

@@ -167,7 +167,8 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     return call_off(plan, std::move(outcome), hunt, children);
   }
   const bool may_search_on =
-      outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program);
+      plan.defers() ||
+      (outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program));
   try {
     return plan.next(outcome,
                      Errands(may_search_on ? ChildControl{alarm.token(), children.alone} : children));
@@ -289,6 +290,7 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
   for (const auto& [name, value] : weakenings) items.push_back(weakening_json(name, value, nullptr));
   const auto show = [&] { return show_checked(safe, "", {}); };
   auto item = items.begin();
+  int64_t left_ms = options.time.max_ms;
   const auto record = [&](const Result& result) { add_outcome(*item, parse_result(result.json)); };
   for (const auto& [name, value] : weakenings) {
     if (catch_interrupts()) break;
@@ -298,11 +300,17 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
     CheckOptions own = options;
     own.show = with_files_for(weakening_label(*item), options.show);
     own.show.json = true;  // Only its outcome is shown.
+    // They share one `max_time`, and a hopeless one must leave some to those after it.
+    if (options.time.max_ms > 0)
+      own.time.max_ms = std::max<int64_t>(item + 1 == items.end() ? left_ms : left_ms / 2, 1);
+    own.time.spent_ms = 0;
     try {
-      result = search(build_program(weakened), own, [&](const Result& cut_short) {
-                 record(cut_short);
-                 return show();
-               }).result();
+      const Searched searched = search(build_program(weakened), own, [&](const Result& cut_short) {
+        record(cut_short);
+        return show();
+      });
+      left_ms -= searched.spent_ms;
+      result = searched.result();
     } catch (const InputError& error) {
       result = make_result(weakened, Stopped{.reason = error.what()});
     }

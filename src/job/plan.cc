@@ -132,7 +132,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     limits.stop_points.clear();
     limits.max_states = std::min(options_.limits.max_states, progress_.states_for_hangs);
   }
-  if (progress_.defers) limits.max_depth = 0;
+  if (defers()) limits.max_depth = 0;
 }
 
 JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& options) {
@@ -192,6 +192,8 @@ std::string JobPlan::purpose() const {
     whys.emplace_back("to look in smaller steps for a hang that is shorter than its violation");
   } else if (progress_.kept) {
     whys.emplace_back("to look for a shorter violation");
+  } else if (progress_.doubted) {
+    whys.emplace_back("to see whether refusals excuse an `abort`");
   } else if (progress_.phase == Phase::kLastResort) {
     whys.emplace_back("only to look for a violation, since it was too large with more room");
   } else {
@@ -274,6 +276,11 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   Progress next = progress_;
   if (std::exchange(next.defers, false))
     return JobPlan(job_, options_, std::move(next)).search_with_numbers(errands);
+  if (std::optional<SearchOutcome> doubted = std::exchange(next.doubted, {})) {
+    JobPlan then(job_, options_, std::move(next));
+    then.has_deferred_ = true;
+    return then.after_search(*std::move(doubted), errands);
+  }
   if (!next.room.heed_visible(due_)) {
     next.round.clear();
     next.open = {};
@@ -437,6 +444,13 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return replay_kept(*next.kept, errands);
   }
   if (replayed.cause == Cause::kMaybeExcused && !has_any_length(*job_)) {
+    if (!has_deferred_) {
+      next = progress_;
+      next.doubted = outcome;
+      NextSearch empty = go_on(next);
+      empty.whole = {outcome.states, outcome.depth};
+      return empty;
+    }
     PastRefusals past = errands.search_past_refusals(due_, options_.limits.max_states);
     if (past.outcome.verdict == Verdict::kSafe) return after_literal_proof(std::move(past.outcome), errands);
     if (past.other.violation) {
@@ -567,7 +581,8 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   } else if (!shortens || is_for_want_of_means(outcome.cause)) {
     verdict.outcome.cause = outcome.cause;
     verdict.outcome.reason = outcome.reason;
-    take_larger_tally(verdict, cut_short(outcome, !outcome.level_widths.empty()));
+    if (outcome.cause != Cause::kNone)
+      take_larger_tally(verdict, cut_short(outcome, !outcome.level_widths.empty()));
   }
   open.undecided_depth = std::min<uint64_t>(
       open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));
@@ -683,6 +698,12 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
 }
 
 JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
+  if (progress_.doubted) {
+    outcome.states = progress_.doubted->states;
+    outcome.depth = progress_.doubted->depth;
+    outcome.workers = std::max(outcome.workers, progress_.doubted->workers);
+    is_tallied = false;
+  }
   // The levels of a proof rule out no violation of their depth.
   if (due_.is_proof()) {
     outcome.depth = progress_.proofs.opening.depth;

@@ -59,8 +59,10 @@ class JobPlan {
   std::string purpose() const;
   bool has_random_runs() const {
     return round_->due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
-           !options_.exhaustive && !progress_.defers;
+           !options_.exhaustive && !defers();
   }
+  // Whether the search that is due is empty, and next() then searches on the reference checker.
+  bool defers() const { return progress_.defers || progress_.doubted; }
 
   // Each takes the outcome of the search that is due, and throws as the errands do.
   using Step = std::variant<NextSearch, JobVerdict>;
@@ -106,6 +108,8 @@ class JobPlan {
     // So has one in the steps of the reference checker, which is due to search in its place. The search that
     // others are given is then empty, and so they hold no finding while that goes on.
     bool defers = false;
+    // Likewise: the outcome of a search that met an `abort` which refusals may excuse.
+    std::optional<SearchOutcome> doubted;
     std::string round;  // The round's note.
     Needs open;         // What the round's safe searches have left open.
     Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
@@ -162,6 +166,7 @@ class JobPlan {
   std::shared_ptr<const Round> round_;
   Search due_;
   std::optional<JobVerdict> chosen_;
+  bool has_deferred_ = false;  // It is taking `doubted` up again.
 };
 
 }  // namespace ringcheck

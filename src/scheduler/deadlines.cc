@@ -1,6 +1,7 @@
 #include "scheduler/deadlines.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "report/result.h"
 #include "scheduler/searches.h"
@@ -11,6 +12,18 @@ namespace {
 constexpr int64_t kNotesPerMaxTime = 32;
 constexpr int64_t kLeastUnnotedMs = 5000;
 constexpr int64_t kConcludingMs = 5000;
+
+// The weakenings of a job have consecutive ids.
+void charge_siblings(State& state, const JobEntry& job, int64_t spent_ms) {
+  if (job.spec->weakens == 0) return;
+  const auto charge = [&](auto next, auto end) {
+    for (; next != end && next->second.spec->weakens == job.spec->weakens; ++next)
+      next->second.note.spent_ms += spent_ms;
+  };
+  const auto own = state.jobs.find(job.id());
+  charge(std::next(own), state.jobs.end());
+  charge(std::reverse_iterator(own), state.jobs.rend());
+}
 
 void note_spent_time(State& state, JobEntry& job) {
   const int64_t max_ms = job.spec->time.max_ms;
@@ -23,7 +36,7 @@ void note_spent_time(State& state, JobEntry& job) {
 }  // namespace
 
 // Only one member works on the result of a search. Dividing the totals loses nothing to rounding.
-void charge_time(JobEntry& job, const TaskReport& before, const TaskReport& now) {
+void charge_time(State& state, JobEntry& job, const TaskReport& before, const TaskReport& now) {
   const int64_t among = before.status.phase == MemberPhase::kFinished ? 1 : std::ssize(job.members);
   const int64_t spent_ms = now.spent_ms / among - before.spent_ms / among;
   if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
@@ -31,6 +44,7 @@ void charge_time(JobEntry& job, const TaskReport& before, const TaskReport& now)
   } else {
     job.note.spent_ms += spent_ms;
     job.open_level_ms += spent_ms;
+    charge_siblings(state, job, spent_ms);
   }
 }
 

@@ -4,7 +4,8 @@
 // goes on until it has the trace. Any other gives up its group, and one guest finds out what made it large.
 //
 // A job spends its `max_time` by the processor time that its members report, on average over the group. So
-// whatever keeps them from working costs it nothing. Nor does work that a loss takes away.
+// whatever keeps them from working costs it nothing. Nor does work that a loss takes away. The weakenings
+// of a job share one `max_time`: what each spends is charged to all.
 #pragma once
 
 #include "scheduler/state.h"
@@ -14,7 +15,7 @@ namespace ringcheck::fleet {
 void check_deadlines(State& state, JobEntry& job);
 
 // For two successive reports of a member.
-void charge_time(JobEntry& job, const TaskReport& before, const TaskReport& now);
+void charge_time(State& state, JobEntry& job, const TaskReport& before, const TaskReport& now);
 
 // For a job that may have to go back to a checkpoint.
 void refund_lost_work(JobEntry& job);

@@ -85,7 +85,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
 void take_member_report(State& state, JobEntry& job, MemberEntry& member, const TaskReport& task) {
   if (!member.report.compiled) member.compiled_ms = state.now_ms;
   state.urgent |= task.outgrown && !member.report.outgrown;
-  charge_time(job, member.report, task);
+  charge_time(state, job, member.report, task);
   member.report = task;
   if (task.failure) return take_failure(state, job, *member.worker, task);
   if (!task.leader || member.id != job.leader || !task.compiled) return;

@@ -1,6 +1,7 @@
 """Limits on time, for searches that would take far longer than any test."""
 import json
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -58,6 +59,16 @@ def test_a_search_has_the_processor_for_all_of_its_time(hinder, tmp_path):
         other.kill()
         other.wait()
     assert seconds >= 1
+
+
+def test_the_weakenings_of_a_job_share_one_limit(tmp_path):
+    (tmp_path / "a.ring").write_text("""fabric { } host a { mem n[3]: 0..9999; } host b { } qp q: a <-> b;
+        process p on a { flush(q); }
+        service busy[i in 3] on a { await (failed(q)); while (n[i] < 9999) { n[i] += 1; } }
+        invariant a.n[0] + a.n[1] + a.n[2] < 30000;""")
+    [result] = run_json("check", tmp_path / "a.ring", "--assumptions", "--max-time=3s", status=0)
+    limits = re.findall(r"time limit of ([0-9.]+) s", json.dumps(result["weakenings"]))
+    assert len(limits) > 1 and sum(map(float, limits)) < 3.05
 
 
 def test_the_reference_checker_heeds_it_too():

@@ -3,7 +3,6 @@ import json
 import shutil
 
 import pytest
-from known_bugs import expect, known_bug
 from local_cluster import ROOT, eventually
 
 PORT = 29300
@@ -80,15 +79,3 @@ def test_they_outlive_the_scheduler_and_end_with_a_cancel(start_cluster):
     job, = cluster.jobs("wait", job_id)
     assert job["verdict"] == "safe" and len(cluster.jobs("status")) == 1 + len(ids)
     assert "It is unknown with `placement = any`" in cluster.run("status", job_id).stdout
-
-
-@known_bug("050-k29-weakenings-multiply-max-time")
-def test_the_weakenings_of_a_job_share_its_time(cluster, tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { } host a { mem n[3]: 0..9999; } host b { } qp q: a <-> b;
-        process p on a { flush(q); }
-        service busy[i in 3] on a { await (failed(q)); while (n[i] < 9999) { n[i] += 1; } }
-        invariant a.n[0] + a.n[1] + a.n[2] < 30000;""")
-    [job] = cluster.jobs("submit", tmp_path / "a.ring", "--assumptions", "--max-time=5s", "--wait")
-    weakened = cluster.jobs("status", *(item["job"] for item in job["weakenings"]))
-    took_it_all = [each for each in weakened if each["cause"] == "max_time" and each["seconds"] > 4]
-    expect(len(took_it_all) > 1, right=False, known=True)

@@ -163,6 +163,22 @@ TEST_F(Deadlines, AJobThatARevocationBeginsAgainHasAllItsTime) {
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
+TEST_F(Deadlines, TheWeakeningsOfAJobShareOneLimit) {
+  add_workers({4, 4, 4});
+  job = 10;
+  for (const JobId weakens : {1, 1, 2}) {
+    scheduler->add(
+        {.id = ++job, .variant = {{{"a.ring", ""}}}, .time = {.max_ms = 20'000}, .weakens = weakens});
+  }
+  const auto stopped = [&] {
+    return std::ranges::count_if(placed, [](const Placed& one) { return one.start.found.has_value(); });
+  };
+  run_for(9000);
+  EXPECT_EQ(stopped(), 0);
+  run_for(9000);
+  EXPECT_EQ(stopped(), 2);
+}
+
 TEST_F(Deadlines, AProofIsStoppedWithItsOwnCount) {
   add_workers({4});
   submit({.max_ms = 2000});
