@@ -17,4 +17,4 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 **Third fix.** A founding under a new key, or such a restore from a backup of 0.5.0, still forgot revocations, since nothing in the new cluster can check the old list. But the seal only keeps a reader from revoking, and an administrator may revoke anyway. So a list that an administrator's command shows is now sealed anew and saved. That happens at their first command, with no step.
 It costs this: whoever could forge a list under the old key, and get it to an administrator, revokes those workers in the new cluster too. Only the first 8,192 revocations of such a list are read. Test: `test_nor_does_a_founding_under_a_new_key`, which was expected to fail. The test of the trouble now shows its list with a user's token.
 
-**Left, with no fix.** Only a user or a worker may still have the list, and no administrator. Take a true list under the lost key, and one that a reader has made up under any other. The new cluster has no record of the old key, so it must treat both alike, and to obey them lets any reader void every `safe` and bar the fleet. So that list stays a trouble, which names each id to revoke.
+**Left, with no fix.** Only a user or a worker may still have the list, and no administrator. Take a true list under the lost key, and one that a reader has made up under any other. The new cluster has no record of the old key, so it must treat both alike, and to obey them lets any reader void every `safe` and bar the fleet. So that list stays a trouble, which names each id to revoke. A worker that had heard of its own revocation [stays out](050-new-renamed-host.md) all the same.

@@ -36,4 +36,4 @@ State: partly fixed
 **Options not taken for these.** To rebuild whenever etcd fails would not end on a wrecked database: the operator's word stands until a majority works, and each try leaves a copy. To count a missing snapshot as damage before etcd has failed would give up disks that etcd opens from an older one.
 To rank by the mark, and trust the search of old logs, does worse than another disk if the mark's entry is lost everywhere, since nothing then names the entries before it.
 
-**Their cost.** A start reads the checksums of all log files, usually five, and a disk that could be rebuilt reads its database twice. Neither was measured.
+**Their cost.** A start reads the checksums of all log files, usually five, and a disk that could be rebuilt reads its database twice. The checksum of 64 MiB took 0.037 s of a core, and 0.173 s a byte at a time, in one run each. A whole start was not timed.

@@ -10,10 +10,12 @@ Found by a tester of the operator's tools (a model).
 
 **Second fix.** A moved folder got a new id, since its path is in the id too, and so did a renamed container with no card of its own. The note now also has the folder's last path, its device and inode, and the machine's boot. A folder with the same inode keeps its first path, unless the last one holds the secret again. A container keeps its first name if both the inode and the boot are the same.
 
+A worker that is told that its id is revoked also marks its folder, and says so to each later scheduler, which turns it away under any id. It can only bar itself by that, so the word needs no signature, and it outlasts a new key too.
+
 **What failed.** The first fix trusted a container's machine id, and a tester showed that clones then shared an id. On paper, a folder that remembers its former ids fails too: to revoke the worker from which an image was made would bar every machine that boots from it.
 
-**Cost.** None measured. Two containers from one image could share an id, if the kernel gives one the very device and inode that the image's folder had in the same boot.
+**Cost.** None measured. An image that is made of a revoked worker's folder gives only revoked workers. Two containers from one image could share an id, if the kernel gives one the very device and inode that the image's folder had in the same boot.
 
-**Left, with no fix.** A worker is revoked while it is down. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.
+**Left, with no fix.** A worker is revoked while it is down, and so never hears of it. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.
 
-**Test.** The two tests of `own_secret` in log_folder_test.cc.
+**Test.** The two tests of `own_secret` in log_folder_test.cc, and `test_it_comes_back_only_when_the_operator_says_so`.

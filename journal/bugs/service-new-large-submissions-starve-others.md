@@ -19,6 +19,7 @@ so the scheduler left office and clients got no sign of life. Another user's sub
 **Left.** Such a load still slows the others. The heavier load of [the other bug](service-new-concurrent-submissions-pass-quota.md) failed no command either, but had one election in 260 s.
 There a `cancel` took up to 4.1 s, a `submit` 9 s and a `status` 49 s. With 1,000 ordinary jobs a request there was no election, and a `cancel` took up to 4.7 s.
 [Since then](../slowest-answers.md) a `status` takes under 2 s there, but a `cancel` still up to 4.9 s.
+It still shows in 0.6.0: in one flood of 40 s, with three coordinators on two crowded cores, five cancels took up to 3.4 s. No fix was tried.
 
 **Cost.** A tester (a model) measured about 30% less throughput for large requests. One user's large submissions share entries two at a time. While the store stalls, three users' large ones can hold all four turns, and others wait to be checked.
 

@@ -89,10 +89,11 @@ struct Hello {
   bool overflows = true;  // Its searches can move states to its disk.
   // What it would take if no other program held any; 0 if its limit is fixed.
   uint64_t most_memory_bytes = 0;
-  std::string secret;    // Its own, which only coordinators see.
-  std::string domain;    // As in MemberConfig.
-  std::string key{};     // By which other workers know that it holds that secret.
-  bool is_spot = false;  // It was given a --lifetime.
+  std::string secret;        // Its own, which only coordinators see.
+  std::string domain;        // As in MemberConfig.
+  std::string key{};         // By which other workers know that it holds that secret.
+  bool is_spot = false;      // It was given a --lifetime.
+  bool was_revoked = false;  // Its folder has had a Refusal for good, perhaps under another id or key.
 };
 
 WorkerIdentity identity_of(const Hello& hello);
@@ -213,7 +214,8 @@ struct Forget {
 // Why the scheduler turns this worker away. It may say Hello again later.
 struct Refusal {
   std::string reason;
-  bool revoked = false;  // Nothing that it holds will be wanted again.
+  bool revoked = false;   // Nothing that it holds will be wanted again.
+  bool for_good = false;  // Its id is revoked, and not just its name.
 };
 
 using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal, Reassign>;

@@ -49,15 +49,20 @@ void take_logs(State& state, JobEntry& job, WorkerEntry& worker) {
   state.clear_logs(job, worker);
 }
 
-bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
-  if (!state.revoked.covers(worker)) return false;
+void refuse_as_revoked(State& state, LinkId link, const WorkerIdentity& worker) {
   state.turned_away[worker] = state.now_ms;
   const std::string reason = fmt::format(
       "it is revoked. Once its machine can be trusted, stop it, empty its folder{}, and start it again",
       state.revoked.names.contains(worker.name)
           ? fmt::format(", run `ringcheck revoke --undo {}`", worker.name)
           : "");
-  state.host.send(link, Refusal{.reason = reason, .revoked = true});
+  state.host.send(
+      link, Refusal{.reason = reason, .revoked = true, .for_good = state.revoked.ids.contains(worker.id)});
+}
+
+bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
+  if (!state.revoked.covers(worker)) return false;
+  refuse_as_revoked(state, link, worker);
   return true;
 }
 

@@ -17,7 +17,9 @@ bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names);
 // that note may have been lost. They are then deleted.
 void take_logs(State& state, JobEntry& job, WorkerEntry& worker);
 
-// Refuses the worker if it is revoked, and says whether it did.
+void refuse_as_revoked(State& state, LinkId link, const WorkerIdentity& worker);
+
+// Does that if the worker is revoked, and says whether it did.
 bool turn_away(State& state, LinkId link, const WorkerIdentity& worker);
 
 // Each worker with one of these for its name or its id, of those that are registered, knock, or have had a

@@ -151,6 +151,7 @@ void Scheduler::plan() {
 void Scheduler::receive(LinkId link, FromWorker message) {
   read_clock();
   if (const auto* hello = std::get_if<Hello>(&message)) {
+    if (hello->was_revoked) return refuse_as_revoked(state_, link, identity_of(*hello));
     if (take_hello(state_, link, *hello) != nullptr) names_[link] = hello->name;
     return;
   }

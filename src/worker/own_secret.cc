@@ -18,6 +18,7 @@ namespace {
 constexpr const char* kSecretFile = "ringcheck-worker-secret";
 constexpr const char* kHomeFile = "ringcheck-worker-host";
 constexpr size_t kSecretBytes = 32;
+constexpr std::string_view kRevokedMark = "revoked";  // It follows the secret.
 
 // Empty if it cannot be read.
 std::string start_of(const std::filesystem::path& path) {
@@ -105,6 +106,15 @@ std::string own_secret(const std::filesystem::path& dir, const HostMachine& mach
   // An image is often made of a machine on which a worker has run.
   const Home home = settle_in(dir, machine);
   return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), home.first_host, home.first_path));
+}
+
+void mark_revoked(const std::filesystem::path& dir) {
+  keep_for_id(dir / kSecretFile, start_of(dir / kSecretFile).append(kRevokedMark));
+}
+
+bool is_marked_revoked(const std::filesystem::path& dir) {
+  std::error_code missing;
+  return std::filesystem::file_size(dir / kSecretFile, missing) == kSecretBytes + kRevokedMark.size();
 }
 
 }  // namespace ringcheck::fleet

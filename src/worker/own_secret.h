@@ -20,4 +20,8 @@ HostMachine this_machine();
 // this process.
 std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine = this_machine());
 
+// The mark lasts as long as the folder's secret, and goes with each copy.
+void mark_revoked(const std::filesystem::path& dir);
+bool is_marked_revoked(const std::filesystem::path& dir);
+
 }  // namespace ringcheck::fleet

@@ -112,7 +112,8 @@ bool raise_default_memory() {
 class Process final : public WorkerHost {
  public:
   Process(const WorkerOptions& options, std::vector<JobId> crashed_in)
-      : has_default_memory_(options.memory_bytes == 0),
+      : dir_(options.dir),
+        has_default_memory_(options.memory_bytes == 0),
         logs_(options.dir, options.disk_bytes),
         self_{std::string(build_id()), net::random_id()},
         secret_(own_secret(options.dir)),
@@ -137,7 +138,8 @@ class Process final : public WorkerHost {
                         .secret = secret_,
                         .domain = options.domain.empty() ? advertised.host : options.domain,
                         .key = net::public_key_of(secret_),
-                        .is_spot = options.lifetime_s > 0};
+                        .is_spot = options.lifetime_s > 0,
+                        .was_revoked = is_marked_revoked(dir_)};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
@@ -246,9 +248,12 @@ class Process final : public WorkerHost {
 
   std::string take_disk_fault() override { return logs_.take_fault(); }
 
+  void note_revoked() override { mark_revoked(dir_); }
+
   void entering(std::optional<JobId> job) override { hang_watch_.enter(job); }
   void log(const std::string& line) override { spdlog::info("{}", printable(line)); }
 
+  const std::filesystem::path dir_;
   const bool has_default_memory_;
   net::Loop loop_;
   LogFolder logs_;

@@ -69,10 +69,10 @@ void Worker::hear(LinkId link, const Beat& beat) {
   orders_seen_ = 0;
   reported_ = report();
   reported_us_ = host_.now_us();
-  host_.send(link_,
-             Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
-                   std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
-                   config_.most_memory_bytes, config_.secret, config_.domain, config_.key, config_.is_spot});
+  host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
+                          std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
+                          config_.most_memory_bytes, config_.secret, config_.domain, config_.key,
+                          config_.is_spot, config_.was_revoked});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());
@@ -83,6 +83,7 @@ void Worker::hear(LinkId link, const Beat& beat) {
 void Worker::hear(LinkId link, const Refusal& refusal) {
   if (std::exchange(refusal_, refusal.reason) != refusal.reason)
     host_.log("the scheduler turned this worker away: " + refusal.reason);
+  if (refusal.for_good && !std::exchange(config_.was_revoked, true)) host_.note_revoked();
   if (refusal.revoked && link == link_) {
     for (const JobId job : std::vector(logs_)) obey(Forget{job});
   }

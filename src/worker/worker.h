@@ -94,6 +94,9 @@ class WorkerHost : public MemberClock {
   // What the disk has lost or damaged since the last call, if anything.
   virtual std::string take_disk_fault() { return ""; }
 
+  // For the Hello of each later process.
+  virtual void note_revoked() {}
+
   // Names the job whose code this thread runs from now on, if any, so that a crash can be blamed on it.
   virtual void entering(std::optional<JobId> job) = 0;
   virtual void log(const std::string& line) = 0;
@@ -112,11 +115,12 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // These five are as in Hello.
+  uint64_t most_memory_bytes = 0;  // These six are as in Hello.
   std::string secret;
   std::string domain;
   std::string key;
   bool is_spot = false;
+  bool was_revoked = false;
 };
 
 class Task;

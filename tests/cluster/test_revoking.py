@@ -93,18 +93,22 @@ def test_it_comes_back_only_when_the_operator_says_so(start_cluster):
     def listed():
         return {(one["name"], one["id"]): one["state"] for one in cluster.call(0, "/workers")["workers"]}
 
-    def comes_as(name):
-        flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", cluster.dir / "own"]
+    def comes_as(name, folder="own", hears_it=False):
+        flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", cluster.dir / folder]
         cluster.children.append(subprocess.Popen([RINGCHECK, "worker", *flags]))
         new = eventually(lambda: {who: state for who, state in listed().items() if who not in seen})
         seen.extend(new)
+        if hears_it:
+            eventually(lambda: (cluster.dir / folder / "ringcheck-worker-secret").stat().st_size > 32)
         cluster.children[-1].kill()
         cluster.children[-1].wait()
         return list(new.values())
 
     assert comes_as("first") == ["idle"]
     revoke(cluster, "first")
-    assert comes_as("renamed") == ["revoked"]
+    assert comes_as("renamed", hears_it=True) == ["revoked"]
+    shutil.copytree(cluster.dir / "own", cluster.dir / "copy")  # As in a move to another file system.
+    assert comes_as("moved", "copy") == ["revoked"]
     shutil.rmtree(cluster.dir / "own")
     assert comes_as("first") == ["revoked"]
     revoke(cluster, "--undo", "first")
