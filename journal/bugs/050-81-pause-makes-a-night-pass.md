@@ -14,6 +14,9 @@ Testers (models) passed a night after each. The last ways were a `check` beside 
 **Fix.** The clock is gone. A job is charged the processor time of its slices of search, of the making of its result, and of its child processes. A group or a set of threads is charged its members' mean. Spinning and idle polls do not count.
 All that detected stalls for this purpose is deleted. A loss still refunds the open level, and the way back to it is free. Since a fault can cost some more work, a night takes a `max_time` after a recovery, or with no states, for undecided.
 
+A tester of this fix (a model) passed a night by stopping two of three workers, since the mean was over those that were left. So it is over the group that the job would have if none were away: its stated `workers`, or else its group scaled up to the whole fleet.
+Charging against all the workers that it could use would let a hopeless job in a busy night run for many times its limit.
+
 Three other choices were dropped:
 - The sum over the members does not depend on their number, but would end a job on 100 workers after a hundredth of its time.
 - The busiest member of each second is charged more if pauses make members run in turn.
@@ -24,4 +27,4 @@ The counting in `check` runs only under a `max_time`; its cost was not measured.
 
 **Test.** `test_a_search_has_the_processor_for_all_of_its_time`, the tests of `Deadlines`, `OneWorker.AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory` and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`.
 
-Slower or fewer cores still get less far in the same time, as the manual says. So does a virtual machine whose kernel is not told of the time that its host takes.
+Slower cores still get less far in the same time, as the manual says, and so does a job without `workers` that a busy fleet gives fewer. So does a virtual machine whose kernel is not told of the time that its host takes.

@@ -13,6 +13,22 @@ constexpr int64_t kNotesPerMaxTime = 32;
 constexpr int64_t kLeastUnnotedMs = 5000;
 constexpr int64_t kConcludingMs = 5000;
 
+// The group that it would have if no worker were away: the one that it states, or its share of a whole fleet.
+int64_t size_in_whole_fleet(const State& state, const JobEntry& job) {
+  const int64_t members = std::ssize(job.members);
+  const int64_t wanted =
+      job.spec->workers > 0 ? job.spec->workers : std::max(job.wish(), job.progress.useful_members);
+  if (job.spec->time.max_ms == 0 || job.only_describes() || members >= wanted) return members;
+  int64_t whole = 0;
+  int64_t ready = 0;
+  for (const auto& [name, worker] : state.workers) {
+    whole += worker.replaced ? 0 : 1;
+    ready += state.ready(worker) ? 1 : 0;
+  }
+  const int64_t share = job.spec->workers > 0 || ready == 0 ? whole : (members * whole + ready / 2) / ready;
+  return std::clamp(std::min(share, whole), members, wanted);
+}
+
 // The weakenings of a job have consecutive ids.
 void charge_siblings(State& state, const JobEntry& job, int64_t spent_ms) {
   if (job.spec->weakens == 0) return;
@@ -37,7 +53,7 @@ void note_spent_time(State& state, JobEntry& job) {
 
 // Only one member works on the result of a search. Dividing the totals loses nothing to rounding.
 void charge_time(State& state, JobEntry& job, const TaskReport& before, const TaskReport& now) {
-  const int64_t among = before.status.phase == MemberPhase::kFinished ? 1 : std::ssize(job.members);
+  const int64_t among = before.status.phase == MemberPhase::kFinished ? 1 : size_in_whole_fleet(state, job);
   const int64_t spent_ms = now.spent_ms / among - before.spent_ms / among;
   if (job.redo_ms > 0 && job.progress.level + 1 < job.note.best_levels) {
     job.redo_ms -= spent_ms;

@@ -3,9 +3,9 @@
 // One that has a trace ends at once, and the store makes a violation of it. One that has found a violation
 // goes on until it has the trace. Any other gives up its group, and one guest finds out what made it large.
 //
-// A job spends its `max_time` by the processor time that its members report, on average over the group. So
-// whatever keeps them from working costs it nothing. Nor does work that a loss takes away. The weakenings
-// of a job share one `max_time`: what each spends is charged to all.
+// A job spends its `max_time` by the processor time that its members report, on average over the group, in
+// which absent workers count as idle. So whatever keeps them from working costs it nothing. Nor does work
+// that a loss takes away. The weakenings of a job share one `max_time`: what each spends is charged to all.
 #pragma once
 
 #include "scheduler/state.h"

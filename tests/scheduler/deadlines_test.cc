@@ -122,6 +122,23 @@ TEST_F(Deadlines, AGroupSpendsTheMeanOfItsMembersUntilOneMakesTheResult) {
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
+TEST_F(Deadlines, WorkersThatAreAwayCountAsIdleMembers) {
+  add_workers({4, 4, 4});
+  scheduler->drain("2", true);
+  scheduler->drain("3", true);
+  for (const uint32_t stated : {3, 0}) {
+    submit({.max_ms = 10'000}, stated);
+    task().outgrown = true;
+    reach({.phase = MemberPhase::kSearching, .level_work_s = 100, .useful_members = 50});
+    run_for(28'000);
+    EXPECT_EQ(explained(), Cause::kNone);
+    run_for(3000);
+    ASSERT_EQ(explained(), Cause::kMaxTime);
+    finish();
+    confirm_result(WriteFate::kSaved);
+  }
+}
+
 TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   add_workers({4, 4});
   submit({.max_ms = 60'000});
