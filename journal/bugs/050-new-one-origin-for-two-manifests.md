@@ -10,7 +10,7 @@ Found by a tester of the commands and the operator's tools (a model). Two folder
 
 A tester of the first fix (a model) found three more ways to the same pass. An address such as `r.git#main` or `db:/srv/r.git` was taken for a printed origin, and each submodule for a checkout. Now a printed origin has `#folder=` or a whole machine's hash, and a submodule belongs to the checkout around it. One that was added in place keeps a `.git` folder, and is known by `.gitmodules`.
 
-A checkout of Mercurial, Jujutsu or Subversion now counts too. There the outermost is taken, so that nested ones stay apart.
+A checkout of Mercurial, Jujutsu or Subversion now counts too. At first the outermost was taken. A tester (a model) showed that Git subrepositories of Mercurial then still collided, and that a tracked home folder kept a mended night failing. Now a checkout belongs to the one around it only if `.hgsub` names it, or both are of Subversion.
 
 **Left.** Outside any checkout, the command may not show where a checkout begins: under one `--origin`, any two projects collide whose manifests are run by the same relative path, such as `night.json` or `ci/night.json`. So do those run by an absolute path outside the current folder.
 Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that was mended in a new checkout, with the very same files and commands. The manual promises that the second replaces the first, which is what `--origin` is for. No rule can serve both.

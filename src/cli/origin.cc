@@ -5,6 +5,8 @@
 #include <sys/utsname.h>
 
 #include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
@@ -21,27 +23,34 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool has_submodule(const fs::path& checkout, const fs::path& folder) {
-  const std::string entry = "path = " + folder.lexically_relative(checkout).string();
-  std::ifstream modules(checkout / ".gitmodules");
-  for (std::string line; std::getline(modules, line);)
-    if (line.ends_with(entry)) return true;
+bool has_line(const fs::path& file, const auto& matches) {
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);)
+    if (matches(line)) return true;
   return false;
 }
 
-// A submodule belongs to the checkout around it. Its .git is a file, unless it was added in place. Other
-// tools do not tell a nested checkout so plainly, so there the outermost counts.
+// Whether the checkout `inner` is a submodule, a subrepository or an external of `outer`. A submodule's .git
+// is a file, unless it was added in place.
+bool takes_in(const fs::path& outer, const fs::path& inner) {
+  const std::string path = inner.lexically_relative(outer).string();
+  const auto is_submodule = [&](const std::string& line) { return line.ends_with("path = " + path); };
+  const auto is_subrepository = [&](const std::string& line) {
+    return boost::trim_copy(line.substr(0, line.find('='))) == path;
+  };
+  return (fs::exists(outer / ".git") && !fs::is_directory(inner / ".git")) ||
+         (fs::exists(outer / ".svn") && fs::exists(inner / ".svn")) ||
+         has_line(outer / ".gitmodules", is_submodule) || has_line(outer / ".hgsub", is_subrepository);
+}
+
 std::optional<fs::path> checkout_of(const fs::path& folder) {
-  std::optional<fs::path> of_git;
-  std::optional<fs::path> of_other_tool;
+  constexpr std::array kMarks = {".git", ".hg", ".jj", ".svn"};
+  std::optional<fs::path> top;
   for (fs::path above = folder; above.has_relative_path(); above = above.parent_path()) {
-    const bool is_whole = of_git && fs::is_directory(*of_git / ".git");
-    if (is_whole ? has_submodule(above, *of_git) : fs::exists(above / ".git")) of_git = above;
-    for (const char* mark : {".hg", ".jj", ".svn"}) {
-      if (fs::exists(above / mark)) of_other_tool = above;
-    }
+    const auto is_there = [&](const char* mark) { return fs::exists(above / mark); };
+    if (top ? takes_in(above, *top) : std::ranges::any_of(kMarks, is_there)) top = above;
   }
-  return of_git ? of_git : of_other_tool;
+  return top;
 }
 
 }  // namespace

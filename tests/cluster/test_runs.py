@@ -181,17 +181,22 @@ def test_another_checkout_mends_a_night_under_its_origin(cluster, tmp_path):
 
 @pytest.mark.parametrize("user, origin", [("apart", "git.example/rings"), ("branch", "git.example/r#main"),
                                           ("ssh", "db:/srv/rings"), ("submodules", "git.example/rings"),
-                                          ("externals", "svn.example/rings"),
+                                          ("externals", "svn.example/r"), ("subrepositories", "hg.example/r"),
                                           ("inplace", "git.example/rings")])
 def test_one_stated_origin_tells_the_manifests_of_a_checkout_apart(cluster, tmp_path, user, origin):
     def run(checkout, folder, text):
-        (tmp_path / checkout / (".svn" if user == "externals" else ".git")).mkdir(parents=True, exist_ok=True)
+        mark = {"externals": ".svn", "subrepositories": ".hg"}.get(user, ".git")
+        (tmp_path / checkout / mark).mkdir(parents=True, exist_ok=True)
+        (tmp_path / ".hg").mkdir(exist_ok=True)  # As of a home whose own files are tracked.
         manifest = manifest_of(tmp_path / checkout / folder, user, "a.ring")
         (manifest.parent / "a.ring").write_text(text)
         if user == "submodules":
             (manifest.parent / ".git").write_text(f"gitdir: ../.git/modules/{folder}")
         if user == "externals":
             (manifest.parent / ".svn").mkdir(exist_ok=True)
+        if user == "subrepositories":
+            (manifest.parent / ".git").mkdir(exist_ok=True)
+            (tmp_path / checkout / ".hgsub").write_text(f"{folder} = [git]git.example/{folder}\n")
         if user == "inplace":
             (manifest.parent / ".git").mkdir(exist_ok=True)
             (tmp_path / checkout / ".gitmodules").write_text(f'[submodule "{folder}"]\n\tpath = {folder}\n')
