@@ -20,6 +20,7 @@ Now words have classes. After an English word such as "except", only the bare fo
 
 All of those looked only at a comment's first word, and only up to a space, so they skipped `// TODO expect: violation` and `// expect(safe)`.
 Now any mark may follow the word, or none at all, and tags such as `TODO` are passed over. Each later "expect" in a comment is judged too, if a colon, a define or a verdict follows it.
+A tester of that (a model) had sentences and paths refused, such as `// Do not expect safe here`. So a later one needs the form of an expectation, and counts not behind a quote, a slash or an operator.
 
 **Cost.** A few comments that name a verdict must be reworded, and the message says how.
 

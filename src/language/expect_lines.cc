@@ -101,8 +101,9 @@ std::string_view without_tags(std::string_view comment) {
   for (;;) {
     comment.remove_prefix(std::min(comment.find_first_of(kLetters), comment.size()));
     const std::string word(comment.substr(0, comment.find_first_not_of(kLetters)));
-    if (!is_among(word, "fixme note todo xxx")) return comment;
-    comment.remove_prefix(word.size());
+    if (!is_among(word, "fixme todo xxx")) return comment;
+    const size_t owner_end = comment.substr(word.size()).starts_with('(') ? comment.find(')') : comment.npos;
+    comment.remove_prefix(owner_end == comment.npos ? word.size() : owner_end);
   }
 }
 
@@ -189,10 +190,12 @@ bool is_meant_as_verdict(const std::vector<std::string>& words, Word word) {
 // Whether these give a verdict after a word that is much like "expect".
 bool resembles_expectation(const std::vector<std::string>& words, bool opens_comment) {
   if (words.size() < 2 || (!words[0].starts_with("expect") && !is_near(words[0], "expect"))) return false;
-  const bool starts_in_form =
-      introduces_verdict(words[1]) || (words[1] == "with" && words.size() > 2 && has_equals(words[2]));
+  const bool has_define =
+      has_equals(words[1]) || (words[1] == "with" && words.size() > 2 && has_equals(words[2]));
+  const bool starts_in_form = has_define || words[1] == ":";
   if (!opens_comment && (words[0] != "expect" || !(starts_in_form || is_verdict(words[1])))) return false;
   if (has_exact_verdict(words)) return true;
+  if (!opens_comment && !starts_in_form) return false;
   const bool is_other_word = is_among(words[0],
                                       "aspect effect eject elect erect exact excerpt exec exempt exert expel "
                                       "expend expert export extent inspect respect suspect") ||
@@ -200,8 +203,9 @@ bool resembles_expectation(const std::vector<std::string>& words, bool opens_com
   // Then the word may be part of a sentence, and so may a kind such as "range".
   const bool needs_outcome = !opens_comment || words[0] == "except";
   for (auto word = words.begin() + 1; word != words.end(); ++word) {
-    if (!is_like_verdict(*word)) continue;
-    const bool must_be_bare = is_other_word || (needs_outcome && !is_among(name_spelt_by(*word), kOutcomes));
+    const bool is_outcome = is_among(name_spelt_by(*word), kOutcomes);
+    if (!is_like_verdict(*word) || !(opens_comment || is_outcome || has_define)) continue;
+    const bool must_be_bare = is_other_word || (needs_outcome && !is_outcome);
     if (must_be_bare ? has_nothing_but(words, word) : is_meant_as_verdict(words, word)) return true;
   }
   return false;
@@ -215,7 +219,11 @@ bool holds_expectation(const std::string& comment) {
   if (resembles_expectation(words_of_comment(text), true)) return true;
   for (size_t start = text.find("expect", 1), next = 0; start != text.npos; start = next) {
     next = text.find("expect", start + 1);
-    if (resembles_expectation(words_of_comment(text.substr(start, next - start)), false)) return true;
+    // Behind a quote, a slash or an operator, it is a name.
+    const std::string_view before = std::string_view(comment).substr(0, plain.size() - text.size() + start);
+    const bool is_name = !before.ends_with(' ') || before.find_last_of("=<>") == before.size() - 2;
+    if (!is_name && resembles_expectation(words_of_comment(text.substr(start, next - start)), false))
+      return true;
   }
   return false;
 }
