@@ -22,3 +22,4 @@ The thread must now use only one rail that can fail, and give up on what it last
 And any other queue pair of the ring on its path now counts for a lone name, whichever way it carries data.
 
 **Left.** A receiver with the [very text](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail) of `cursor-rewind` is still excused by its own adapter's death.
+It is one of the exceptions of [bug 1](050-01-plain-abort-excuses-dead-standby.md), whose expected failure stands for all.

@@ -13,6 +13,7 @@ The first fix counted any two such stores to a word. A tester of it (a model) fi
 The second counted a store behind a post. A tester of it (a model) marked a slot as free with a value other than its first.
 
 **Cost.** Not measured. The 23 examples, benchmarks and field bugs that have such a verb name the same arrays as before.
+A reader that delivers once for a whole run of laps now gets the caveat though it has reused its slots, as a tester (a model) showed. That errs on the safe side.
 
 **Test.** `tests/cli/test_empty_passes.py`, of which [one line changed](../changed-tests/slot-that-nobody-takes-again.md).
 

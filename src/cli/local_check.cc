@@ -49,6 +49,13 @@ class SearchProgress {
     if (line_) line_->show(line);
   }
 
+  // A short search ends before it is ever shown.
+  void count(const SearchOutcome& ended) {
+    const std::lock_guard lock(mutex_);
+    stopped_.states = ended.states;
+    stopped_.depth = ended.depth;
+  }
+
   SearchOutcome cut_short(Cause cause, const std::string& reason) {
     const std::lock_guard lock(mutex_);
     line_.reset();
@@ -159,6 +166,7 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     return hunt.alarm();
   };
   SearchOutcome outcome = search_on_threads(model, search);
+  progress.count(outcome);
   disk.explain(outcome);
   hunt.finish(outcome, cancel);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
@@ -256,7 +264,8 @@ Searched search(const Program& program, const CheckOptions& options,
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
       if (alarm.flag()) return cut_short(alarm.cause(), reason_of_alarm(alarm.cause(), options));
-      return cut_short(Cause::kStopped, error.what());
+      const bool lacks_room = dynamic_cast<const ChildTooLarge*>(&error) != nullptr;
+      return cut_short(lacks_room ? Cause::kNoRoom : Cause::kStopped, error.what());
     } catch (const std::bad_alloc&) {
       return cut_short(Cause::kNoRoom, no_room_reason(memory_limit_bytes(), nullptr));
     } catch (const InputError& error) {

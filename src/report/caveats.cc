@@ -70,15 +70,19 @@ std::vector<std::string> cutting(const json& coverage, bool always) {
   return places;
 }
 
+bool allows_crashes(const json& result) { return result.at("bounds").at("fabric").value("crashes", 0) > 0; }
+
 void note_assumptions(const json& result, Sentences& out) {
   const json& coverage = result.at("coverage");
   if (const Sentences some = cutting(coverage, false); !some.empty()) {
-    out.push_back(fmt::format(
-        fmt::runtime(StoredResult(result).vacuity.empty()
-                         ? "The verdict rests on `assume`, which cut some runs short at {}."
-                     : result.at("aborts_reached") ? "`assume` cut every run that did not abort, at {}."
-                                                   : "`assume` cut every run, at {}."),
-        listed(some, kMostNamed)));
+    const std::string places = listed(some, kMostNamed);
+    const bool aborts = result.at("aborts_reached");
+    const char* others = allows_crashes(result)
+                             ? (aborts ? " that did not abort or crash" : " without a crash")
+                             : (aborts ? " that did not abort" : "");
+    out.push_back(StoredResult(result).vacuity.empty() || coverage.contains("unconfirmed")
+                      ? fmt::format("The verdict rests on `assume`, which cut some runs short at {}.", places)
+                      : fmt::format("`assume` cut every run{}, at {}.", others, places));
   }
   if (const Sentences never = cutting(coverage, true); !never.empty()) {
     out.push_back(fmt::format("`assume` never held at {}.", listed(never, kMostNamed)));
@@ -213,12 +217,12 @@ std::vector<std::string> caveats(const json& result) {
     out.push_back(fmt::format("No run that sequence numbers allow was seen to {}. Check a smaller size.",
                               progressed.is_null() ? "finish" : "make progress"));
   } else if (is_empty) {
-    out.push_back(fmt::format(
-        "{}{}",
-        progressed.is_null()
-            ? "No run finished: no state has every process ended and every message delivered."
-            : "No run reached a `progress` statement.",
-        result.at("bounds").at("fabric").value("crashes", 0) > 0 ? " Runs with a crash do not count." : ""));
+    out.push_back(
+        fmt::format("{}{}",
+                    progressed.is_null()
+                        ? "No run finished: no state has every process ended and every message delivered."
+                        : "No run reached a `progress` statement.",
+                    allows_crashes(result) ? " Runs with a crash do not count." : ""));
   }
   if (result.at("aborts_reached"))
     out.emplace_back(

@@ -142,4 +142,5 @@ def test_progress_that_takes_a_crash_does_not_pass(check, after, engine):
     text = """fabric { crashes = 1; } host h crashes { mem x: bool = %s; } host g { }
         fn work() { loop { mfence; progress(served); } } service s on h { assume(x); work(); } """ + after
     assert "No run reached" not in check(text % "true", *engine)
-    assert "No run reached" in check(text % "false", *engine, status=3)
+    said = check(text % "false", *engine, status=3)
+    assert "No run reached" in said and "cut every run without a crash" in said

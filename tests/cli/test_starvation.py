@@ -51,7 +51,10 @@ def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
                                           ("--memory=256M", "search for fair cycles")])
 def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
     (tmp_path / "a.ring").write_text(MANY_WRITES)
-    assert words in check(tmp_path / "a.ring", limit, status=3)["reason"]
+    result = check(tmp_path / "a.ring", limit, status=3)
+    assert words in result["reason"]
+    if limit.startswith("--memory"):
+        assert (result["cause"], result["states"] > 0) == ("no_room", True)
 
 
 def test_larger_bounds_are_not_called_safe():
