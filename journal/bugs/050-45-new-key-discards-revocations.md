@@ -14,7 +14,10 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 
 **Second fix.** Two testers (models) found that `revoke` refused a worker that the trouble named until it had joined, and that a restart dropped the trouble. Each coordinator now keeps its accusations in a file, written within 200 ms, and `revoke` takes an id that any of them has accused. Taking any id would hide a typing mistake. A list with more workers than the 16 that can be accused at once stays with its holder. Its cost was not measured. Test: `test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it`.
 
-**Third fix.** A founding under a new key, or such a restore from a backup of 0.5.0, still forgot revocations, since nothing in the new cluster can check the old list. But the seal only keeps a reader from revoking, and an administrator may revoke anyway. So a list that an administrator's command shows is now sealed anew and saved. That happens at their first command, with no step.
+**Third fix.** A founding under a new key, or such a restore from a backup of 0.5.0, still forgot revocations, since nothing in the new cluster can check the old list. But the seal only keeps a reader from revoking, and an administrator may revoke anyway. So the ids in a list that an administrator's command shows are now saved. That happens at their first command, with no step.
+The first form saved the names too, and only after a restore. A tester (a model) showed that one path for two clusters then revoked a sound worker of the same name, and that a founding on the word of new keys still lost the list.
 It costs this: whoever could forge a list under the old key, and get it to an administrator, revokes those workers in the new cluster too. Only the first 8,192 revocations of such a list are read. Test: `test_nor_does_a_founding_under_a_new_key`, which was expected to fail. The test of the trouble now shows its list with a user's token.
+
+**Left.** Names must be revoked again by hand. If the first command from an administrator's account has a user's token, the list is replaced, and only the trouble is left.
 
 **Left, with no fix.** Only a user or a worker may still have the list, and no administrator. Take a true list under the lost key, and one that a reader has made up under any other. The new cluster has no record of the old key, so it must treat both alike, and to obey them lets any reader void every `safe` and bar the fleet. So that list stays a trouble, which names each id to revoke. A worker that had heard of its own revocation [stays out](050-new-renamed-host.md) all the same.

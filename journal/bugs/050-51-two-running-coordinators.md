@@ -13,13 +13,13 @@ Found by a tester who checked the clients' record (a model). Coordinators A and 
 | case | the history that loses a job |
 |---|---|
 | A and B crash before B has noted that A is gone. | The one above. |
-| No worker runs, or half of B's panel has restarted or gone. | B is tied to C, and is imaged. C is cut off, A returns, and B ends its tether with the very workers that are now silent or have forgotten. A and B save a job, A goes, and B returns as the image. Workers that noted the end on their disks could vouch after a restart, but only if those disks could be trusted. |
+| No worker runs, or half of B's panel has restarted or gone. | B is tied to C, and is imaged. C is cut off, A returns, and B ends its tether with the very workers that are now silent or have forgotten. A and B save a job, A goes, and B returns as the image. That settles it only for workers that are gone, or whose disks may go back together with B's, as on one machine. For a panel that has only restarted, a note of the end on each worker's disk would tell the histories apart, as a reader (a model) pointed out. That was not built. With no worker at all, only C could be allowed to end a tether, which moves the wait to A and B. |
 | B crashed while tied to A. | That tether lets A and B save jobs with nobody else. They do, A goes, and B returns as an image from the moment of the tether. |
 | B is tied to C and runs, A returns, and C goes with most of the panel. Here A and B wait. | The same sights fit a cut that C and the panel outlast. If A and B saved a job, B's image could then start on the word of C and the panel, without it. One of the two pairs must wait. |
 
 Three cases are not of that kind, since the two that run do hold every job, and could know it: B crashed first, and C has since saved with A under a tether that still holds; B crashed while it replaced its panel; or B stopped cleanly while tied to A, and could have left its proof with C.
 What they cannot know is whether a later disk of B's lies on a shelf, with a tether and a panel of its own. To start was tried, and [that disk then lost the jobs saved meanwhile](store-new-disk-returns-after-an-older-image.md).
-A's panel could carry the news of B's start, so that A refuses the later disk. But then a worker that has restarted must no longer help to end a tether, and a pair waits for an operator after each restart of a fleet. So a fix is not ruled out there, but the one that is known moves the wait to a commoner fault. It was not built.
+A's panel could carry the news of B's start, so that A refuses the later disk. But then a worker that has restarted must no longer help to end a tether, and a pair waits for an operator after each restart of a fleet. Notes on the workers' disks would lift that too. So a fix is not ruled out there. It was not built.
 
 **Designs that assume more**, worked through on paper:
 

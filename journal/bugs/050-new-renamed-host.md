@@ -14,6 +14,10 @@ A worker that is told that its id is revoked also marks its folder, and says so 
 
 **What failed.** The first fix trusted a container's machine id, and a tester showed that clones then shared an id. On paper, a folder that remembers its former ids fails too: to revoke the worker from which an image was made would bar every machine that boots from it.
 
+The second fix first gave a new id to a copy that came back to the first name and path, and took a symbolic link at the last path for a copy. A tester (a model) showed that both let a revoked worker in.
+
+**Left.** A copy at a moved folder's first path shares its id, as does one that gets the inode of its deleted original. So does a clone with its image's machine id, if its worker starts before the machine has its own name: it looks like a machine that got a new card, and then a new name.
+
 **Cost.** None measured. An image that is made of a revoked worker's folder gives only revoked workers. Two containers from one image could share an id, if the kernel gives one the very device and inode that the image's folder had in the same boot.
 
 **Left, with no fix.** A worker is revoked while it is down, and so never hears of it. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.

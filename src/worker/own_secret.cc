@@ -61,7 +61,8 @@ bool is_same_worker(const Home& last, const Home& now) {
   const auto secret_at = [](const Home& home) {
     return start_of(std::filesystem::path(home.path) / kSecretFile);
   };
-  return is_same_machine && (last.path == now.path || (is_same_folder && secret_at(last) != secret_at(now)));
+  const bool has_left_a_copy = inode_of(last.path) != now.inode && secret_at(last) == secret_at(now);
+  return is_same_machine && (last.path == now.path || (is_same_folder && !has_left_a_copy));
 }
 
 Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
@@ -71,8 +72,6 @@ Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
   if (const std::optional<Home> last = wire::decode<Home>(noted); last && is_same_worker(*last, now)) {
     now.first_host = last->first_host;
     now.first_path = last->first_path;
-  } else if (last && last->first_host == machine.host && last->first_path == now.path) {
-    now.first_path += now.inode;  // A copy has come to where its original began.
   }
   if (const std::string note = wire::encode(now); note != noted) keep_for_id(dir / kHomeFile, note);
   return now;

@@ -124,9 +124,11 @@ def revoke_and_found_under_a_new_key(cluster):
 
 def test_nor_does_a_founding_under_a_new_key(start_cluster):
     cluster = start_cluster(1)
+    (worker,) = cluster.call(0, "/workers")["workers"]
     revoke_and_found_under_a_new_key(cluster)
     assert cluster.run("status").returncode == 0  # The administrator shows the list of revoked workers.
-    assert cluster.call(0, "/workers")["revoked"]["names"] == ["worker-0"]
+    # The list may be another cluster's, where the name means another worker.
+    assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": [worker["id"]]}
 
 
 def test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it(start_cluster):

@@ -220,8 +220,11 @@ TEST_F(RealFolder, AWorkerKeepsItsSecretInAMovedFolderAndInARenamedContainer) {
   EXPECT_EQ(own_secret(dir / "b", {"first", "", "boot"}), secret);
   EXPECT_EQ(own_secret(dir / "b", {"second", "", "boot"}), secret);
   EXPECT_EQ(own_secret(dir / "b", {"second", "", "next boot"}), secret);
-  std::filesystem::copy(dir / "b", dir / "a");
-  EXPECT_NE(own_secret(dir / "a", {"first", "", "next boot"}), secret);
+  std::filesystem::rename(dir / "b", dir / "c");
+  std::filesystem::create_directory_symlink(dir / "c", dir / "b");
+  EXPECT_EQ(own_secret(dir / "b", {"second", "", "next boot"}), secret);
+  std::filesystem::copy(dir / "c", dir / "a");
+  EXPECT_EQ(own_secret(dir / "a", {"first", "", "next boot"}), secret);  // It is back where it began.
   EXPECT_NE(own_secret(dir / "b", {"clone", "", "its own boot"}), secret);
 }
 

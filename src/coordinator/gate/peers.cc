@@ -190,16 +190,12 @@ std::string Peers::advice() const {
   if (obstacle == GateObstacle::kTwoDisksLost) {
     std::string text = advice_to_restore(rounds.source);
     for (const int member : rounds.sole_holders) {
-      const bool would_keep_less = rounds.source != kNoMember && status(rounds.source).disk_lost &&
-                                   status(rounds.source).restored_ms == status(member).restored_ms;
       text += fmt::format(
           ". Coordinator {} has saved what a restore would give up, though it would keep the files in "
           "etcd.given-up. Its disk is {}",
           member,
-          would_keep_less ? "damaged too, so look for a sound copy first"
-          : status(member).disk_lost
-              ? "damaged, so look for a sound copy first, or move the other two folders "
-                "to a safe place to restore what is left on it"
+          status(member).disk_lost ? "damaged, so look for a sound copy first, or move the other two folders "
+                                     "to a safe place to restore what is left on it"
           : status(member).restored_ms == last_restore_ms()
               ? "of another history; to go on with it, move the other two folders to a safe place"
               : "from before the last restore; to go on with it, move the folders that "

@@ -105,16 +105,15 @@ bool BarLists::is_genuine(std::string_view list) const {
   });
 }
 
-bool BarLists::follows_a_restore() const {
-  return log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) != 0;
-}
-
-// The log would hold any other bar in another form, and so lack it for ever.
+// It may be another cluster's list, whose names mean other workers here. The log would hold an undo or a
+// longer bar in another form, and so lack it for ever.
 std::string BarLists::endorse(const std::string& list) const {
-  if (!follows_a_restore() || is_genuine(list)) return list;
+  if (is_genuine(list)) return list;
   Bars bars = bars_of_strange(list);
-  std::erase_if(bars,
-                [](const WorkerRevocation& bar) { return bar.undo || bar.ids.size() > kMostIdsInABar; });
+  std::erase_if(bars, [](const WorkerRevocation& bar) {
+    return bar.undo || bar.ids.empty() || bar.ids.size() > kMostIdsInABar;
+  });
+  for (WorkerRevocation& bar : bars) bar = {.ids = bar.ids};
   return list_of(bars);
 }
 
@@ -142,7 +141,7 @@ BarLists::Accusations BarLists::accusations() {
 
 // Gives whether the list may tell of a revocation that matters, and that a restore has lost.
 bool BarLists::note_strange(std::string_view list, const std::string& holder) {
-  if (!follows_a_restore()) return false;
+  if (log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) == 0) return false;
   std::map<std::string, std::string> name_of_id;
   for (const WorkerRevocation& bar : bars_of_strange(list)) {
     for (const std::string& id : bar.ids) name_of_id[id] = bar.name.substr(0, 100);

@@ -34,8 +34,7 @@ class BarLists {
   // then sees to that. It does not wait.
   std::optional<std::string> exchange(const std::string& list, const std::string& holder);
 
-  // A list that cannot be checked, sealed anew if there has been a restore. For a holder who may revoke
-  // anyway.
+  // Seals the ids of a list that cannot be checked. For a holder who may revoke anyway.
   std::string endorse(const std::string& list) const;
 
   std::string list_of(std::span<const WorkerRevocation> bars) const;
@@ -53,7 +52,6 @@ class BarLists {
 
  private:
   const std::string& refresh();
-  bool follows_a_restore() const;
   bool is_genuine(std::string_view list) const;
   void note_accusation(const WorkerIdentity& worker, const std::string& holder);
   bool note_strange(std::string_view list, const std::string& holder);
