@@ -32,7 +32,7 @@ int64_t size_in_whole_fleet(const State& state, const JobEntry& job) {
 // The weakenings of a job have consecutive ids.
 void charge_siblings(State& state, const JobEntry& job, int64_t spent_ms) {
   if (job.spec->weakens == 0) return;
-  const auto charge = [&](auto next, auto end) {
+  const auto charge = [&](auto next, const auto& end) {
     for (; next != end && next->second.spec->weakens == job.spec->weakens; ++next)
       next->second.note.spent_ms += spent_ms;
   };
