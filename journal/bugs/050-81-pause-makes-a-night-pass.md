@@ -1,6 +1,6 @@
 # One pause made a night with a violation pass
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester of the clients (a model).
 
@@ -27,4 +27,4 @@ The counting in `check` runs only under a `max_time`; its cost was not measured.
 
 **Test.** `test_a_search_has_the_processor_for_all_of_its_time`, the tests of `Deadlines`, `OneWorker.AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory` and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`.
 
-Slower cores still get less far in the same time, as the manual says, and so does a job without `workers` that a busy fleet gives fewer. So does a virtual machine whose kernel is not told of the time that its host takes.
+**Left.** Slower cores still get less far in the same time, as the manual says, and so does a job without `workers` that a busy fleet gives fewer. So does a virtual machine whose kernel is not told of the time that its host takes.

@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 205 bugs of 0.5.0 or later: 153 fixed, 36 partly fixed, 16 open.
+Of the 206 bugs of 0.5.0 or later: 153 fixed, 39 partly fixed, 14 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -12,7 +12,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [old workers](050-new-old-workers-cannot-vouch.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [45](050-45-new-key-discards-revocations.md), [a renamed container](050-new-renamed-host.md) |
@@ -105,7 +105,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
 | [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | by its case and by reading |
 | [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
-| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | open |  |
+| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | partly fixed | not yet |
 | [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
 | [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | by its case |
 | [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
@@ -116,7 +116,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | yes |
-| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | fixed | not its last fix |
+| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed | not its last fix |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
 | [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
@@ -176,7 +176,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
 | [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
 | [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
-| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | open |  |
+| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed | not yet |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
@@ -264,6 +264,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | not yet |
 | [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed | not yet |
 | [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | not yet |
+| [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | not yet |
 
 # Earlier entries
 
