@@ -195,13 +195,11 @@ void Needs::add(const Needs& more) {
   for (const auto& [name, value] : more.waiting) waiting[name] = std::max(waiting[name], value);
 }
 
-Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached,
-               Claimed claim) {
+Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached) {
   Needs needs{.late_receives =
                   late_receives_where(searched, reached, std::mem_fn(&SharedQueue::waits_for_stores))};
   for (const DefaultBound& bound : default_bounds(written, searched)) {
-    if (reached[bound.point] && (claim == Claimed::kSafe || !bound.refuses))
-      needs.add({.waiting = {{bound.name, bound.value}}});
+    if (reached[bound.point]) needs.add({.waiting = {{bound.name, bound.value}}});
   }
   return needs;
 }

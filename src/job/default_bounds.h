@@ -59,10 +59,8 @@ struct Needs {
   void add(const Needs& more);
 };
 
-// What stands between a search, which has reached these points, and each of the claims.
-enum class Claimed : uint8_t { kSafe, kShortest };
-Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached,
-               Claimed claim);
+// What stands between a search, which has reached these points, and a `safe` or a shortest trace.
+Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached);
 
 // The default `unplaced` that made a write wait which nothing reads. That hides no violation, but placing the
 // write can be one more step, unless these reductions always pull it.

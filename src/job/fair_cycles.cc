@@ -41,7 +41,7 @@ Bounds holding_up(const Program& written, const Program& searched, const Trace& 
     fabric.observe(state, reached);
     fabric.apply(state, step);
   }
-  return without_visible(written, needs_of(written, searched, reached.flags, Claimed::kShortest).waiting);
+  return without_visible(written, needs_of(written, searched, reached.flags).waiting);
 }
 
 CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Trace& trace) {
@@ -75,7 +75,7 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
       const JobVerdict own = verdict_of(
           searched, {.verdict = Verdict::kSafe, .coverage = {found.reached.begin(), found.reached.end()}});
       if (!own.is(Verdict::kSafe)) return cycles_left_open(own.outcome.cause, own.outcome.reason);
-      needs = needs_of(written, *searched, found.reached, Claimed::kSafe);
+      needs = needs_of(written, *searched, found.reached);
       if (needs.empty()) return {{}, found.states};
     }
     const Needs hidden{without_visible(written, needs.waiting), needs.late_receives};

@@ -318,8 +318,7 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
     return go_on(next);
   bool may_be_false = std::ranges::any_of(
       found.traces, [&](const Trace& trace) { return !needs_of_trace(*job_, *due_.program, trace).empty(); });
-  const Needs needs =
-      needs_after(verdict.outcome, verdict.is(Verdict::kSafe) ? Claimed::kSafe : Claimed::kShortest);
+  const Needs needs = needs_after(verdict.outcome);
   const LeftOpen open{.undecided_depth = found.undecided_depth.value_or(UINT64_MAX),
                       .runs = has_left_out_runs(*due_.program, reached),
                       .bounds = !needs.empty() ||
@@ -330,7 +329,7 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
     // What this search left open may hold another kind.
     Progress next = progress_;
     next.room.heed_visible(due_);
-    next.room.raise_or_bear(due_, needs_after(verdict.outcome, Claimed::kSafe).waiting, errands);
+    next.room.raise_or_bear(due_, needs_after(verdict.outcome).waiting, errands);
     next.room.follow_strays(due_, *due_.program, reached);
     next.room.raised.merge(Bounds(progress_.room.raised));  // An endless bound keeps the room that it had.
     if (next.room.raised != progress_.room.raised)
@@ -354,7 +353,7 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
 
 void JobPlan::doubt_other_kinds(JobVerdict& verdict) const {
   SearchOutcome& outcome = verdict.outcome;
-  if (progress_.phase != Phase::kChosen || !needs_after(outcome, Claimed::kSafe).waiting.empty()) {
+  if (progress_.phase != Phase::kChosen || !needs_after(outcome).waiting.empty()) {
     outcome.cause = Cause::kDefaultBound;
     outcome.reason = "other kinds of violation may need more room than a default bound gives";
   } else if (has_left_out_runs(*verdict.program, verdict.reached())) {
@@ -522,7 +521,9 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   const bool shortens = next.phase == Phase::kShorten;
   // Smaller steps wait at bounds where nobody can tell, and the search before them met no wait that matters.
   const bool seeks_hang = next.states_for_hangs != 0;
-  Needs needs = seeks_hang ? Needs() : needs_after(outcome, Claimed::kShortest);
+  Needs needs = needs_after(outcome);
+  Needs full = next.room.take_visible(needs);
+  if (seeks_hang) needs = {};
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
     next.room.heed_missed_recvs(due_, outcome);
@@ -573,6 +574,20 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     if (kept) judge_depths(*kept, open);
     return go_on(next, std::move(kept));
   }
+  open.undecided_depth = std::min<uint64_t>(
+      open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));
+  open.runs = has_left_out_runs(*due_.program, reached) ||
+              (next.room.states_for_strays != 0 && !has_seen_all && needs.empty());
+  open.bounds = !has_seen_all || !needs.empty();
+  // No size of a visible bound speaks for another, so each mix is searched to this depth.
+  const bool has_mixes_left = !full.empty() || !next.room.mixes.due.empty();
+  if (may_raise && has_mixes_left && (shortens || outcome.violation) &&
+      doubt_of(depth, open) == Violated::kNoDoubt && next.room.raise_after_round(due_, true, full, errands)) {
+    next.phase = Phase::kShorten;
+    next.states_for_hangs = 0;
+    return go_on(next, std::move(kept));
+  }
+  open.bounds |= has_mixes_left || !next.room.skipped.empty();
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
   if (verdict.violations.empty()) return verdict;
   if (!shortens && outcome.verdict == Verdict::kSafe) {
@@ -584,11 +599,6 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     if (outcome.cause != Cause::kNone)
       take_larger_tally(verdict, cut_short(outcome, !outcome.level_widths.empty()));
   }
-  open.undecided_depth = std::min<uint64_t>(
-      open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));
-  open.runs = has_left_out_runs(*due_.program, reached) ||
-              (next.room.states_for_strays != 0 && !has_seen_all && needs.empty());
-  open.bounds = !has_seen_all || !needs.empty();
   judge_depths(verdict, open);
   return verdict;
 }
@@ -596,7 +606,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
 JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const {
   if (has_reached_stop(due_.limits, outcome)) {
     // The round's earlier searches stand: where no step waited, more room changes nothing.
-    next.room.raise_or_bear(due_, needs_after(outcome, Claimed::kShortest).waiting, errands);
+    next.room.raise_or_bear(due_, needs_after(outcome).waiting, errands);
     next.room.heed_missed_recvs(due_, outcome);
     heed_pilot(next, outcome, errands);
     return go_on(next);
@@ -606,11 +616,11 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
     if (!next.room.raised.empty() || final_progress(*job_) >= kMessagesWorthAPilot)
       heed_pilot(next, outcome, errands);
     if (next.round.empty() && !has_any_length(*job_))
-      next.room.anticipate(due_, needs_after(outcome, Claimed::kSafe).late_receives);
+      next.room.anticipate(due_, needs_after(outcome).late_receives);
     return go_on(next);  // That was the opening.
   }
   if (outcome.verdict == Verdict::kSafe) {
-    const Needs needs = needs_after(outcome, Claimed::kSafe);
+    const Needs needs = needs_after(outcome);
     // The round's last search may lack the code that fills these queues.
     if (has_any_length(*job_) && !has_any_length(*due_.written))
       next.room.ask_if_endless(due_, needs.waiting, errands);
@@ -729,8 +739,8 @@ JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std:
   return verdict;
 }
 
-Needs JobPlan::needs_after(const SearchOutcome& outcome, Claimed claim) const {
-  return needs_of(*due_.written, *due_.program, reached_in(*due_.program, outcome), claim);
+Needs JobPlan::needs_after(const SearchOutcome& outcome) const {
+  return needs_of(*due_.written, *due_.program, reached_in(*due_.program, outcome));
 }
 
 JobVerdict JobPlan::for_job(JobVerdict verdict) const {

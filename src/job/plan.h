@@ -154,7 +154,7 @@ class JobPlan {
   Step after_chosen(JobVerdict verdict, bool may_be_false) const;
   std::optional<Progress> last_resort(const Progress& now, const SearchOutcome& too_large) const;
 
-  Needs needs_after(const SearchOutcome& outcome, Claimed claim) const;
+  Needs needs_after(const SearchOutcome& outcome) const;
   JobVerdict for_job(JobVerdict verdict) const;
   JobVerdict violated(SearchOutcome outcome, Replayed replayed) const;
   JobVerdict replay_kept(const Kept& kept, const Errands& errands) const;

@@ -63,8 +63,7 @@ std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) con
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
     const bool is_seen = bound.is_visible || visible.contains(bound.name);
-    if (shortens ? !bound.refuses : !is_seen && !is_endless(search, bound.name))
-      points.push_back(bound.point);
+    if (!is_seen && (shortens || !is_endless(search, bound.name))) points.push_back(bound.point);
   }
   return points;
 }
@@ -147,6 +146,13 @@ bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, 
   mixes.move_on(raised);
   needs.waiting = mixes.now.sizes;
   return can_be_searched(*search.written, raised);
+}
+
+Needs Room::take_visible(Needs& needs) const {
+  Needs full;
+  for (const auto& [name, usual] : visible) full.waiting.insert(needs.waiting.extract(name));
+  if (skipped.empty()) mixes.drop_fixed(full.waiting);
+  return full;
 }
 
 bool Room::follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached) {

@@ -66,6 +66,9 @@ struct Room {
   // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
   bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
 
+  // Takes the visible bounds out of `needs`, and gives those that this mix must follow up.
+  Needs take_visible(Needs& needs) const;
+
   // Gives more `copies` to each queue pair that lacked them in a search of `program`. False if none gets any.
   bool follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached);
 };

@@ -1,7 +1,6 @@
 #include "job/shortest.h"
 
 namespace ringcheck {
-namespace {
 
 Violated::Doubt doubt_of(uint64_t depth, const LeftOpen& open) {
   if (open.levels) return Violated::kNotSearchedFor;
@@ -10,8 +9,6 @@ Violated::Doubt doubt_of(uint64_t depth, const LeftOpen& open) {
   if (depth > 0 && open.bounds) return Violated::kDefaultBound;
   return Violated::kNoDoubt;
 }
-
-}  // namespace
 
 void judge_depths(JobVerdict& verdict, const LeftOpen& open) {
   for (Violated& violation : verdict.violations) violation.doubt = doubt_of(violation.depth, open);

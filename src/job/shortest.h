@@ -13,6 +13,8 @@ struct LeftOpen {
   bool bounds = false;                    // A default bound made a step wait, or may have.
 };
 
+Violated::Doubt doubt_of(uint64_t depth, const LeftOpen& open);
+
 // Gives each violation its doubt, or none.
 void judge_depths(JobVerdict& verdict, const LeftOpen& open);
 

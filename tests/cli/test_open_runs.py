@@ -151,6 +151,26 @@ def test_all_kinds_has_each_kind_though_all_need_more_room(file_of):
     assert all_kinds(file_of(NEEDS_ROOM.replace("final b.rest == 1;", second)))[0] == {"assertion", "range"}
 
 
+FILL = "if (!has_room(q)) { poll(q); open -= 1; } write(q, rx.slot, true); open += 1;"
+NOTIFY = "send(r, 0); if (poll(r) != OK) { reset(r); } else { sent += 1; }"
+
+
+@pytest.mark.parametrize(("body", "limit"), [(FILL, "open < 5"), (NOTIFY, "sent < 5"),
+                                             (FILL + NOTIFY, "open < 5 || sent < 5")], ids=["depth", "notices", "both"])
+def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(file_of, body, limit):
+    file = file_of(f"""fabric {{ }} host tx {{ }} host rx {{ mem slot: bool; }}
+        qp q: tx <-> rx; qp r: tx <-> rx {{ rnr = fail; }}
+        process p on tx {{
+          var open: 0..12; var sent: 0..12;
+          for (n in 1..8) {{ {body} assert({limit}, "too many"); }}
+          assert(false);
+        }}""")
+    found = check(file, status=1)["violation"]
+    roomy = check(file, "-Dfabric.depth=5", "-Dfabric.notices=5", status=1)["violation"]
+    assert "too many" in found["message"]
+    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+
+
 def test_no_unwatched_bound_makes_a_minimal_trace_longer(file_of):
     text = """fabric { } host a { } host b { mem y: mod 2; mem x: 0..2; } qp q: a <-> b; qp side: a <-> b;
         stream messages: 1;

@@ -1,0 +1,15 @@
+# A trace was `minimal` though a longer queue gave a shorter one
+
+State: fixed
+
+**Found by** a tester of the rules (a model).
+
+**How it showed.** A producer whose only flow control is `has_room` had a `minimal` trace of depth 20. With `depth = 5`, another bug lay at depth 5. A refusal at the default `notices` did the same. 0.5.0 has both.
+
+**Cause.** A violation stands at a bound that refuses, so the search for a shorter one left such bounds out. But an unstated one stands for every size from the default up. Visible bounds that wait were raised all in step, which misses their mixes.
+
+**Fix.** After a violation the job goes through the same mixes of sizes as it does for a `safe`, each to the violation's depth. If it must skip one, the trace is not `minimal`. The distinction between the two claims is gone from `needs_of`.
+
+**Cost.** One more search for each such mix. No violation changed among the 191 litmus lines with `has_room`, `rnr = fail` or `ud`, and the coupled night's `duplex-credits` has the states that it had.
+
+**Test.** `test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one` in `tests/cli/test_open_runs.py`. All three rows failed before the fix.
