@@ -208,6 +208,8 @@ Bounds unwatched_waits(const Program& written, const Program& searched, Reductio
                        const std::vector<bool>& reached) {
   const Usage usage = find_usage(written);
   Bounds waits;
+  if (reached[Points::kPrivateStoresFull] && !written.states_stores)
+    waits.emplace(kStoresName, searched.stores);
   for (uint32_t index = 0; index < written.queue_pairs.size(); ++index) {
     const QueuePair& pair = searched.queue_pairs[index];
     if (reached[searched.points.full(index, Points::kPlacementQueue)] &&

@@ -62,8 +62,8 @@ struct Needs {
 // What stands between a search, which has reached these points, and a `safe` or a shortest trace.
 Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached);
 
-// The default `unplaced` that made a write wait which nothing reads. That hides no violation, but placing the
-// write can be one more step, unless these reductions always pull it.
+// The default bounds that made a write or a store wait which nothing reads. That hides no violation, but
+// making room can be one more step, unless these reductions always pull it.
 Bounds unwatched_waits(const Program& written, const Program& searched, Reductions reductions,
                        const std::vector<bool>& reached);
 

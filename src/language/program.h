@@ -430,12 +430,16 @@ struct Points {
     kLoss,
     kLinkFailure,
     kNicFailure,
-    kNeededNumbers,  // A step was tried that only some sequence numbers allow.
-    kDrainedTrue,    // A `drained` test gave true.
-    kStoresFull,     // The bound `stores` made a store wait, a thread forget an old value, or a device queue
-                     // drain.
+    kNeededNumbers,      // A step was tried that only some sequence numbers allow.
+    kDrainedTrue,        // A `drained` test gave true.
+    kPrivateStoresFull,  // As the next, for a thread that stores privately.
+    kStoresFull,  // The bound `stores` made a store wait, a thread forget an old value, or a device queue
+                  // drain.
     kFixed,
   };
+  static uint32_t full_stores_of(const Thread& thread) {
+    return thread.stores_privately ? kPrivateStoresFull : kStoresFull;
+  }
   // A queue's bound made a step wait or a test fail: `unplaced` for the placement queue, else `depth`.
   // The notices of an end with a pool count apart, since their bound is no real number of receives.
   // The last three are no bounds. kEmptyPool: a notice was refused or dropped because its pool had no

@@ -156,7 +156,8 @@ NOTIFY = "send(r, 0); if (poll(r) != OK) { reset(r); } else { sent += 1; }"
 
 
 @pytest.mark.parametrize(("body", "limit"), [(FILL, "open < 5"), (NOTIFY, "sent < 5"),
-                                             (FILL + NOTIFY, "open < 5 || sent < 5")], ids=["depth", "notices", "both"])
+                                             (FILL + NOTIFY, "open < 5 || sent < 5")],
+                         ids=["depth", "notices", "both"])
 def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(file_of, body, limit):
     file = file_of(f"""fabric {{ }} host tx {{ }} host rx {{ mem slot: bool; }}
         qp q: tx <-> rx; qp r: tx <-> rx {{ rnr = fail; }}
@@ -168,6 +169,14 @@ def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(fil
     found = check(file, status=1)["violation"]
     roomy = check(file, "-Dfabric.depth=5", "-Dfabric.notices=5", status=1)["violation"]
     assert "too many" in found["message"]
+    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+
+
+def test_no_private_stores_make_a_minimal_trace_longer(file_of):
+    file = file_of("""fabric { crashes = 1; } host a crashes { mem log[8]: bool persistent; }
+        process p on a { for (i in 0..7) { log[i] = true; } assert(false); }""")
+    found = check(file, status=1)["violation"]
+    roomy = check(file, "-Dfabric.stores=8", status=1)["violation"]
     assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
 
 

@@ -138,7 +138,7 @@ void ThreadWriter::write_store(Pc pc) const {
     return codegen_.layout.memory[at.word.array].set(code_, value(at.word.index), value(at.value));
   }
   const Value full = state_.stores.size(code_) >= codegen_.program.stores;
-  if (!thread_.stores_privately) code_.reach_if(full, Points::kStoresFull);
+  code_.reach_if(full, Points::full_stores_of(thread_));
   wait_if(full, pc);
   check_ownership(at);
   buffer_.store(at.word.array, value(at.word.index), value(at.value));

@@ -1,7 +1,7 @@
 // A full store buffer makes a thread wait until its oldest store has reached memory. If nothing else can ever
 // look at the words that the thread stores to, and it has no call to push out behind them, nobody can tell
-// when that was. So for this thread any larger buffer allows the same runs, and its waiting does not count
-// against `stores`.
+// when that was. So for this thread any larger buffer allows the same runs, and its waiting counts against
+// `stores` only for the depth of a trace.
 #include <algorithm>
 #include <span>
 

@@ -146,8 +146,8 @@ void Fabric::observe(const State& state, Observer& observer) const {
   }
   for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
     const Wait wait = rules::thread_wait(*this, state, thread);
-    if (wait == Wait::kForStoreRoom && !program_.threads[thread].stores_privately) {
-      observer.reached(Points::kStoresFull);
+    if (wait == Wait::kForStoreRoom) {
+      observer.reached(Points::full_stores_of(program_.threads[thread]));
     } else if (wait == Wait::kForSendRoom) {
       observer.reached(program_.points.full(picked(state, thread) / 2, Points::kSendQueue));
     }
