@@ -1,6 +1,6 @@
 # A standby that forgot to take over owed nothing
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester of the rules (a model).
 
@@ -12,6 +12,10 @@ State: fixed
 
 **Cost.** A correct variant that names its one stream by such a variable, beside a host that crashes, is `stuck` as in 0.5.0; a `const` mends that. Time was not measured.
 
-**Test.** `tests/litmus/standby-that-forgets-to-take-over-owes-its-stream.ring`, and two more rows of `variable-that-nothing-moves-excuses-no-hang.ring`. All six rows failed before the fix.
+**Test.** `tests/litmus/standby-that-forgets-to-take-over-owes-its-stream.ring`, and two more rows of `variable-that-nothing-moves-excuses-no-hang.ring`. Six rows failed before the fix.
 
 I first meant such a variable to be state everywhere. But `var off: bool = false; if (off) { ... }` at the top of a thread is how the rewriting test adds dead code, and before its first step a thread has seen nothing that could move the variable.
+
+**A tester of this fix** (a model) showed that a copy of such a variable, made at the top of the thread, was still a constant. The opening now ends at the first copy (`A_COPY`).
+
+**Left.** A standby whose variable starts at a `param`, a `const` or its thread's index, and which nothing moves, still owes only what that value selects. It has the text of a correct receiver with `var me: 0..1 = i;`, which bug 21 is about. So no test is expected to fail.

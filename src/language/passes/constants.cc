@@ -156,6 +156,12 @@ class ConstantSettler {
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
 
+// If it is an assignment that reads no variable.
+std::optional<int64_t> value_set_by(const Program& program, const Instruction& at) {
+  if (at.code != Code::kAssign) return std::nullopt;
+  return known_value(program, at.value, [](uint32_t) { return std::optional<int64_t>(); });
+}
+
 // By variable: all that sets it gives it the same literal.
 std::vector<bool> stay_at_a_literal(const Program& program, const Thread& thread) {
   std::vector<bool> stays;
@@ -164,21 +170,19 @@ std::vector<bool> stay_at_a_literal(const Program& program, const Thread& thread
   std::map<uint32_t, int64_t> values;
   for (const Instruction& at : thread.code) {
     if (at.variable == kNone || !stays[at.variable]) continue;
-    const std::optional<int64_t> value =
-        at.code == Code::kAssign
-            ? known_value(program, at.value, [](uint32_t) { return std::optional<int64_t>(); })
-            : std::nullopt;
+    const std::optional<int64_t> value = value_set_by(program, at);
     stays[at.variable] = value && values.try_emplace(at.variable, *value).first->second == *value;
   }
   return stays;
 }
 
-Pc first_step_or_loop(const Thread& thread) {
-  const auto is_local = [](const Instruction& at) {
-    return at.code == Code::kAssign || at.code == Code::kBranch || at.code == Code::kJump ||
-           at.code == Code::kReach;
+// How many instructions come before its first step, loop or copy of a variable.
+Pc opening_of(const Program& program, const Thread& thread) {
+  const auto opens = [&](const Instruction& at) {
+    return at.code == Code::kBranch || at.code == Code::kJump || at.code == Code::kReach ||
+           value_set_by(program, at);
   };
-  return std::ranges::find_if_not(thread.code, is_local) - thread.code.begin();
+  return std::ranges::find_if_not(thread.code, opens) - thread.code.begin();
 }
 
 }  // namespace
@@ -190,10 +194,10 @@ void settle_constants(Program& program) {
 Thread settled_for_duties(Program& program, Thread thread) {
   if (program.old.code_counts_as_written) return thread;
   const std::vector<bool> stays = stay_at_a_literal(program, thread);
-  const Pc opening = first_step_or_loop(thread);
+  const Pc last_known = std::max(opening_of(program, thread), 1U) - 1;
   ConstantSettler settler(program, thread);
   for (uint32_t variable = 0; variable < stays.size(); ++variable) {
-    if (stays[variable]) settler.forget_after(opening, variable);
+    if (stays[variable]) settler.forget_after(last_known, variable);
   }
   settler.run();
   for (Instruction& at : thread.code) {
