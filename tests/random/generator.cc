@@ -136,6 +136,9 @@ std::optional<std::string> attempt(Dice& dice, const Wish& wish, size_t& effort)
   }
   if (wish.contrast != nullptr) {
     wish.contrast->change(program);
+    // Code that dates its old answers runs on no other CPU than the one that it was built for.
+    if (program.cpu != Cpu::kArm && std::ranges::any_of(program.threads, &Thread::answer_dates))
+      return std::nullopt;
     Survey changed = survey(program, probe.at_rest(), 4 * wish.max_states);
     effort += changed.states;
     probe.discard_unfinished(changed.likelihood);
