@@ -18,4 +18,4 @@ I first meant such a variable to be state everywhere. But `var off: bool = false
 
 **A tester of this fix** (a model) showed that a copy of such a variable, made at the top of the thread, was still a constant. The opening now ends at the first copy (`A_COPY`).
 
-**Left.** A standby whose variable starts at a `param`, a `const` or its thread's index, and which nothing moves, still owes only what that value selects. It has the text of a correct receiver with `var me: 0..1 = i;`, which bug 21 is about. So no test is expected to fail.
+**Left.** A standby whose variable starts at a `param`, a `const` or its thread's index, and which nothing moves, still owes only what that value selects. It has the text of a correct receiver with `var me: 0..1 = i;`, which bug 21 is about. 0.5.0 calls both `stuck`. `test_a_standby_that_starts_at_a_constant_and_never_takes_over_owes_the_stream` is expected to fail.

@@ -95,3 +95,15 @@ def test_a_plain_abort_after_a_fault_is_excused_beside_a_refusal_that_is_retried
     text = (ROOT / "tests/litmus/abort-beside-the-routine-errors-of-a-peer.ring").read_text()
     assert check(tmp_path, text, "-DNAMES=true")["verdict"] == "safe"
     expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
+
+
+@known_bug("050-new-forgotten-takeover-excuses-a-stream")
+def test_a_standby_that_starts_at_a_constant_and_never_takes_over_owes_the_stream(tmp_path):
+    text = """const OWN = 1; fabric { crashes = 1; } host a crashes { } host b { mem ready[2]: bool = true; }
+        stream s[2]: 1; service first on a { deliver(s[0], 1); }
+        service second on b {
+          var lane: 0..1 = %s;
+          loop { await (ready[lane]); ready[lane] = false; deliver(s[lane], 1); }
+        }"""
+    assert check(tmp_path, text % "1")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "OWN")["verdict"], right="violation", known="safe")
