@@ -28,3 +28,5 @@ The counting in `check` runs only under a `max_time`; its cost was not measured.
 **Test.** `test_a_search_has_the_processor_for_all_of_its_time`, the tests of `Deadlines`, `OneWorker.AJobSpendsNoTimeWhileOtherJobsOrProgramsHaveTheCoreOrTheMemory` and `Night.ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected`.
 
 **Left.** Slower cores still get less far in the same time, as the manual says, and so does a job without `workers` that a busy fleet gives fewer. So does a virtual machine whose kernel is not told of the time that its host takes.
+
+The last tester also killed a child process once, whose lost time stayed charged. It is now given back, which `test_the_time_of_a_killed_child_is_given_back` shows.

@@ -52,6 +52,11 @@ void WorkTime::add(uint64_t us) {
   us_ += us;
 }
 
+void WorkTime::refund(uint64_t us) {
+  const std::lock_guard lock(mutex_);
+  us_ -= us;
+}
+
 int64_t WorkTime::ms() const {
   const std::lock_guard lock(mutex_);
   uint64_t us = us_;

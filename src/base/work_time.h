@@ -40,6 +40,7 @@ class WorkTime {
   static WorkTime* of_this_thread();
 
   void add(uint64_t us);
+  void refund(uint64_t us);  // Of what was added.
   // With what the threads have run until now.
   int64_t ms() const;
 

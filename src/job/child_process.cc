@@ -88,8 +88,13 @@ class Child {
     if (pid_ != 0 && kill(pid_, SIGKILL) == 0) waitpid(pid_, nullptr, 0);
     pid_ = 0;
     spawned_ = false;
-    used_us_ = 0;
     lseek(input_.file, 0, SEEK_SET);
+  }
+
+  // Its work is lost, and will be done again.
+  void refund_time() {
+    if (time_ != nullptr) time_->refund(used_us_);
+    used_us_ = 0;
   }
 
   bool runs() {
@@ -101,14 +106,14 @@ class Child {
     constexpr std::array kOwnFaults = {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP};
     return spawn_error_ == 0 && (WIFEXITED(status_) || std::ranges::count(kOwnFaults, WTERMSIG(status_)) > 0);
   }
-  // Call it after each poll in which the child was free to run. Gives the processor time that it used.
-  uint64_t kill_if_still() {
+  // Call it after each poll in which the child was free to run. It also charges the time that it used.
+  void kill_if_still() {
     clockid_t clock = 0;
-    if (pid_ == 0 || clock_getcpuclockid(pid_, &clock) != 0) return 0;
+    if (pid_ == 0 || clock_getcpuclockid(pid_, &clock) != 0) return;
     const uint64_t before_us = std::exchange(used_us_, std::max(used_us_, clock_us(clock)));
     still_polls_ = used_us_ == before_us ? still_polls_ + 1 : 0;
     if (still_polls_ > kStillPolls) signal(SIGKILL);
-    return used_us_ - before_us;
+    if (time_ != nullptr) time_->add(used_us_ - before_us);
   }
   std::string fate() const {
     if (spawn_error_ != 0) return fmt::format("could not start: {}", std::strerror(spawn_error_));
@@ -136,6 +141,7 @@ class Child {
  private:
   const Buffer& input_;
   const Buffer& output_;
+  WorkTime* const time_ = WorkTime::of_this_thread();
   bool spawned_ = false;
   pid_t pid_ = 0;
   int spawn_error_ = 0;
@@ -181,7 +187,6 @@ class Sibling {
 };
 
 void watch(Child& child, std::string_view what, const ChildControl& control) {
-  WorkTime* const time = WorkTime::of_this_thread();
   const WorkTime::Scope polling(nullptr);
   Sibling sibling;
   std::deque<MemoryClaim> claims;
@@ -201,6 +206,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
     }
     if (stopped_at && now > *stopped_at + kGiveWayTime && control.crowded && others.an_elder_is_stopped) {
       child.take_back();
+      child.refund_time();
       claims.clear();
       std::this_thread::sleep_for(kRoomPollTime);
     } else if (claims.size() * kClaimBytes >= bytes + kAheadBytes) {
@@ -208,8 +214,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       child.spawn();
       if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
       std::this_thread::sleep_for(kPollTime);
-      const uint64_t used_us = child.kill_if_still();
-      if (time != nullptr) time->add(used_us);
+      child.kill_if_still();
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
       claims.pop_back();
       ++lone_refusals;
@@ -233,6 +238,7 @@ std::string call_child(std::string_view what, std::string_view request, const Ch
     Child child(input, output);
     watch(child, what, control);
     if (child.succeeded()) return read_whole(output.file);
+    child.refund_time();
     fate = child.fate();
     crashed = child.crashed();
   }

@@ -1,4 +1,5 @@
 """Limits on time, for searches that would take far longer than any test."""
+import contextlib
 import json
 import os
 import re
@@ -6,6 +7,7 @@ import resource
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cli_support import BINARY, ROOT, WEAK_SAFE, run, run_json
@@ -59,6 +61,36 @@ def test_a_search_has_the_processor_for_all_of_its_time(hinder, tmp_path):
         other.kill()
         other.wait()
     assert seconds >= 1
+
+
+def test_the_time_of_a_killed_child_is_given_back(tmp_path):
+    def kill_a_long_child(parent):
+        with contextlib.suppress(OSError):
+            for child in Path(f"/proc/{parent}/task/{parent}/children").read_text().split():
+                ticks = Path(f"/proc/{child}/stat").read_text().rpartition(")")[2].split()[11:13]
+                if sum(map(int, ticks)) >= 1.5 * os.sysconf("SC_CLK_TCK"):
+                    os.kill(int(child), signal.SIGKILL)
+                    return 1.5
+        return 0
+
+    (tmp_path / "a.ring").write_text("""fabric { loss = 1; } host a { }
+        host b { mem dead: bool; mem ring[1024]: 0..255; } receives pool on b: 2 = 0;
+        qp data: a <-> b { transport = srd; receives = pool; }
+        qp side: a <-> b { reliable = true; failover = false; }
+        qp log: a <-> b { reliable = true; failover = false; }
+        process p on a {
+          send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, b.dead, true); }
+        }
+        service listener on b { await (dead); abort(data); }
+        process logger on a { for (i in 0..190) { write(log, b.ring[i], i); poll(log); } }""")
+    before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+    command = [BINARY, "check", tmp_path / "a.ring", "--max-time=3s", "--json"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        lost = 0
+        while process.poll() is None and not (lost := kill_a_long_child(process.pid)):
+            time.sleep(0.02)
+        assert json.loads(process.communicate()[0])["cause"] == "max_time"
+    assert sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before >= 3 + lost
 
 
 def test_the_weakenings_of_a_job_share_one_limit(tmp_path):
