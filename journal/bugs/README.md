@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 210 bugs of 0.5.0 or later: 154 fixed, 40 partly fixed, 16 open.
+Of the 210 bugs of 0.5.0 or later: 154 fixed, 41 partly fixed, 15 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -265,7 +265,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed | not yet |
 | [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | not yet |
 | [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | not yet |
-| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` still overlooks four broken standbys | open |  |
+| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed | not yet |
 | [new](050-new-killed-child-spends-max-time.md) | The lost work of a killed child uses up `max_time` | open |  |
 | [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not yet |
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | not yet |

@@ -86,3 +86,28 @@ def test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter(tmp_p
           choose { when (has_notice(standby)) { return; } when (failed(standby)) { } }
           %s;
         }""")
+
+
+def test_nor_does_one_on_which_the_receiver_asks_for_a_resend(tmp_path):
+    expect_both_to_fail(tmp_path, """
+        fabric { nic_failures = 1; dead_adapter = flushes; } host a { } host b { mem got: bool; }
+        qp q[2]: a <-> b; qp control: a <-> b { path = 2; reliable = true; }
+        process sender on a { write(q[0], b.got, true, imm = 1); }
+        service again on a { recv(control); write(q[1], b.got, true); send(control, poll(q[1]) == OK); }
+        service receiver on b {
+          choose { when (has_notice(q[0])) { return; } when (failed(q[0])) { } }
+          send(control, 0);
+          if (recv(control) == 0) { %s; }
+        }""", names="q[0], q[1]")
+
+
+def test_a_last_resort_that_leads_to_no_rail_is_no_control_channel(tmp_path):
+    expect_both_to_fail(tmp_path, """
+        fabric { link_failures = 2; } host a { } host b { mem slot: bool; }
+        qp q[i in 2]: a <-> b { path = i; } qp tcp: a <-> b { path = 2; reliable = true; }
+        process p on a {
+          var status: 0..4;
+          for (i in 0..1) { write(q[i], b.slot, true); status = poll(q[i]); if (status == OK) { return; } }
+          if (status == FLUSHED) { send(tcp, 1); poll(tcp); return; }
+          %s;
+        }""", names="q[0], q[1], tcp")

@@ -20,25 +20,6 @@ def test_a_second_rail_whose_answer_is_ignored_is_no_control_channel(tmp_path):
 
 # Each with the queue pairs that its `abort` stands for.
 UNSEEN_STANDBYS = {
-    "both rails on a receiver's adapter, beside a control channel": ("q[0], q[1]", """
-        fabric { nic_failures = 1; dead_adapter = flushes; } host a { } host b { mem got: bool; }
-        qp q[2]: a <-> b; qp control: a <-> b { path = 2; reliable = true; }
-        process sender on a { write(q[0], b.got, true, imm = 1); }
-        service again on a { recv(control); write(q[1], b.got, true); send(control, poll(q[1]) == OK); }
-        service receiver on b {
-          choose { when (has_notice(q[0])) { return; } when (failed(q[0])) { } }
-          send(control, 0);
-          if (recv(control) == 0) { %s; }
-        }"""),
-    "a last resort behind the wrong status": ("q[0], q[1], tcp", """
-        fabric { link_failures = 2; } host a { } host b { mem slot: bool; }
-        qp q[i in 2]: a <-> b { path = i; } qp tcp: a <-> b { path = 2; reliable = true; }
-        process p on a {
-          var status: 0..4;
-          for (i in 0..1) { write(q[i], b.slot, true); status = poll(q[i]); if (status == OK) { return; } }
-          if (status == FLUSHED) { send(tcp, 1); poll(tcp); return; }
-          %s;
-        }"""),
     "a standby whose thread nobody wakes": ("q[0], q[1]", """
         fabric { link_failures = 1; } host a { mem go: bool; } host b { }
         qp q[i in 2]: a <-> b { path = i; }

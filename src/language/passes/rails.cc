@@ -170,7 +170,8 @@ class Rails {
   }
 
   // Whether the thread leaves the failover to its peer. It takes in one rail that can fail, and gives up only
-  // on what it then receives on a `reliable` one, whose errors its host never looks for.
+  // on what it then receives on a `reliable` one, whose errors its host never looks for. If the ring
+  // has several rails that can fail, each needs a `reliable` standby, or one may be another's.
   bool only_follows() const {
     const auto only_brings_data = [&](uint32_t id) {
       return std::ranges::none_of(posts_on(id),
@@ -187,7 +188,11 @@ class Rails {
       return pair(id).reliable && !is_watched(id) && comes_before_aborts(thread_, 0, is_told) &&
              std::ranges::all_of(thread_.code, waits_to_be_told);
     };
+    const auto is_standby = [&](uint32_t id) {
+      return pair(id).reliable && only_brings_data(id) && !has_own_verbs(id, weak_);
+    };
     return std::ranges::count_if(weak_, [&](uint32_t id) { return uses(thread_, id); }) == 1 &&
+           (weak_.size() == 1 || std::ranges::count_if(pairs_, is_standby) >= std::ssize(weak_)) &&
            std::ranges::all_of(weak_, only_brings_data) && std::ranges::any_of(pairs_, tells_last);
   }
 
@@ -299,9 +304,14 @@ class Rails {
 
   // It is no last resort, since the thread always goes on from it to one of several rails that can fail.
   bool controls_a_failover(uint32_t id) const {
+    const auto tries_a_rail = [&](const Instruction& at) {
+      return at.code == Code::kPost && is_only_on(at, weak_);
+    };
+    const auto leads_to_one = [&](const Instruction& at) {
+      return is_on(at, {id}) && can_reach(thread_, at.next, tries_a_rail);
+    };
     return weak_.size() > 1 && is_private(id) && has_hosts_of(id, weak_) && has_own_verbs(id, weak_) &&
-           is_followed_by(
-               id, [&](const Instruction& at) { return at.code == Code::kPost && is_only_on(at, weak_); });
+           is_followed_by(id, tries_a_rail) && std::ranges::any_of(thread_.code, leads_to_one);
   }
 
   // The thread says in so many words that it gives up at a time-out, and turns to this one at a refusal.
