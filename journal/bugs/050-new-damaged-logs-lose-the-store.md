@@ -36,6 +36,9 @@ State: partly fixed
 **Options not taken for these.** To rebuild whenever etcd fails would not end on a wrecked database: the operator's word stands until a majority works, and each try leaves a copy. To count a missing snapshot as damage before etcd has failed would give up disks that etcd opens from an older one.
 To rank by the mark, and trust the search of old logs, does worse than another disk if the mark's entry is lost everywhere, since nothing then names the entries before it.
 
-**Left by these.** A second tester (a model) damaged three logs whose databases lacked the last jobs. A disk that had lagged then ranked first, since the rank leaves out what the search of old logs gets back, and the restore gave up two jobs. The refusal warns of that, and the files are kept. With that disk's folder empty, no job is lost. To rank by the furthest mark whose entry some disk still holds would do better, and was not built. It has no test.
+**A second tester** (a model) damaged three logs whose databases lacked the last jobs. A disk that had lagged then ranked first, since the rank left out what the search of old logs gets back, and the restore gave up two jobs.
+A disk now ranks by its mark, if its files hold the entries back from there to one that some disk's rebuild would keep. The old rank breaks ties. That adds one entry a disk to each comparison, and was not timed. Test: `test_a_disk_that_lagged_does_not_win_the_rebuild`.
+
+**Left by that.** A lagging disk still wins if the others' late entries are sound only by turns, so that no one log bridges the distance to it. The refusal warns of that, and the files are kept. It also warns where the search will get everything back.
 
 **Their cost.** A start reads the checksums of all log files, usually five, and a disk that could be rebuilt reads its database twice. The checksum of 64 MiB took 0.037 s of a core, and 0.173 s a byte at a time, in one run each. A whole start was not timed.

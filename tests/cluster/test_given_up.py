@@ -269,6 +269,38 @@ def test_a_restore_takes_each_late_job_from_a_log_in_which_it_is_sound(start_clu
         assert note in str(cluster.call(1, f"/jobs/{job['job']}/variant"))
 
 
+@pytest.mark.parametrize("key", [b"blob/", b"log/"])
+def test_a_disk_that_lagged_does_not_win_the_rebuild(start_cluster, tmp_path, key):
+    """The first job's text or entry is sound only in the log that lacks the second job."""
+    cluster = start_cluster(0)
+    save_in_the_database(cluster, 0)
+    save_in_the_database(cluster, 2)
+    back_up_all(cluster, tmp_path)
+    cluster.await_ready()
+    jobs = {"one text": cluster.submit(0, litmus_job(note="one text"))[0]}
+    assert_everyone_has(cluster, jobs["one text"])
+    cluster.kill(0)
+    cluster.await_ready(1, 2)
+    jobs["another text"] = cluster.submit(2, litmus_job(note="another text"))[0]
+    cluster.call(2, "/jobs")
+    cluster.kill(1, 2)
+    put_in(cluster, 1)
+    for index in 0, 2:
+        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
+    blank_the_logs_first_sector(folder(cluster, 0) / "etcd")
+    (log,) = folder(cluster, 2).glob("etcd/member/wal/*.wal")
+    entries = log.read_bytes()
+    text = list(dict.fromkeys(re.findall(rb"blob/\w+", entries)))[-2]
+    at = entries.index(key, entries.rindex(text))
+    overwrite(log, entries.rindex(entries[at:at + len(key_of(0))]), b"x")  # The write follows its condition.
+    start(cluster, *COORDINATORS)
+    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
+    await_restore(cluster)
+    for note, job in jobs.items():
+        assert_everyone_has(cluster, job)
+        assert note in str(cluster.call(1, f"/jobs/{job['job']}/variant"))
+
+
 def leave_only_a_rebuilt_disk(cluster):
     """Unlike a young store, a rebuilt one has a snapshot. Gives its etcd's folder."""
     def stop_and_empty_the_others():

@@ -24,6 +24,7 @@ struct History {
   // Past the end, Raft's log may hold entries that two other members have confirmed to a user. These are the
   // rivals for the last such place. Whoever holds one holds the winners of the earlier places too.
   std::vector<LogPosition> unsettled{};
+  LogPosition gap{};  // The last entry up to the end of which the disk has no sound copy, if any.
 
   // A place before the end that has no entry at all is only damaged.
   bool lacks(LogPosition entry) const {

@@ -26,6 +26,7 @@ std::vector<LogPosition> entries_to_compare(const GateReports& disks) {
   std::vector<LogPosition> entries;
   for (const GateReport& one : disks) {
     if (one.end.length != 0) entries.insert(entries.end(), {one.end, one.saved, one.standing.missed});
+    if (one.gap.length != 0) entries.push_back(one.gap);
     entries.insert(entries.end(), one.unsettled.begin(), one.unsettled.end());
   }
   return entries;

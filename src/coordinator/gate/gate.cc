@@ -348,10 +348,20 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
   plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
+// The mark leads back through the old log's entries, which are saved again (store/gaps.h). Where that chain
+// breaks, some disk must hold the rest.
+uint64_t GateRound::length_after_rebuild(const GateReport& one) const {
+  const auto holds_the_rest = [&](const GateReport& other) {
+    return other.can_rebuild && !other.lacks(one.gap);
+  };
+  return std::max(one.usable_length, std::ranges::any_of(members_, holds_the_rest) ? one.saved.length : 0);
+}
+
 int GateRound::best_to_rebuild() const {
   const int best = std::ranges::max(std::array{0, 1, 2}, {}, [&](int member) {
     const GateReport& one = members_.at(member);
-    return std::tuple(one.can_rebuild, one.disk.restored_ms, one.usable_length, one.restore_ms != 0, -member);
+    return std::tuple(one.can_rebuild, one.disk.restored_ms, length_after_rebuild(one), one.usable_length,
+                      one.restore_ms != 0, -member);
   });
   return members_.at(best).can_rebuild ? best : kNoMember;
 }

@@ -116,6 +116,7 @@ struct GateReport {
   // `usable_length` go by what that would keep.
   bool can_rebuild = false;
   uint64_t usable_length = 0;  // Up to the last entry that may have saved anything for a user.
+  LogPosition gap{};           // As in History, if it can be rebuilt.
 
   bool lacks(LogPosition entry) const { return std::ranges::count(lacked, entry) > 0; }
   bool may_lack_a_job_of(const GateReport& other) const {
@@ -162,6 +163,7 @@ class GateRound {
   bool may_go_on(int member) const;
   void plan_cold_start(int heir = kNoMember);
   void plan_founding(const std::array<int, kCoordinatorCount>& ranking);
+  uint64_t length_after_rebuild(const GateReport& one) const;
   int best_to_rebuild() const;
   void plan_restore(int source);
   void plan_pair(GateOrder first, int partner, bool partner_is_refilled);

@@ -478,6 +478,7 @@ void Gatekeeper::compare(const std::vector<LogPosition>& wanted, bool is_lost) {
   self_.end = history.end;
   self_.saved = history.saved;
   self_.unsettled = history.unsettled;
+  if (self_.can_rebuild) self_.gap = history.gap;
   const History& usable = self_.can_rebuild ? read_rebuilt_job_log() : history;
   self_.usable_length = (usable.unsettled.empty() ? usable.saved : usable.unsettled[0]).length;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),

@@ -40,6 +40,7 @@ History history_of(const KeptDatabases& files, const std::function<void(const Vi
     history.entries.insert(place);
     if (!found.at(place).is_routine) history.saved = std::max(history.saved, place);
   }
+  history.gap = place;
   history.entries.insert(place);
   history.saved = std::max(history.saved, place);
   // Past the end, and before a damaged entry, nothing tells which write won its place. Nobody asks for one
