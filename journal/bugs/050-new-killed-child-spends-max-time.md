@@ -1,13 +1,15 @@
-# The lost work of a killed child uses up `max_time`
+# The lost work of a killed child used up `max_time`
 
-State: open
+State: fixed
 
 **Found by** a tester of [the fix of bug 81](050-81-pause-makes-a-night-pass.md) (a model).
 
 **How it showed.** A search for fair cycles needed 98 s of its 100 s. Its process was killed after 78 s, and began again. The job ended `incomplete` with no recovery, and a night that expected that passed.
 
-**Cause.** A child's time is charged as it runs. It is not given back if the child is killed, or, by reading, if other jobs take its memory. Neither counts as a recovery.
+**Cause.** A child's time was charged as it ran, and stayed charged if it had to start again. That counts as no recovery.
 
-**Fix.** None was tried.
+**Fix.** That time is given back.
 
-**Test.** None. The lost work must exceed a minute, and the tester's script takes 200 s and 3 GB.
+**Cost.** Such a job runs for longer by the clock. It was not measured.
+
+**Test.** `test_the_time_of_a_killed_child_is_given_back`.

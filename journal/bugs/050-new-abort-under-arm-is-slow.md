@@ -1,0 +1,13 @@
+# Under `cpu = arm`, a process's `abort` makes a tiny variant slow
+
+State: open
+
+**Found by** a tester of the rules for `abort` (a model). It is new since 0.5.0.
+
+**How it showed.** A sender that gives up, a receiver that spins, and two services that write for ever are `stuck` after 13 s, where 0.5.0 takes 0.6 s. With a shared completion queue it is over 45 s, against 3 s. The verdicts agree.
+
+**Cause.** Not traced. It may be what is left of [the search that takes every step](050-new-abort-beside-a-spin-is-slow.md).
+
+**Fix.** None was tried. Nor was it checked that `fair abort` helps here.
+
+**Test.** None. So far only a clock has shown it.
