@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: partly fixed
+State: fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -47,7 +47,20 @@ A first version was missed by the fast engine, whose shortcut for a thread at an
 **Its test.** `tests/litmus/end-of-a-run-hides-no-held-timer.ring`, of which three rows were `safe`. On 210 random variants of it, the default, exhaustive and literal searches agreed, but for one in which the literal search passed its limit.
 
 **An optional release.** A tester who read the rules (a model) showed a leader that never looks at its lease, and steps down when an operator says so, which may be never. The clock asks only that a release stays possible, so that was `safe`.
-While a clock is held up in the runs that judge `stuck`, a thread that holds no timer now takes only the always open arm that leads back to its `choose` soonest. A run may always prefer that arm, so each such hang is real. The test is `timer-holder-counts-on-no-optional-arm.ring`.
+A first fix forced each other thread to take its shortest always open arm. It missed an `any` in a loop, an arm that state keeps open and an idle arm that is longer than the release. A tester of the clock (a model) also showed a new false `safe`: the forced arm could be the one that makes the holder abort, which removed the fair cycle. That fix is deleted.
 
-**Left.** A release that is put off in another way still counts: by an `any` in a loop, by an arm that state keeps open, or by a thread that holds some timer. `test_a_holder_cannot_count_on_a_pick_that_may_never_come` is expected to fail.
-The whole answer is a search for a fair cycle among the states in which a timer is held, whatever other progress they can make. It must also spare a holder that merely prefers work to its `expired` arm. That is a new question for both engines and the replay, and was not tried.
+Now the release must come in every fair run. Each pair of timers is a goal of the search for fair cycles, which a step lacks while the shorter holds the longer back from a clock, and the verdict is `starved`. Neither engine changes, and fabric 5 has no clock, so its traces replay as before.
+Plain fairness would blame a holder that prefers work to its `expired` arm, or that needs a contested lock to step down. So while a clock is held up, both are debts. An arm that is tried and does not let go, or whose other condition is false, excuses nothing.
+
+| option | why not |
+|---|---|
+| A holder has left its lease at each wait with no `expired` on it. | Not built. A correct holder that waits for a sure answer would fail, as the `ANSWERS=true` rows of `timer-that-is-held-back-for-ever-is-stuck.ring` do. |
+| Excuse each cycle that passes an `expired` arm. | Not built. It would pass a holder that sees the expiry and goes on. |
+
+The same tester hid a false assumption behind an unrelated `any`. An assumption now narrows a pick only if a test of the picked value leads to it.
+
+**Its cost.** Each `safe` with an awaited `outlasts` also needs the search for cycles, which has one core and literal states. So a large such variant can now be `incomplete`. Time was not measured.
+A holder whose way to its `stop` can lose a race for ever, as in a retried `compare_swap`, is `starved`. So is `await (has_notice(q) || expired(lease))` in a loop that serves for as long as notices come.
+An `assume` that compares a pick with a word of memory counts as an end of the run, so a holder that waits behind it is `stuck`.
+
+**Its tests.** `timer-holder-counts-on-no-optional-arm.ring`, whose rows expected `stuck` under the first fix, `timer-holder-gets-its-turn.ring`, and the row `PICKS_IDLY` of `end-of-a-run-hides-no-held-timer.ring`.

@@ -23,6 +23,7 @@
 #include "job/plan.h"
 #include "job/threads.h"
 #include "language/frontend.h"
+#include "language/held_clocks.h"
 #include "reference/checker/checker.h"
 #include "reference/checker/past_refusals.h"
 #include "reference/merged/merged.h"
@@ -174,9 +175,9 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     outcome.reason = reason_of_alarm(outcome.cause, options);
     return call_off(plan, std::move(outcome), hunt, children);
   }
-  const bool may_search_on =
-      plan.defers() ||
-      (outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe && has_fair_goal(*due.program));
+  const bool may_search_on = plan.defers() || (outcome.violation ? due.numbered
+                                                                 : outcome.verdict == Verdict::kSafe &&
+                                                                       needs_cycle_search(*due.program));
   try {
     return plan.next(outcome,
                      Errands(may_search_on ? ChildControl{alarm.token(), children.alone} : children));

@@ -16,6 +16,7 @@
 #include "job/real_coverage.h"
 #include "job/second_search.h"
 #include "job/shortest.h"
+#include "language/held_clocks.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "merge/plan.h"
@@ -263,7 +264,7 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
   if (verdict != nullptr && lists_kinds() && verdict->is(Verdict::kViolation) &&
       verdict->outcome.cause == Cause::kNone)
     doubt_other_kinds(*verdict);
-  if (verdict != nullptr && verdict->is(Verdict::kSafe) && has_fair_goal(*job_)) {
+  if (verdict != nullptr && verdict->is(Verdict::kSafe) && needs_cycle_search(*job_)) {
     add_cycles(*verdict,
                errands.judge_cycles({job_->variant, progress_.room.raised, round_->due().compile.reductions,
                                      options_.limits.max_states}));
@@ -359,7 +360,7 @@ void JobPlan::doubt_other_kinds(JobVerdict& verdict) const {
   } else if (has_left_out_runs(*verdict.program, verdict.reached())) {
     outcome.cause = Cause::kLeftOutRuns;
     outcome.reason = "other kinds of violation may need strays or late loads that were not followed";
-  } else if (has_fair_goal(*job_)) {
+  } else if (needs_cycle_search(*job_)) {
     outcome.cause = Cause::kLeftOutRuns;
     outcome.reason = "`starved` is sought only once there are no other kinds of violation";
   }

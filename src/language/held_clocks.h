@@ -1,48 +1,45 @@
-// What both engines ask of a thread's code while a clock is held up. See passes/clock.cc.
+// What a clock that is held up asks of the engines and of a job. See passes/clock.cc.
 #pragma once
 
-#include <algorithm>
-#include <queue>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "language/flow_graph.h"
+#include "language/signals.h"
 #include "language/traverse.h"
 
 namespace ringcheck {
 
-// Whether the false assumption follows an `any` with no step between, and so only narrows its values.
-inline bool narrows_a_pick(const Thread& thread, const Instruction& cut) {
-  std::vector<bool> picks(thread.code.size());
-  for (Pc pc = 0; pc < picks.size(); ++pc) picks[pc] = thread.code[pc].code == Code::kAny;
-  const auto passes = [&](Pc from, Pc) { return picks[from] || !is_step(thread.code[from].code); };
-  return reached_from(thread, picks, passes)[&cut - thread.code.data()];
+// Whether the false assumption follows an `any` and a test of its value with no step between, and so only
+// narrows its values.
+inline bool narrows_a_pick(const Program& program, const Thread& thread, const Instruction& cut) {
+  std::vector<bool> starts(thread.code.size());
+  for (Pc pc = 0; pc < starts.size(); ++pc) starts[pc] = thread.code[pc].code == Code::kAny;
+  const auto passes = [&](Pc from, Pc) { return starts[from] || !is_step(thread.code[from].code); };
+  const std::vector<bool> follows = reached_from(thread, starts, passes);
+  std::set<int64_t> picked;  // The variables that depend on an `any`.
+  const auto reads_pick = [&](const Instruction& at) {
+    bool reads = false;
+    for_each_part(program, at.value,
+                  [&](const Expr& part) { reads |= part.op == Op::kVar && picked.contains(part.value); });
+    return reads;
+  };
+  for (size_t known = SIZE_MAX; std::exchange(known, picked.size()) != picked.size();) {
+    for (Pc pc = 0; pc < starts.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      if (starts[pc] || (follows[pc] && at.code == Code::kAssign && reads_pick(at)))
+        picked.insert(at.variable);
+    }
+  }
+  for (Pc pc = 0; pc < starts.size(); ++pc)
+    starts[pc] = follows[pc] && thread.code[pc].code == Code::kBranch && reads_pick(thread.code[pc]);
+  return reached_from(thread, starts, passes)[&cut - thread.code.data()];
 }
 
-// The arm by which a thread can put off the others for ever. Of the arms that are always open, the one with
-// the shortest way back to the `choose`. It is kNone if none has a way, or if the thread is a holder, which
-// is trusted to take the arm that lets go.
-inline uint32_t idle_arm(const Program& program, uint32_t id, const Instruction& choose) {
-  const auto is_its_own = [&](const DeclaredTimer& timer) {
-    return std::ranges::count(timer.holders, id) != 0;
-  };
-  if (std::ranges::any_of(program.timers, is_its_own)) return kNone;
-  const Thread& thread = program.threads[id];
-  std::vector<uint32_t> arm_of(thread.code.size(), kNone);
-  std::queue<Pc> work;
-  const auto reach = [&](Pc pc, uint32_t arm) {
-    if (arm_of[pc] != kNone) return;
-    arm_of[pc] = arm;
-    work.push(pc);
-  };
-  for (uint32_t arm = 0; arm < choose.arms.size(); ++arm) {
-    if (!thread.code[choose.arms[arm]].in_guard) reach(choose.arms[arm], arm);
-  }
-  for (; !work.empty(); work.pop()) {
-    const Pc pc = work.front();
-    if (&thread.code[pc] == &choose) return arm_of[pc];
-    for_each_target(thread.code[pc], [&](Pc next) { reach(next, arm_of[pc]); });
-  }
-  return kNone;
+// Whether a `safe` waits for the search for fair cycles.
+inline bool needs_cycle_search(const Program& program) {
+  return has_fair_goal(program) || has_clock(program);
 }
 
 }  // namespace ringcheck

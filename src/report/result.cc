@@ -11,6 +11,7 @@
 
 #include "base/build_id.h"
 #include "language/frontend.h"
+#include "language/held_clocks.h"
 #include "language/tables/settings.h"
 #include "reference/trace/trace.h"
 #include "report/caveats.h"
@@ -260,7 +261,7 @@ json params_json(const Program& program) {
 
 json result_json(const JobVerdict& verdict, double seconds) {
   const Program& program = *verdict.program;
-  if (verdict.is(Verdict::kSafe) && has_fair_goal(verdict.job ? *verdict.job : program) &&
+  if (verdict.is(Verdict::kSafe) && needs_cycle_search(verdict.job ? *verdict.job : program) &&
       !verdict.cycle_states) {
     JobVerdict unproved = verdict;
     unproved.withhold(Cause::kNoProof, "its fair cycles were not searched");

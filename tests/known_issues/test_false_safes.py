@@ -29,15 +29,3 @@ def test_a_dead_adapter_can_place_one_write_and_lose_the_next(expect_both_broken
         process p on a { write(q, b.x, 1, signaled = false); write(q, b.y, true); done = poll(q) == OK; }
         process r on b { if (failed(q)) { saw = true; x = 2; } }
         final !(a.done && b.saw && b.x == 1 && %s);""", caught="b.y", missed="!b.y")
-
-
-@known_bug("050-16-lease-stops-time")
-def test_a_holder_cannot_count_on_a_pick_that_may_never_come(expect_both_broken):
-    expect_both_broken("""fabric { cpu = sc; }
-        host a { mem owns: bool; mem retire: bool; } host b { mem owns: bool; }
-        qp q: a <-> b; timer lease on a; timer grace on b outlasts lease;
-        service owner on a { start(lease); owns = true; send(q, 0); await (retire);
-                             owns = false; stop(lease); }
-        service operator on a { loop { var now: 0..1 = any(0, %s); retire = now == 1; } }
-        process heir on b { recv(q); start(grace); await (expired(grace)); owns = true; }
-        invariant !a.owns || !b.owns;""", caught="0", missed="1")

@@ -11,6 +11,7 @@
 #include "random/dice.h"
 #include "reference/checker/cycle_search.h"
 #include "reference/starved/fairness.h"
+#include "reference/starved/held_time.h"
 #include "reference/stuck/state_set.h"
 #include "reference/trace/narration.h"
 
@@ -176,7 +177,7 @@ CycleComparison compare_cycles(uint64_t seed) {
   const auto steps = all_steps(fabric, fairness, start);
   if (!steps) return {};
   bool expected = false;
-  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) expected |= starves(*steps, goal);
+  for (const uint32_t goal : fair_goals(program)) expected |= starves(*steps, goal);
   try {
     const CycleOutcome found = search_cycles(program, {}, kMostPlainStates);
     if (found.trace) narrate(program, read_trace(write_trace(*found.trace)));

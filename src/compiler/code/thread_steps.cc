@@ -9,10 +9,8 @@
 #include "compiler/code/thread_writer.h"
 #include "compiler/code/wide_code.h"
 #include "language/crashes.h"
-#include "language/held_clocks.h"
 #include "language/limits.h"
 #include "language/locks.h"
-#include "language/signals.h"
 #include "language/traverse.h"
 #include "merge/action.h"
 
@@ -335,10 +333,6 @@ void ThreadWriter::write_choose(const Instruction& at) const {
   std::vector<std::pair<int64_t, Block>> arms;
   for (size_t arm = 1; arm < at.arms.size(); ++arm) {
     arms.emplace_back(arm, arrive_[at.arms[arm]]);
-  }
-  if (const uint32_t idle = has_clock(codegen_.program) ? idle_arm(codegen_.program, id_, at) : kNone;
-      idle != kNone) {
-    code_.leave_if(choice_ % kPerAge != idle && must_wait_for_clock(codegen_), kNotEnabled);
   }
   guard_due_.set(1);
   code_.dispatch(choice_ % kPerAge, arms, arrive_[at.arms[0]]);

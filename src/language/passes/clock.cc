@@ -9,8 +9,8 @@
 // an end. That makes no other hang: if the holders can let go, the clock can end, which is progress. An
 // assumption that only narrows an `any` does not wait.
 //
-// Nor can a holder count on what another thread may put off for ever. So while a clock is held up in those
-// runs, a thread that holds no timer takes only its idle arm, where it has one: see language/held_clocks.h.
+// Nor can a holder count on what a fair run may put off for ever. That is `starved`: see
+// reference/starved/held_time.h.
 #include <map>
 
 #include "language/crashes.h"

@@ -12,6 +12,7 @@
 #include "reference/merged/forget.h"
 #include "reference/merged/step_builder.h"
 #include "reference/starved/cycle_graph.h"
+#include "reference/starved/held_time.h"
 #include "reference/stuck/state_set.h"
 
 namespace ringcheck {
@@ -103,8 +104,7 @@ class CycleSearch {
   }
 
   std::optional<Trace> look() const {
-    for (uint32_t goal = 0; goal < program_.goals.size(); ++goal) {
-      if (!program_.goals[goal].is_fair) continue;
+    for (const uint32_t goal : fair_goals(program_)) {
       if (const auto lasso = graph_.find_cycle_without(goal)) return trace_of(*lasso);
     }
     return {};

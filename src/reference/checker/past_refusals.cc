@@ -105,7 +105,7 @@ class RefusalFates {
 
   const Forgiving& forgiving_;
   const Fabric& fabric_ = forgiving_.fabric();
-  const Fairness fairness_{fabric_};
+  const Fairness fairness_{fabric_, Fairness::Clocks::kIgnored};
   Coverage coverage_{fabric_.program()};
   StateSet states_;
   CycleGraph graph_;

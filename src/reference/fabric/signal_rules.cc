@@ -47,19 +47,12 @@ bool is_left_running(const Program& program, const State& state, uint32_t timer)
          });
 }
 
-bool holds_back(const Program& program, const State& state, uint32_t shorter, uint32_t longer) {
-  return (state.signals[shorter] & holding_back(longer)) != 0 && !is_left_running(program, state, shorter);
-}
-
 // Whether the timer is held back, and by none whose holder is about to end the run.
 bool is_held_beyond_ends(const Program& program, const State& state, uint32_t timer) {
-  const auto quits = [&](uint32_t id) {
-    return is_early_end(program.threads[id].code[state.threads[id].pc]);
-  };
   bool is_held = false;
   for (const uint32_t shorter : program.timers[timer].outlasts) {
     if (!holds_back(program, state, shorter, timer)) continue;
-    if (std::ranges::any_of(program.timers[shorter].holders, quits)) return false;
+    if (is_quit(program, state, shorter)) return false;
     is_held = true;
   }
   return is_held;
@@ -107,14 +100,30 @@ bool can_expire(const Program& program, const State& state, uint32_t thread, uin
                               [&](uint32_t shorter) { return holds_back(program, state, shorter, timer); });
 }
 
-bool must_wait_for_clock(const Program& program, const State& state) {
-  for (uint32_t id = 0; state.seeks_way_out && id < program.threads.size(); ++id) {
+bool holds_back(const Program& program, const State& state, uint32_t shorter, uint32_t longer) {
+  return (state.signals[shorter] & holding_back(longer)) != 0 && !is_left_running(program, state, shorter);
+}
+
+bool is_quit(const Program& program, const State& state, uint32_t timer) {
+  return std::ranges::any_of(program.timers[timer].holders, [&](uint32_t id) {
+    return is_early_end(program.threads[id].code[state.threads[id].pc]);
+  });
+}
+
+std::vector<uint32_t> watched_timers(const Program& program, const State& state) {
+  std::vector<uint32_t> timers;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
     const Instruction& at = program.threads[id].code[state.threads[id].pc];
-    if (program.threads[id].is_clock && (at.code == Code::kAwait || at.code == Code::kExpired) &&
-        is_held_beyond_ends(program, state, at.number))
-      return true;
+    if (program.threads[id].is_clock && (at.code == Code::kAwait || at.code == Code::kExpired))
+      timers.push_back(at.number);
   }
-  return false;
+  return timers;
+}
+
+bool must_wait_for_clock(const Program& program, const State& state) {
+  return state.seeks_way_out && std::ranges::any_of(watched_timers(program, state), [&](uint32_t timer) {
+           return is_held_beyond_ends(program, state, timer);
+         });
 }
 
 void arm_queue(const Program& program, State& state, uint32_t thread, const Instruction& at, EndId end) {

@@ -8,6 +8,11 @@ namespace ringcheck::rules {
 void start_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
 void stop_timer(const Program& program, State& state, uint32_t thread, uint32_t timer);
 bool can_expire(const Program& program, const State& state, uint32_t thread, uint32_t timer);
+bool holds_back(const Program& program, const State& state, uint32_t shorter, uint32_t longer);
+// Whether one of its holders is about to end the run.
+bool is_quit(const Program& program, const State& state, uint32_t timer);
+// Those for which a clock now waits.
+std::vector<uint32_t> watched_timers(const Program& program, const State& state);
 // Whether an excused `abort` or a false assumption must wait. See language/passes/clock.cc.
 bool must_wait_for_clock(const Program& program, const State& state);
 

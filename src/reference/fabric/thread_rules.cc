@@ -509,9 +509,9 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
     return Wait::kForOthers;
   }
   if ((code == Code::kCut || code == Code::kAbort) && must_wait_for_clock(fabric.program(), state) &&
-      (code == Code::kCut
-           ? !narrows_a_pick(fabric.program().threads[thread], fabric.instruction(state, thread))
-           : !lack_of_excuse(fabric, state, thread))) {
+      (code == Code::kCut ? !narrows_a_pick(fabric.program(), fabric.program().threads[thread],
+                                            fabric.instruction(state, thread))
+                          : !lack_of_excuse(fabric, state, thread))) {
     return Wait::kForOthers;
   }
   return is_step(code) ? Wait::kNot : Wait::kForEver;
@@ -601,19 +601,13 @@ bool is_turn_to_take(const Attempt& at, Code code) {
          hidden_from(at.program, at.state, at.step.actor, code, at.fabric.picked(at.state, at.step)) == 0;
 }
 
-bool is_put_off(const Attempt& at, const Instruction& next) {
-  if (next.code != Code::kChoose || !must_wait_for_clock(at.program, at.state)) return false;
-  const uint32_t idle = idle_arm(at.program, at.step.actor, next);
-  return idle != kNone && idle != at.step.which;
-}
-
-// Of a thread's choices up to its last, only those of a `poll` or a `choose` have gaps.
+// Of a thread's choices up to its last, only those of a `poll` have gaps.
 bool can_run_thread(const Attempt& at) {
   const Instruction& next = at.fabric.instruction(at.state, at.step.actor);
   return thread_wait(at.fabric, at.state, at.step.actor) == Wait::kNot &&
          at.step.which <= last_choice(at.fabric, at.state, at.step.actor) &&
          (next.code != Code::kPoll || can_poll(at.state, next.pick, at.step.which)) &&
-         is_turn_to_take(at, next.code) && !is_put_off(at, next);
+         is_turn_to_take(at, next.code);
 }
 
 Subject committed_store(const Attempt& at) {

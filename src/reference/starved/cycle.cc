@@ -8,6 +8,7 @@
 #include "language/frontend.h"
 #include "reference/fabric/names.h"
 #include "reference/starved/fairness.h"
+#include "reference/starved/held_time.h"
 
 namespace ringcheck {
 namespace {
@@ -67,6 +68,27 @@ Violation starvation_of(uint32_t index, const Fabric& fabric, const State& start
           .goal = index};
 }
 
+Violation stopped_time(uint32_t goal, const Fabric& fabric, const State& start,
+                       const std::vector<Lap>& laps) {
+  const Program& program = fabric.program();
+  const uint32_t pair = goal - goal_of_timers(program, 0, 0);
+  const DeclaredTimer& longer = program.timers[pair / program.timers.size()];
+  const DeclaredTimer& shorter = program.timers[pair % program.timers.size()];
+  std::vector<std::string> clauses;
+  Location where;
+  for (const uint32_t thread : shorter.holders) {
+    const Instruction& at = fabric.instruction(start, thread);
+    if (at.code == Code::kEnd) continue;
+    if (clauses.empty()) where = at.where;
+    clauses.push_back(lap_clause(fabric, start, thread, laps[thread]));
+  }
+  return {.kind = ViolationKind::kStarved,
+          .message = fmt::format("a fair run repeats a cycle for ever, in which the timer {} cannot expire, "
+                                 "since {} is never stopped or restarted: {}",
+                                 longer.name, shorter.name, some_of(std::move(clauses), "; ")),
+          .where = where};
+}
+
 }  // namespace
 
 Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const Step> cycle) {
@@ -100,7 +122,9 @@ Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const 
   if (const std::optional<Duty> duty = account.unmet())
     throw InputError(fmt::format("its cycle is not fair: {}", fairness.complaint(*duty)));
   if (account.lacking().empty()) throw InputError("its cycle lacks no fair goal");
-  return starvation_of(account.lacking().front(), fabric, start, laps);
+  const uint32_t goal = account.lacking().front();
+  return goal < fabric.program().goals.size() ? starvation_of(goal, fabric, start, laps)
+                                              : stopped_time(goal, fabric, start, laps);
 }
 
 }  // namespace ringcheck

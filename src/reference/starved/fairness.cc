@@ -8,6 +8,7 @@
 #include "language/flow_graph.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
+#include "reference/starved/held_time.h"
 
 namespace ringcheck {
 namespace {
@@ -16,11 +17,6 @@ constexpr std::array kQueuesWithAtomics = {StepKind::kTransmit, StepKind::kVanis
                                            StepKind::kDropAtomics};
 
 bool has_duty(const Duties& duties, Duty duty) { return std::ranges::binary_search(duties, duty); }
-
-void add_duty(Duties& duties, Duty duty) {
-  const auto place = std::ranges::lower_bound(duties, duty);
-  if (place == duties.end() || *place != duty) duties.insert(place, duty);
-}
 
 // All steps of an end's requests are one queue's: each request has only so many, and they leave the send
 // queue in order, so while any goes on, all do. That leaves the fabric free to pick among the ways in which
@@ -88,7 +84,12 @@ bool can_run_atomic(const State& state, Step step) {
 
 }  // namespace
 
-Fairness::Fairness(const Fabric& fabric) : fabric_(fabric) {
+void add_duty(Duties& duties, Duty duty) {
+  const auto place = std::ranges::lower_bound(duties, duty);
+  if (place == duties.end() || *place != duty) duties.insert(place, duty);
+}
+
+Fairness::Fairness(const Fabric& fabric, Clocks clocks) : fabric_(fabric), clocks_(clocks) {
   const auto fails = [](const Instruction& at) { return at.code == Code::kRetry; };
   const auto stays = [&](const Instruction& at) {
     return !fails(at) && at.code != Code::kAwait && at.code != Code::kChoose;
@@ -185,6 +186,7 @@ Conduct Fairness::conduct(const Taken& taken, Duties due) const {
         !is_among(goal, taken.outcome.goals))
       conduct.lacks.push_back(goal);
   }
+  if (clocks_ == Clocks::kHeeded) add_held_time(fabric_, taken.before, taken.step, conduct);
   return conduct;
 }
 
@@ -202,6 +204,9 @@ std::string Fairness::complaint(Duty duty) const {
       return fmt::format("{} discards packets for ever", program.queue_pairs[duty.actor].name);
     case Duty::kAtomic:
       return fmt::format("an atomic of {} never gets its turn", end_name(program, duty.actor));
+    case Duty::kTurn:
+      return fmt::format("{} passes over a free lock or an arm for a timer that holds another back",
+                         program.threads[duty.actor].name);
     case Duty::kQueue:
       break;
   }

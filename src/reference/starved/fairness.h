@@ -17,14 +17,15 @@
 namespace ringcheck {
 
 struct Duty {
-  // The last four are debts.
-  enum Kind : uint8_t { kThread, kQueue, kOldValue, kLateLoad, kUsedNumbers, kAtomic };
+  // The last five are debts.
+  enum Kind : uint8_t { kThread, kQueue, kOldValue, kLateLoad, kUsedNumbers, kAtomic, kTurn };
   Kind kind = kThread;
   uint32_t actor = 0;  // A Step::actor, an address or a queue pair.
-  uint32_t which = 0;  // An arm, or the StepKind that names a queue.
+  uint32_t which = 0;  // An arm, the StepKind that names a queue, or the Pc of a turn.
   auto operator<=>(const Duty&) const = default;
 };
 using Duties = std::vector<Duty>;  // Sorted.
+void add_duty(Duties& duties, Duty duty);
 
 // All that one step means for fairness and for the goals.
 struct Conduct {
@@ -40,7 +41,9 @@ struct Conduct {
 // Immutable, and so thread-safe. The fabric must outlive it.
 class Fairness {
  public:
-  explicit Fairness(const Fabric& fabric);
+  // See held_time.h for what the clocks add.
+  enum class Clocks : uint8_t { kHeeded, kIgnored };
+  explicit Fairness(const Fabric& fabric, Clocks clocks = Clocks::kHeeded);
 
   // `enabled` is all that Fabric::list_all() gives in that state.
   Duties duties(const State& state, std::span<const Step> enabled) const;
@@ -69,6 +72,7 @@ class Fairness {
   void add_debts(const Taken& taken, Conduct& conduct) const;
 
   const Fabric& fabric_;
+  const Clocks clocks_;
   std::vector<std::vector<Choice>> choices_;  // By thread and pc.
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "language/frontend.h"
-#include "language/held_clocks.h"
 #include "language/locks.h"
 #include "language/signals.h"
 #include "merge/usage.h"
@@ -76,11 +75,6 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
   const Activity& activity = threads_[thread];
   const std::string place = file_and_line(program.variant, activity.where);
   const Code code = fabric_.instruction(rest, thread).code;
-  if (code == Code::kChoose && has_clock(program) &&
-      idle_arm(program, thread, fabric_.instruction(rest, thread)) != kNone) {
-    return fmt::format("may keep taking an arm that is always open, at {}",
-                       file_and_line(program.variant, fabric_.instruction(rest, thread).where));
-  }
   if (code == Code::kAwait || (activity.moves && activity.only_polls)) {
     return fmt::format("waits at {} for `{}`", place, statement_at(program.variant, activity.where));
   }

@@ -1,0 +1,81 @@
+#include "reference/starved/held_time.h"
+
+#include <algorithm>
+
+#include "language/held_clocks.h"
+#include "language/locks.h"
+#include "reference/fabric/signal_rules.h"
+
+namespace ringcheck {
+namespace {
+
+bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers) {
+  bool heeds = false;
+  walk(thread, arm, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    if (!at.in_guard || at.code == Code::kRetry || at.code == Code::kAwait || at.code == Code::kChoose)
+      return false;
+    heeds |= at.code == Code::kExpired && std::ranges::count(timers, at.number) != 0;
+    return true;
+  });
+  return heeds;
+}
+
+void add_turns(const Fabric& fabric, const State& before, Step step, const std::vector<uint32_t>& holding,
+               Conduct& conduct) {
+  const Program& program = fabric.program();
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const Instruction& at = fabric.instruction(before, id);
+    const auto owe = [&](Pc place, bool is_paid) {
+      add_duty(conduct.owes, {Duty::kTurn, id, place});
+      if (is_paid) add_duty(conduct.pays, {Duty::kTurn, id, place});
+    };
+    const bool moves = step.kind == StepKind::kThread && step.actor == id;
+    if (takes_lock(program, at) && (before.memory[fabric.address(before, id, at.word)] & kHeld) == 0)
+      owe(before.threads[id].pc, moves);
+    for (uint32_t arm = 0; moves && at.code == Code::kChoose && arm < at.arms.size(); ++arm) {
+      if (arm_heeds(program.threads[id], at.arms[arm], holding)) owe(at.arms[arm], step.which == arm);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<uint32_t> fair_goals(const Program& program) {
+  std::vector<uint32_t> goals;
+  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
+    if (program.goals[goal].is_fair) goals.push_back(goal);
+  }
+  for (uint32_t longer = 0; has_clock(program) && longer < program.timers.size(); ++longer) {
+    for (const uint32_t shorter : program.timers[longer].outlasts)
+      goals.push_back(goal_of_timers(program, longer, shorter));
+  }
+  return goals;
+}
+
+void add_held_time(const Fabric& fabric, const State& before, Step step, Conduct& conduct) {
+  const Program& program = fabric.program();
+  std::vector<uint32_t> holding;
+  std::vector<uint32_t> goals;
+  for (const uint32_t longer : rules::watched_timers(program, before)) {
+    for (const uint32_t shorter : program.timers[longer].outlasts) {
+      if (!rules::holds_back(program, before, shorter, longer) || rules::is_quit(program, before, shorter))
+        continue;
+      holding.push_back(shorter);
+      goals.push_back(goal_of_timers(program, longer, shorter));
+    }
+  }
+  if (goals.empty()) return;
+  add_turns(fabric, before, step, holding, conduct);
+  const auto can_wait = [&](Duty duty) {
+    if (duty.kind != Duty::kThread) return false;
+    const Instruction& at = fabric.instruction(before, duty.actor);
+    return at.code == Code::kAbort ||
+           (at.code == Code::kCut && !narrows_a_pick(program, program.threads[duty.actor], at));
+  };
+  // Only a timer may starve behind an end that waits.
+  if (std::erase_if(conduct.neglects, can_wait) != 0) conduct.lacks.clear();
+  conduct.lacks.insert(conduct.lacks.end(), goals.begin(), goals.end());
+}
+
+}  // namespace ringcheck
