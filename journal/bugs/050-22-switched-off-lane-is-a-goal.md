@@ -36,4 +36,4 @@ Our own attack on that rule found five more lanes that 0.5.0 calls `stuck`, such
 A tester of this fix (a model) showed that only a number counted as a literal. A member of an enum, a record of literals and any operator on those now do too (`variable-that-nothing-moves-excuses-no-hang.ring`).
 The same tester showed a further cost: a service whose `progress` lies behind a wait that a parameter closes is now `stuck`. `if (SPARE) { ... }` around the lane mends that.
 
-**Left.** A lane whose credit starts at a parameter or a `const`, and is never granted, is `safe`. It has the text of one that is switched off, so no test is expected to fail.
+**Left.** A lane whose credit starts at a parameter or a `const`, and is never granted, is `safe`. It has the text of one that is switched off. `test_a_lane_whose_credit_stays_at_a_constant_keeps_its_goal` is expected to fail.

@@ -12,4 +12,4 @@ State: partly fixed
 
 **Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
 
-**Left.** Two of the tester's dead processes stay `safe`: one in a `loop` with no way out, and one with a shared goal, in a loop that an argument closes. The manual calls both endless, so no test is expected to fail.
+**Left.** Two of the tester's dead processes stay `safe`: one in a `loop` with no way out, and one with a shared goal, in a loop that an argument closes. The manual calls both endless. `test_a_process_whose_count_stays_at_a_constant_is_not_endless` is expected to fail, for a loop that a constant closes.

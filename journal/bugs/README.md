@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 211 bugs of 0.5.0 or later: 155 fixed, 41 partly fixed, 15 open.
+Of the 211 bugs of 0.5.0 or later: 156 fixed, 40 partly fixed, 15 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -15,7 +15,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a slow `abort` on Arm](050-new-abort-under-arm-is-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [old workers](050-new-old-workers-cannot-vouch.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [22](050-22-switched-off-lane-is-a-goal.md), [an endless process](050-new-forgotten-increment-is-endless.md), [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [45](050-45-new-key-discards-revocations.md), [a renamed container](050-new-renamed-host.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [45](050-45-new-key-discards-revocations.md), [a renamed container](050-new-renamed-host.md) |
 
 ## Of 0.5.0: verdicts
 
@@ -36,7 +36,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | fixed | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |

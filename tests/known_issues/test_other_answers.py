@@ -107,3 +107,20 @@ def test_a_standby_that_starts_at_a_constant_and_never_takes_over_owes_the_strea
         }"""
     assert check(tmp_path, text % "1")["violation"]["kind"] == "stuck"
     expect(check(tmp_path, text % "OWN")["verdict"], right="violation", known="safe")
+
+
+@known_bug("050-22-switched-off-lane-is-a-goal")
+def test_a_lane_whose_credit_stays_at_a_constant_keeps_its_goal(tmp_path):
+    text = """const START = 0; fabric { } host h { } service s on h { loop { mfence; progress; } }
+        service lane on h { var credit: 0..1 = %s; loop { mfence; if (credit == 1) { progress; } } }"""
+    assert check(tmp_path, text % "0")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "START")["verdict"], right="violation", known="safe")
+
+
+@known_bug("050-new-forgotten-increment-is-endless")
+def test_a_process_whose_count_stays_at_a_constant_is_not_endless(tmp_path):
+    text = """const START = 0; fabric { } host h { mem x: bool; }
+        service s on h { loop { mfence; progress(ring); } }
+        process p on h { var n: 0..2 = %s; while (n < 2) { await (x); progress(ring); } }"""
+    assert check(tmp_path, text % "0")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "START")["verdict"], right="violation", known="safe")
