@@ -124,3 +124,14 @@ def test_a_process_whose_count_stays_at_a_constant_is_not_endless(tmp_path):
         process p on h { var n: 0..2 = %s; while (n < 2) { await (x); progress(ring); } }"""
     assert check(tmp_path, text % "0")["violation"]["kind"] == "stuck"
     expect(check(tmp_path, text % "START")["verdict"], right="violation", known="safe")
+
+
+@known_bug("050-new-assumption-with-a-load-holds-a-lease")
+def test_an_assumption_that_narrows_a_pick_by_a_word_holds_no_lease(tmp_path):
+    text = """fabric { cpu = sc; } host old { mem retire: bool; mem credit: 0..1; } host new { }
+        qp q: old <-> new { reliable = true; } timer lease on old; timer grace on new outlasts lease;
+        process heir on new { recv(q); start(grace); await (expired(grace)); }
+        service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
+        process operator on old { var n: 0..1 = any(0, 1); assume(n <= %s); retire = true; }"""
+    assert check(tmp_path, text % "0")["verdict"] == "safe"
+    expect(check(tmp_path, text % "credit")["verdict"], right="safe", known="violation")
