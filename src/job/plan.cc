@@ -523,7 +523,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   // Smaller steps wait at bounds where nobody can tell, and the search before them met no wait that matters.
   const bool seeks_hang = next.states_for_hangs != 0;
   Needs needs = needs_after(outcome);
-  Needs full = next.room.take_visible(needs);
+  next.room.take_visible(needs);
   if (seeks_hang) needs = {};
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
@@ -581,14 +581,13 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
               (next.room.states_for_strays != 0 && !has_seen_all && needs.empty());
   open.bounds = !has_seen_all || !needs.empty();
   // No size of a visible bound speaks for another, so each mix is searched to this depth.
-  const bool has_mixes_left = !full.empty() || !next.room.mixes.due.empty();
-  if (may_raise && has_mixes_left && (shortens || outcome.violation) &&
-      doubt_of(depth, open) == Violated::kNoDoubt && next.room.raise_after_round(due_, true, full, errands)) {
+  if (may_raise && (shortens || outcome.violation) && doubt_of(depth, open) == Violated::kNoDoubt &&
+      next.room.try_next_mix(due_, outcome.states, errands)) {
     next.phase = Phase::kShorten;
     next.states_for_hangs = 0;
     return go_on(next, std::move(kept));
   }
-  open.bounds |= has_mixes_left || !next.room.skipped.empty();
+  open.bounds |= next.room.has_mixes_left() || !next.room.skipped.empty();
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
   if (verdict.violations.empty()) return verdict;
   if (!shortens && outcome.verdict == Verdict::kSafe) {

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kStatesWhenRaised = 1'000'000;
 constexpr uint64_t kGrowthWhenRaised = 16;
 constexpr uint64_t kLeastGrowthWhenRaised = 8;
+constexpr uint64_t kGrowthByMixes = 8;
+constexpr uint64_t kStatesLikeACompile = 40'000;
 // A bound at which a step waits however large it is gets no further raise once it has this much room.
 constexpr uint32_t kEnoughForEndless = 255;
 
@@ -70,10 +72,12 @@ std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) con
 
 // Each further raise halves it, since it makes a state cost at least twice as much.
 uint64_t Room::budget() const {
-  if (endless_raises == 0) return states_for_strays == 0 ? UINT64_MAX : states_for_strays;
+  const uint64_t most = states_for_mixes.value_or(UINT64_MAX);
+  if (endless_raises == 0) return states_for_strays == 0 ? most : std::min(most, states_for_strays);
   const uint32_t halvings = std::min(endless_raises - 1, 8U);
-  return std::max(kStatesWhenRaised >> halvings,
-                  std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states);
+  return std::min(most,
+                  std::max(kStatesWhenRaised >> halvings,
+                           std::max(kGrowthWhenRaised >> halvings, kLeastGrowthWhenRaised) * first_states));
 }
 
 void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands) {
@@ -148,11 +152,20 @@ bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, 
   return can_be_searched(*search.written, raised);
 }
 
-Needs Room::take_visible(Needs& needs) const {
-  Needs full;
-  for (const auto& [name, usual] : visible) full.waiting.insert(needs.waiting.extract(name));
-  if (skipped.empty()) mixes.drop_fixed(full.waiting);
-  return full;
+void Room::take_visible(Needs& needs) {
+  for (const auto& [name, usual] : visible) {
+    if (const auto found = needs.waiting.extract(name)) full[name] = found.mapped();
+  }
+  if (skipped.empty()) mixes.drop_fixed(full);
+}
+
+bool Room::try_next_mix(const Search& search, uint64_t states, const Errands& errands) {
+  const uint64_t left = states_for_mixes.value_or(std::max(kStatesWhenRaised, kGrowthByMixes * states));
+  if (!has_mixes_left() || left <= states + kStatesLikeACompile) return false;
+  states_for_mixes = left - states - kStatesLikeACompile;
+  if (Needs needs{.waiting = full}; !raise_after_round(search, true, needs, errands)) return false;
+  full.clear();
+  return true;
 }
 
 bool Room::follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ struct Room {
   Bounds skipped;
   bool anticipates = false;        // It has late receives, though no round without them has ended.
   uint64_t states_for_strays = 0;  // If it is not 0, they are followed only for a shorter violation.
+  Bounds full;  // The visible bounds that this mix's searches for a shorter violation have found full.
+  std::optional<uint64_t>
+      states_for_mixes;  // What is left for such searches, once they go through the mixes.
 
   // Notes the search's visible bounds. False if one had been raised past sizes that this search needs. It is
   // then back at its default, and the round must start again.
@@ -66,8 +70,11 @@ struct Room {
   // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
   bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
 
-  // Takes the visible bounds out of `needs`, and gives those that this mix must follow up.
-  Needs take_visible(Needs& needs) const;
+  // Moves the visible bounds that this mix must follow up from `needs` to `full`, and drops the others.
+  void take_visible(Needs& needs);
+  bool has_mixes_left() const { return !full.empty() || !mixes.due.empty(); }
+  // After a search of so many states for a shorter violation. False if no mix is left, or no budget.
+  bool try_next_mix(const Search& search, uint64_t states, const Errands& errands);
 
   // Gives more `copies` to each queue pair that lacked them in a search of `program`. False if none gets any.
   bool follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached);

@@ -172,6 +172,28 @@ def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(fil
     assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
 
 
+def test_the_search_for_a_late_hang_forgets_no_full_bound(file_of):
+    file = file_of("""fabric { } host tx { mem credit: bool; } host rx { }
+        qp q: tx <-> rx { rnr = fail; } qp side: tx <-> rx { rnr = fail; notices = 4; }
+        service p on tx {
+          var sent: 0..12; var is_full: bool;
+          loop {
+            if (is_full) { send(side, 0); if (poll(side) != OK) { await (credit); } }
+            else { send(q, 0); if (poll(q) != OK) { is_full = true; } else { sent += 1; } assert(sent < 5); }
+            progress;
+          }
+        }""")
+    assert check(file, status=1)["violation"]["kind"] == "assertion"
+
+
+def test_the_mixes_after_a_violation_have_a_budget(file_of):
+    file = file_of("""fabric { } host a { mem x: 0..9; } host b { mem y: bool; } qp q[i in 2]: a <-> b;
+        service fill[i in 2] on a { loop { if (!has_room(q[i])) { poll(q[i]); } write(q[i], b.y, true); } }
+        process w on a { for (i in 1..6) { x = i; mfence; } }
+        process r on a { await (x == 6); assert(false); }""")
+    assert check(file, status=1)["violation"]["doubt"] == "default_bound"
+
+
 def test_no_private_stores_make_a_minimal_trace_longer(file_of):
     file = file_of("""fabric { crashes = 1; } host a crashes { mem log[8]: bool persistent; }
         process p on a { for (i in 0..7) { log[i] = true; } assert(false); }""")
