@@ -176,8 +176,38 @@ def test_a_report_names_the_rails_and_how_to_say_that_they_are_none(names):
     path = ROOT / "tests/litmus/abort-of-a-failover-in-any-spelling.ring"
     summary = " ".join(check(path, "-DPATH=0", f"-DNAMES={names}", status=1)["violation"]["summary"])
     assert "2 queue pairs: rail[0], rail[1]" in summary and "`failover = false;`" in summary
-    first_advice = summary.split("`failover = false;`")[0]
-    assert ("for each path: `abort(q, ...);` at" in first_advice) == (names == "NONE")
+    assert "have its own `path`" in summary.split("`failover = false;`")[0]
+    assert "`abort(q, ...);`" not in summary  # On one path, each name brings in the other rail.
+
+
+# Each with the name that mends it, if one does.
+SIDE_CHANNELS = {
+    "a goodbye": ("data", """fabric { link_failures = 1; } qp side: a <-> b { reliable = true; %s }
+        process p on a { send(data, 0); if (poll(data) != OK) { send(side, 0); abort; } }"""),
+    "credits on the same path": (None, """fabric { link_failures = 1; } qp side: a <-> b { %s }
+        process p on a { send(data, 0); if (poll(data) != OK) { abort; } }
+        service s on b { recv(data); send(side, 0); }"""),
+    "an alarm to a third host": (None, """fabric { link_failures = 1; } host c { }
+        qp side: a <-> c { reliable = true; %s }
+        process p on a { send(data, 0); if (poll(data) != OK) { send(side, 0); } }
+        service s on c { recv(side); abort; }"""),
+    "a reconnect that is refused": (None, """fabric { loss = 1; reuse = fresh; }
+        qp side: a <-> b { reliable = true; %s }
+        process p on a { send(data, 0); if (poll(data) != OK) { reset(data); send(side, 0); recv(side); abort; } }
+        service s on b { recv(side); close(data); send(side, 0); }""")}
+
+
+@pytest.mark.parametrize("case", SIDE_CHANNELS)
+def test_the_first_advice_mends_a_correct_ring(tmp_path, case):
+    name, text = SIDE_CHANNELS[case]
+    text = "host a { } host b { } qp data: a <-> b; " + text
+    path = tmp_path / "a.ring"
+    path.write_text(text % "")
+    summary = " ".join(check(path, status=1)["violation"]["summary"])
+    first_advice, _ = summary.split("`failover = false;`")
+    assert ("for each path: `abort(q, ...);` at" in first_advice) == bool(name)
+    path.write_text((text % "").replace("abort", f"abort({name})") if name else text % "failover = false;")
+    check(path, status=0)
 
 
 def test_a_report_advises_no_setting_that_would_do_nothing(tmp_path):

@@ -111,3 +111,74 @@ def test_a_last_resort_that_leads_to_no_rail_is_no_control_channel(tmp_path):
           if (status == FLUSHED) { send(tcp, 1); poll(tcp); return; }
           %s;
         }""", names="q[0], q[1], tcp")
+
+
+FIRST_ADAPTER_DIES = """fabric { nic_failures = 1; dead_adapter = flushes; }
+    host a { } host b { mem got: bool; mem lost: bool; }"""
+PEER_ANSWERS = """fabric { link_failures = 1; } host a { } host b { }
+    qp first: a <-> b; qp standby: a <-> b { path = 1; reliable = true; }
+    service heir on b { await (failed(first)); send(standby, 0); }"""
+TWO_PATHS = """fabric { link_failures = 1; } host a { mem go: bool; } host b { }
+    qp first: a <-> b; qp standby: a <-> b { path = 1; }
+    process p on a { send(first, 1); if (poll(first) != OK) { %s; } }"""
+TWO_RAILS_AND_A_RELIABLE_ONE = """fabric { link_failures = 2; } host a { } host b { mem slot: bool; }
+    qp q[i in 2]: a <-> b { path = i; } qp tcp: a <-> b { path = 2; reliable = true; }"""
+
+NEAR_MISSES = {
+    "another thread watches both rails of one adapter": FIRST_ADAPTER_DIES + """
+        qp first: a <-> b; qp standby: a <-> b; qp setup: a <-> b { reliable = true; }
+        process p on a { send(setup, 0); send(first, 1); send(standby, 1); }
+        service receiver on b {
+          recv(setup);
+          choose { when (has_notice(first)) { return; } when (got) { return; } when (lost) { %s; } }
+        }
+        service watcher on b {
+          choose {
+            when (has_notice(standby)) { got = true; }
+            when (failed(first) && failed(standby)) { lost = true; }
+          }
+        }""",
+    "a control channel reports that a reliable standby was not tried": FIRST_ADAPTER_DIES + """
+        qp first: a <-> b; qp standby: a <-> b { path = 1; reliable = true; }
+        qp control: a <-> b { path = 1; reliable = true; }
+        process p on a { write(first, b.got, true, imm = 1); }
+        service again on a { if (recv(control) == 1) { write(standby, b.got, true); } send(control, 0); }
+        service receiver on b {
+          choose { when (has_notice(first)) { return; } when (failed(first)) { } }
+          send(control, 0); recv(control);
+          %s;
+        }""",
+    "the client drains before it gives up": PEER_ANSWERS + """
+        process p on a {
+          send(first, 0); await (has_completion(first));
+          if (failed(first) && !has_notice(standby)) { await (drained(first)); %s; }
+        }""",
+    "the client looks at the error again": PEER_ANSWERS + """
+        process p on a {
+          send(first, 0);
+          if (poll(first) != OK && !has_notice(standby) && failed(first)) { %s; }
+        }""",
+    "the client waits for quiet": PEER_ANSWERS + """
+        service p on a {
+          send(first, 0);
+          choose { when (has_notice(standby)) { } when (quiet() && failed(first)) { %s; } }
+        }
+        process idle on b { }""",
+    "nobody wakes the standby's thread": TWO_PATHS + "service heir on a { await (go); send(standby, 1); }",
+    "a keep-alive uses the standby": TWO_PATHS + "service pinger on a { send(standby, 0); }"}
+
+
+@pytest.mark.parametrize("case", NEAR_MISSES)
+def test_a_near_miss_of_an_exception_is_a_rail(tmp_path, case):
+    expect_both_to_fail(tmp_path, NEAR_MISSES[case])
+
+
+def test_a_channel_on_which_nothing_is_received_controls_no_failover(tmp_path):
+    expect_both_to_fail(tmp_path, TWO_RAILS_AND_A_RELIABLE_ONE + """
+        process p on a {
+          write(q[0], b.slot, true);
+          if (poll(q[0]) == OK) { return; }
+          send(tcp, 1); poll(tcp);
+          write(q[1], b.slot, true);
+          if (poll(q[1]) != OK) { %s; }
+        }""", names="q[0], q[1], tcp")

@@ -1,9 +1,9 @@
 // A `reliable` queue pair is no standby if it serves only refusals or credits. Each near miss may be a broken failover.
 // expect with USE=REFUSALS,CREDITS: safe
 // expect with USE=REFUSALS fabric.rnr=wait: violation abort
-// expect with USE=ANY_ERROR,FLUSHES,A_LAST_WORD,AN_ANSWER,A_FETCH: violation abort
+// expect with USE=ANY_ERROR,FLUSHES,A_LAST_WORD,AN_ANSWER,A_FETCH,A_QUESTION,THE_SAME_VERB: violation abort
 // expect with USE=ANY_ERROR,A_LAST_WORD NAMED=true: safe
-enum Use { REFUSALS, ANY_ERROR, FLUSHES, A_LAST_WORD, CREDITS, AN_ANSWER, A_FETCH }
+enum Use { REFUSALS, ANY_ERROR, FLUSHES, A_LAST_WORD, CREDITS, AN_ANSWER, A_FETCH, A_QUESTION, THE_SAME_VERB }
 param USE: Use = REFUSALS;
 param NAMED = false;
 
@@ -22,7 +22,9 @@ process sender on tx {
   if (USE == FLUSHES && status == FLUSHED) { send(other, 1); return; }
   if (USE == ANY_ERROR ? status == OK : status != RETRY_EXC) { return; }
   if (USE == A_LAST_WORD) { write(other, rx.gone, true); poll(other); }
-  if (USE == AN_ANSWER && answer) { return; }
+  if (USE == THE_SAME_VERB) { send(other, 1); }
+  if (USE == A_QUESTION) { read(other, rx.gone, answer); poll(other); }
+  if ((USE == AN_ANSWER || USE == A_QUESTION) && answer) { return; }
   if (NAMED) { abort(data); }
   abort;
 }

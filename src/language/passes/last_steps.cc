@@ -13,15 +13,30 @@ bool comes_before_aborts(const Thread& thread, Pc start, const StepTest& is_want
   return !gives_up;
 }
 
-bool is_last_news(const Thread& thread, const StepTest& is_wanted) {
-  const auto is_blind = [](Code code) {
-    using enum Code;
-    return !is_step(code) || is_fence(code) || code == kPost || code == kStore || code == kClose ||
-           code == kAbort;
+bool gives_up_straight_at(const Thread& thread, const StepTest& is_a_look) {
+  using enum Code;
+  const auto tells = [&](const Instruction& at) {
+    return is_a_look(at) && (at.code == kPoll || at.code == kFailed);
+  };
+  const auto is_blind = [&](const Instruction& at) {
+    return !is_step(at.code) || is_fence(at.code) || at.code == kPost || at.code == kStore ||
+           at.code == kClose || at.code == kAbort || (is_a_look(at) && !tells(at));
+  };
+  const auto can_give_up_at_once = [&](Pc start) {
+    bool found = false;
+    walk(thread, start, [&](Pc pc) {
+      const Instruction& at = thread.code[pc];
+      found = found || is_plain_abort(at);
+      return is_blind(at) || at.code == kChoose || (at.in_guard && tells(at));
+    });
+    return found;
   };
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
-    if ((pc == 0 || !is_blind(thread.code[pc].code)) && !comes_before_aborts(thread, pc, is_wanted))
-      return false;
+    const Instruction& at = thread.code[pc];
+    if ((pc == 0 || !is_blind(at)) && !comes_before_aborts(thread, pc, tells)) return false;
+    const bool bides =
+        at.code == kQuiet || at.code == kExpired || (tells(at) && !can_give_up_at_once(at.next));
+    if (bides && can_reach(thread, pc, is_plain_abort)) return false;
   }
   return true;
 }

@@ -19,8 +19,10 @@ bool can_reach(const Thread& thread, Pc start, const auto& is_wanted) {
 // Whether each way from `start` to a plain `abort` has such a step.
 bool comes_before_aborts(const Thread& thread, Pc start, const StepTest& is_wanted);
 
-// Whether such a step is the last by which the thread learns anything, on each way to a plain `abort`.
-bool is_last_news(const Thread& thread, const StepTest& is_wanted);
+// Whether the thread's last news, on each way to a plain `abort`, is from a `poll` or `failed` among such
+// looks. Nor may it bide its time before: it can give up right behind each of those, and asks no timer or
+// `quiet()`.
+bool gives_up_straight_at(const Thread& thread, const StepTest& is_a_look);
 
 // Whether the thread comes to such a step only once it has found that a `poll` gave that status.
 bool is_behind_status(const Program& program, const Thread& thread, int64_t status,

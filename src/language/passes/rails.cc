@@ -105,21 +105,36 @@ Verbs find_verbs(const Program& program) {
   return verbs;
 }
 
+// Whether it owes something, or can give up by itself. A service that only keeps a queue pair alive, or waits
+// to take it over, does neither.
+bool has_own_work(const Thread& thread) {
+  const auto is_work = [](const Instruction& at) {
+    return at.code == Code::kDeliver || at.code == Code::kProgress || at.code == Code::kAbort;
+  };
+  return !thread.is_clock && (!thread.is_service || std::ranges::any_of(thread.code, is_work));
+}
+
 // The rails of one thread's ring. Each is an index in Program::queue_pairs.
 class Rails {
  public:
   using Pairs = std::vector<uint32_t>;
 
   // The standby that a ring never turns to is in touch with none of it. So the ring has each queue pair that
-  // nobody posts on, and each of the thread's host that no thread there is in touch with.
+  // nobody posts on, and each of the thread's host, unless a thread there is in touch with it, and with some
+  // work.
   Rails(const Program& program, const Verbs& verbs, Rings& rings, uint32_t thread)
       : program_(program), thread_(program.threads[thread]), verbs_(verbs.size()) {
     const size_t ring = rings.of_thread(thread);
+    std::set<size_t> at_work;
+    for (uint32_t id = 0; id < program.threads.size(); ++id) {
+      if (has_own_work(program.threads[id])) at_work.insert(rings.of_thread(id));
+    }
     std::set<size_t> rings_here;
     bool hears_all = false;  // Any queue pair's error can bring `quiet()` about.
     for (uint32_t id = 0; id < program.threads.size(); ++id) {
       const Thread& member = program.threads[id];
-      if (member.host == thread_.host && !member.is_clock) rings_here.insert(rings.of_thread(id));
+      if (member.host == thread_.host && at_work.contains(rings.of_thread(id)))
+        rings_here.insert(rings.of_thread(id));
       if (rings.of_thread(id) != ring) continue;
       hears_all |= std::ranges::count(member.code, Code::kQuiet, &Instruction::code) != 0;
       if (member.host == thread_.host) neighbours_.push_back(&member);
@@ -169,31 +184,14 @@ class Rails {
     return rails;
   }
 
-  // Whether the thread leaves the failover to its peer. It takes in one rail that can fail, and gives up only
-  // on what it then receives on a `reliable` one, whose errors its host never looks for. If the ring
-  // has several rails that can fail, each needs a `reliable` standby, or one may be another's.
+  // Whether the host leaves the failover to its peer. Each rail that can fail needs a thread that follows it,
+  // or else it may be the standby of another.
   bool only_follows() const {
-    const auto only_brings_data = [&](uint32_t id) {
-      return std::ranges::none_of(posts_on(id),
-                                  [&](const Post& post) { return post.first == thread_.host; }) &&
-             std::ranges::any_of(posts_on(id), [](const Post& post) { return !replies(post.second); });
+    const auto is_followed = [&](uint32_t id) {
+      return std::ranges::any_of(neighbours_, [&](const Thread* thread) { return follows(*thread, id); });
     };
-    const auto tells_last = [&](uint32_t id) {
-      const auto is_told = [&](const Instruction& at) {
-        return at.code == Code::kRecv && is_only_on(at, {id});
-      };
-      const auto waits_to_be_told = [&](const Instruction& at) {
-        return !looks_for_errors(at) || comes_before_aborts(thread_, at.next, is_told);
-      };
-      return pair(id).reliable && !is_watched(id) && comes_before_aborts(thread_, 0, is_told) &&
-             std::ranges::all_of(thread_.code, waits_to_be_told);
-    };
-    const auto is_standby = [&](uint32_t id) {
-      return pair(id).reliable && only_brings_data(id) && !has_own_verbs(id, weak_);
-    };
-    return std::ranges::count_if(weak_, [&](uint32_t id) { return uses(thread_, id); }) == 1 &&
-           (weak_.size() == 1 || std::ranges::count_if(pairs_, is_standby) >= std::ssize(weak_)) &&
-           std::ranges::all_of(weak_, only_brings_data) && std::ranges::any_of(pairs_, tells_last);
+    return std::ranges::any_of(weak_, [&](uint32_t id) { return follows(thread_, id); }) &&
+           std::ranges::all_of(weak_, is_followed);
   }
 
  private:
@@ -265,6 +263,31 @@ class Rails {
     return paths;
   }
 
+  bool only_brings_data(uint32_t id) const {
+    const std::set<Post> posts = posts_on(id);
+    return std::ranges::none_of(posts, [&](const Post& post) { return post.first == thread_.host; }) &&
+           std::ranges::any_of(posts, [](const Post& post) { return !replies(post.second); });
+  }
+
+  // Whether the thread takes in no other rail that can fail, and gives up only on what it then receives on a
+  // `reliable` standby. That one brings all that the rail does, and its host never looks for its errors.
+  bool follows(const Thread& thread, uint32_t rail) const {
+    const auto tells_last = [&](uint32_t id) {
+      const auto is_told = [&](const Instruction& at) {
+        return at.code == Code::kRecv && is_only_on(at, {id});
+      };
+      const auto waits_to_be_told = [&](const Instruction& at) {
+        return !looks_for_errors(at) || comes_before_aborts(thread, at.next, is_told);
+      };
+      return pair(id).reliable && only_brings_data(id) &&
+             std::ranges::includes(posts_on(id), posts_on(rail)) && !is_watched(id) &&
+             comes_before_aborts(thread, 0, is_told) && std::ranges::all_of(thread.code, waits_to_be_told);
+    };
+    return std::ranges::any_of(thread.code, is_plain_abort) && only_brings_data(rail) &&
+           std::ranges::all_of(weak_, [&](uint32_t id) { return uses(thread, id) == (id == rail); }) &&
+           std::ranges::any_of(pairs_, tells_last);
+  }
+
   bool is_private(uint32_t id) const {
     return std::ranges::all_of(
         neighbours_, [&](const Thread* thread) { return uses(*thread, id) == (thread == &thread_); });
@@ -299,19 +322,22 @@ class Rails {
       return looks_for_errors(at) && is_only_on(at, weak_);
     };
     return !carries_from(peer_of(from)) && std::ranges::all_of(weak_, runs_against) &&
-           is_last_news(thread_, sees_error);
+           gives_up_straight_at(thread_, sees_error);
   }
 
-  // It is no last resort, since the thread always goes on from it to one of several rails that can fail.
+  // It is no last resort, since the thread hears from its peer there, and goes on to one of several rails
+  // that can fail.
   bool controls_a_failover(uint32_t id) const {
+    const auto hears = [&](const Instruction& at) { return at.code == Code::kRecv && is_only_on(at, {id}); };
     const auto tries_a_rail = [&](const Instruction& at) {
       return at.code == Code::kPost && is_only_on(at, weak_);
     };
-    const auto leads_to_one = [&](const Instruction& at) {
-      return is_on(at, {id}) && can_reach(thread_, at.next, tries_a_rail);
+    const auto goes_on = [&](const Instruction& at) {
+      return !is_on(at, {id}) || can_reach(thread_, at.next, tries_a_rail);
     };
     return weak_.size() > 1 && is_private(id) && has_hosts_of(id, weak_) && has_own_verbs(id, weak_) &&
-           is_followed_by(id, tries_a_rail) && std::ranges::any_of(thread_.code, leads_to_one);
+           std::ranges::any_of(thread_.code, hears) && std::ranges::all_of(thread_.code, goes_on) &&
+           is_followed_by(id, tries_a_rail);
   }
 
   // The thread says in so many words that it gives up at a time-out, and turns to this one at a refusal.

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
+#include "language/crashes.h"
 #include "language/frontend.h"
 #include "language/locks.h"
 #include "language/traverse.h"
@@ -147,9 +149,24 @@ std::string_view what_happened(Fate fate) {
   return "never ran";
 }
 
-// Names come first, since `failover = false` also passes a broken failover.
-void advise_on_rails(const Program& program, const Failover& failover, const Instruction& abort,
-                     std::vector<std::string>& texts) {
+// Whether names could excuse this `abort`. Each needs an end on its host that is still struck, and a lone one
+// brings in its twin.
+bool names_can_hold(const Program& program, const State& state, const Thread& thread) {
+  std::set<uint32_t> paths;
+  for (const EndId end : ends_of_host(program, thread.host)) {
+    const QueuePair& pair = program.queue_pair_of(end);
+    const bool was_struck = end / 2 < state.was_struck.size() && state.was_struck[end / 2] != 0;
+    if (!(pair.notes_strikes ? state.ends[end].struck : was_struck)) continue;
+    if (!thread.failover.twins.contains(end / 2)) return true;
+    paths.insert(pair.path);
+  }
+  return paths.size() > 1;
+}
+
+// Names come first where they can hold, since `failover = false` also passes a broken failover.
+void advise_on_rails(const Program& program, const State& state, const Thread& thread,
+                     const Instruction& abort, std::vector<std::string>& texts) {
+  const Failover& failover = thread.failover;
   const auto has_twin = [&](EndId end) { return failover.twins.contains(end / 2); };
   const bool by_rails = abort.named.empty()
                             ? !failover.rails.empty()
@@ -159,7 +176,7 @@ void advise_on_rails(const Program& program, const Failover& failover, const Ins
         "Each queue pair that an `abort` gives up for needs a fault of its own, so a standby must work, and "
         "have its own `path`.");
   }
-  if (abort.named.empty()) {
+  if (abort.named.empty() && (!by_rails || names_can_hold(program, state, thread))) {
     texts.push_back(
         fmt::format("If the protocol is right to give up here, name what it has lost, one queue pair for "
                     "each path: `abort(q, ...);` at {}.",
@@ -385,7 +402,7 @@ void Summary::explain_abort(const State& last, std::vector<std::string>& texts) 
   if (!last.fault_fired) return;
   if (end == kNone) {
     if (!program.old.one_fault_excuses)
-      advise_on_rails(program, program.threads[last_step_.actor].failover,
+      advise_on_rails(program, last, program.threads[last_step_.actor],
                       fabric_.instruction(last, last_step_.actor), texts);
     return;
   }
