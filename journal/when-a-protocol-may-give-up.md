@@ -145,7 +145,9 @@ The counts include the lines that the rules for hangs change. We found no sound 
 We had meant to give a ring that asks for `quiet()` all queue pairs. That failed a correct hedge, and no `abort` can depend on such a standby's outcome.
 One case was left after the first build: a standby that only its server uses was a ring by itself. A queue pair now also counts if no thread of the aborting host is in touch with it.
 
-**What no default can tell apart.** Each exception stays for a correct variant that must hold unedited, and each has a broken twin with the same text. Names tell them apart.
+**What no default can tell apart.** The five exceptions are a choice, and no necessity. The rule without them is sound for these shapes, but we keep them so that the benchmarks, the examples and the correct lines of the bugs' cases hold unedited.
+[Bug 1](bugs/050-01-plain-abort-excuses-dead-standby.md) and [bug 2](bugs/050-02-standby-on-the-same-path.md) stay open for them, since each has a broken twin with the same text. Names tell them apart.
+A later tester (a model) passed broken failovers that were no such twins, so [we narrowed three exceptions](bugs/050-new-exceptions-hide-four-standbys.md). The last row is the extent of a ring, which has a twin too.
 
 | the text | correct | broken |
 |---|---|---|
@@ -154,6 +156,7 @@ One case was left after the first build: a standby that only its server uses was
 | `s = poll(q); if (s == RETRY_EXC) { abort; } if (s == RNR_EXC) { send(spare); }` | A time-out leaves the message's fate unknown. | The two statuses are swapped. |
 | `data[i]` and `probe[i]` on path `i`, and an `abort` once both paths have failed | `nccl-port-failover` | Four rails, which by a slip share two paths. |
 | `if (recv(standby) > cursor) { abort; }`, reached only once the receiver's adapter has died | `cursor-rewind` has lost data. | The receiver has miscounted. |
+| A thread that is not in touch sends on a second queue pair, and is a process or can give up too. | It is an independent lane. | It is the standby's heir or keep-alive, and nobody turns to it. |
 
 `abort(primary)` still passes a broken standby on another path. It states that the primary's loss is reason enough, and a correct teardown has the same text and runs.
 

@@ -18,5 +18,8 @@ State: partly fixed
 
 **Test.** `test_a_report_advises_no_setting_that_would_do_nothing` and `test_a_report_names_the_rails_and_how_to_say_that_they_are_none`.
 
+A tester of that fix (a model) found three correct rings that no name mends: credits on the data's path, a reconnect that is refused, and an alarm to a third host.
+Where the `abort` has rails, names are now advised only if its host has an end that is still struck, and that has no twin or is not the only path lost. `test_the_first_advice_mends_a_correct_ring` follows the advice.
+
 **Left.** `fair abort` in a routine still holds for all of its calls.
 `test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure` is expected to fail. It shows the harm, though the word does what the manual says.

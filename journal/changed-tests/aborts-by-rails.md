@@ -22,3 +22,11 @@ These changed when [every queue pair became a rail](../when-a-protocol-may-give-
 |---|---|
 | Nine litmus files, with `abort-does-not-hide-earlier-harm.ring` | A side channel says `failover = false`, and they expect what they did. |
 | `abort-beside-a-queue-pair-with-another-use.ring` | Its goodbye asserted the bug, and is now a violation unless the `abort` has a name. Its refusals test for `RETRY_EXC`, and their old text is a violation. |
+
+These changed when [the exceptions were narrowed](../bugs/050-new-exceptions-hide-four-standbys.md). Nobody else has checked them yet.
+
+| test | change |
+|---|---|
+| `abort-beside-a-queue-pair-with-another-use.ring` | It has its violations `A_QUESTION` and `THE_SAME_VERB` back, which the last change had dropped. |
+| `test_a_report_names_the_rails_and_how_to_say_that_they_are_none` | It asked for the advice to name the rails, though they share a path, where no name can hold. It now forbids that advice. `test_the_first_advice_mends_a_correct_ring` asks for it where it works. |
+| The expected failures of `test_rails.py` | Three are mended, and ordinary tests have their like. In their place are a second rail that answers, and standbys whose threads have work of their own. |
