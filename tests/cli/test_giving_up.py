@@ -193,7 +193,10 @@ SIDE_CHANNELS = {
         service s on c { recv(side); abort; }"""),
     "a reconnect that is refused": (None, """fabric { loss = 1; reuse = fresh; }
         qp side: a <-> b { reliable = true; %s }
-        process p on a { send(data, 0); if (poll(data) != OK) { reset(data); send(side, 0); recv(side); abort; } }
+        process p on a {
+          send(data, 0);
+          if (poll(data) != OK) { reset(data); send(side, 0); recv(side); abort; }
+        }
         service s on b { recv(side); close(data); send(side, 0); }""")}
 
 
