@@ -4,3 +4,5 @@
 Nobody read the second value. So it is the very run of [a slot that is marked as free](../bugs/050-30-pulled-ring-has-no-reuse-caveat.md), which an expected failure demanded not to count.
 
 That line now demands the caveat. A new one offers the second value too, and demands none. For that, the reader has become a service that loops.
+
+**A second reader** (a model) accepts it. The old line now asks for the caveat, which is the safe side, and the new line still shows that real reuse has none.

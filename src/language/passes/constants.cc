@@ -165,6 +165,7 @@ std::optional<int64_t> value_set_by(const Program& program, const Instruction& a
 // By variable: all that sets it gives it the same literal.
 std::vector<bool> stay_at_a_literal(const Program& program, const Thread& thread) {
   std::vector<bool> stays;
+  stays.reserve(thread.variables.size());
   for (const Variable& variable : thread.variables)
     stays.push_back(variable.given != Variable::Given::kExpression);
   std::map<uint32_t, int64_t> values;
