@@ -30,3 +30,6 @@ The counting in `check` runs only under a `max_time`; its cost was not measured.
 **Left.** Slower cores still get less far in the same time, as the manual says, and so does a job without `workers` that a busy fleet gives fewer. So does a virtual machine whose kernel is not told of the time that its host takes.
 
 The last tester also killed a child process once, whose lost time stayed charged. It is now given back, which `test_the_time_of_a_killed_child_is_given_back` shows.
+
+**A later tester** (a model) found that retired workers, which are drained and gone, counted as idle members for good, and so multiplied every limit. They no longer count (`Deadlines.WorkersThatHaveRetiredDoNot`).
+The same tester saw once that a night with `workers: 3` still passes over its violation if only one worker has ever registered.

@@ -22,7 +22,7 @@ int64_t size_in_whole_fleet(const State& state, const JobEntry& job) {
   int64_t whole = 0;
   int64_t ready = 0;
   for (const auto& [name, worker] : state.workers) {
-    whole += worker.replaced ? 0 : 1;
+    whole += worker.replaced || (worker.draining && !worker.present) ? 0 : 1;
     ready += state.ready(worker) ? 1 : 0;
   }
   const int64_t share = job.spec->workers > 0 || ready == 0 ? whole : (members * whole + ready / 2) / ready;

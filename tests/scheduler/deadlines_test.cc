@@ -139,6 +139,20 @@ TEST_F(Deadlines, WorkersThatAreAwayCountAsIdleMembers) {
   }
 }
 
+TEST_F(Deadlines, WorkersThatHaveRetiredDoNot) {
+  add_workers({4, 4, 4});
+  for (const LinkId link : {2, 3}) {
+    scheduler->drain(std::to_string(link), true);
+    scheduler->closed(link);
+    reports.erase(link);
+  }
+  submit({.max_ms = 10'000}, 3);
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching, .level_work_s = 100, .useful_members = 50});
+  run_for(12'000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
 TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   add_workers({4, 4});
   submit({.max_ms = 60'000});

@@ -99,28 +99,12 @@ TEST(Sizes, AValueThatIsTooMuchForOneMemberGoesToALarger) {
   config.final_progress = config.tuning.long_progress = 5;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model(lanes), config);
+  group.scratch = std::make_unique<MemoryScratch>();
   group.add_members(1);
   group.config.memory_bytes = 640 << 10;
   begin_with(group, 2);
   expect_same_proof(group.finish(), on_one_thread(lanes));
   EXPECT_TRUE(group.leader().status().by_stretches);
-}
-
-TEST(Sizes, AValueThatIsTooMuchForEveryMemberOverflowsToDisk) {
-  const LanesOptions lanes{.lanes = 7, .length = 6, .progress_lanes = 1, .back_edges = true};
-  MemberConfig config = calm_config();
-  config.limits.any_order = true;
-  config.final_progress = config.tuning.long_progress = 5;
-  config.tuning.slice_states = 256;
-  config.memory_bytes = 1200 << 10;
-  for (const bool has_disk : {false, true}) {
-    TestGroup group(lanes_model(lanes), config);
-    if (has_disk) group.scratch = std::make_unique<MemoryScratch>();
-    begin_with(group, 2);
-    group.run_until([&] { return group.leader().outcome() || !group.leader().status().by_stretches; });
-    ASSERT_EQ(group.leader().status().by_stretches, has_disk);
-    if (has_disk) expect_same_proof(group.finish(), on_one_thread(lanes));
-  }
 }
 
 TEST(Sizes, AShortageBesideALeftoverDoesNotEndTheStretches) {

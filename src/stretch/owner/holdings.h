@@ -73,7 +73,7 @@ class Holdings {
     Open(Values values, Steps& steps, shard::Arena& arena, const search::MemberSetup& setup)
         : outlet(
               std::make_shared<Outlet>(arena, steps.words, setup.config.tuning.batch_bytes, setup.has_log())),
-          stretch(values, steps, arena, *outlet, setup.environment.scratch) {}
+          stretch(values, steps, arena, *outlet) {}
 
     bool has_work() const { return stretch.has_work() || needs_seeds || checkpoint.has_value(); }
     Account account() const;

@@ -1,7 +1,6 @@
 #include "stretch/owner/stretch.h"
 
 #include <algorithm>
-#include <bit>
 #include <new>
 #include <numeric>
 
@@ -11,26 +10,6 @@ namespace ringcheck::stretch {
 namespace {
 
 constexpr size_t kProbesAtOnce = 64;  // Their buckets are fetched together.
-// A table goes to disk only if it has this part of the memory in use, and of its value's states. Each run
-// slows every probe of that value, so there must be few.
-constexpr size_t kLeastMemoryShare = 8;
-constexpr size_t kLeastValueShare = 6;
-constexpr size_t kFingerprintsPerAppend = 8 << 10;
-
-// Null if the disk is full.
-std::unique_ptr<shard::SortedRun> run_of(const shard::Table& table, shard::Arena& arena,
-                                         shard::PageFile& file) {
-  auto run = std::make_unique<shard::SortedRun>(arena, file, table.multiplier(), table.size(), 0);
-  const uint64_t span = UINT64_MAX >> std::bit_width(table.size() / kFingerprintsPerAppend);
-  std::vector<shard::Fingerprint> some;
-  for (uint64_t first = 0;; first += span + 1) {
-    some.clear();
-    table.collect(first, first + span, some);
-    if (!run->append(some)) return nullptr;
-    if (first + span == UINT64_MAX) break;
-  }
-  return run->finish() ? std::move(run) : nullptr;
-}
 
 }  // namespace
 
@@ -38,39 +17,11 @@ inline Stretch::Value& Stretch::value_at(shard::Progress progress) {
   Entry*& entry = recent_[progress % recent_.size()];
   if (entry == nullptr || entry->first != progress) [[unlikely]] {
     if (!arena_.reserve(sizeof(Value))) throw std::bad_alloc();
-    const auto [place, is_new] = by_progress_.try_emplace(progress, arena_, file_, steps_.words);
+    const auto [place, is_new] = by_progress_.try_emplace(progress, arena_, no_file_, steps_.words);
     if (is_new) arena_.charge(sizeof(Value));
     entry = &*place;
   }
   return entry->second;
-}
-
-bool Stretch::Value::is_on_disk(shard::Fingerprint fingerprint) const {
-  return std::ranges::any_of(
-      runs, [&](const auto& run) { return run->may_hold(fingerprint) && run->holds(fingerprint); });
-}
-
-// The queues go first, and then the largest table.
-void Stretch::make_room() {
-  if (!file_.exists() || is_disk_full_ || by_progress_.empty() || !arena_.crowded()) return;
-  for (auto& [progress, value] : by_progress_) {
-    value.filling.spill(UINT64_MAX, shard::kSegmentBytes);
-    value.draining.spill(UINT64_MAX, 0);
-  }
-  Value& value = std::ranges::max_element(by_progress_, {}, [](const Entry& entry) {
-                   return entry.second.table.bytes();
-                 })->second;
-  const size_t count = value.table.size();
-  size_t all = count;
-  for (const auto& run : value.runs) all += run->size();
-  const bool is_large =
-      count > all / kLeastValueShare && value.table.bytes() >= arena_.used_bytes() / kLeastMemoryShare;
-  if (!is_large || !arena_.crowded() || !arena_.reserve(shard::SortedRun::memory_bytes(count, 0))) return;
-  std::unique_ptr<shard::SortedRun> run = run_of(value.table, arena_, file_);
-  is_disk_full_ = run == nullptr;
-  if (is_disk_full_) return;
-  value.runs.push_back(std::move(run));
-  value.table.clear();
 }
 
 void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
@@ -79,7 +30,6 @@ void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
     shard::Progress progress;
     Value* value;
   };
-  make_room();
   const size_t words = steps_.words;
   std::array<shard::WordSums, kProbesAtOnce> sums;
   std::array<Probe, kProbesAtOnce> probes;
@@ -94,8 +44,6 @@ void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
     }
     for (size_t index = 0; index < count; ++index) {
       const auto [fingerprint, progress, value] = probes[index];
-      if (!value->runs.empty() && value->is_on_disk(fingerprint)) [[unlikely]]
-        continue;
       const shard::Insertion insertion = value->table.insert(fingerprint);
       if (insertion == shard::Insertion::kPresent) continue;
       if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
@@ -177,7 +125,6 @@ Account Stretch::audit() const {
   for (const auto& [progress, value] : by_progress_) {
     check_own_work(value.table.is_intact(), "a table's entries do not add up");
     (progress < values.high ? inside : beyond) += value.table.tally(progress);
-    for (const auto& run : value.runs) (progress < values.high ? inside : beyond) += run->tally(progress);
   }
   check_own_work(inside == found_ && inside == expanded_,
                  "a stretch has not expanded the states that it found");

@@ -1,20 +1,17 @@
 // The states of some values of progress: a table and a queue for each value. The least value goes first, so
 // that few tables are in use at a time. A successor past the last value is an exit, and leaves only once.
 //
-// When memory is short, queues and large tables go to disk, and each table leaves a filter. It throws
-// std::bad_alloc if the arena is full all the same, and ScratchError. Not thread-safe.
+// It throws std::bad_alloc if the arena is full. Not thread-safe.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <memory>
 #include <span>
 #include <vector>
 
 #include "shard/store/level_states.h"
-#include "shard/store/sorted_run.h"
 #include "shard/store/table.h"
 #include "stretch/owner/outlet.h"
 #include "stretch/owner/steps.h"
@@ -23,8 +20,8 @@ namespace ringcheck::stretch {
 
 class Stretch {
  public:
-  Stretch(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet, Scratch* scratch = nullptr)
-      : values(values), steps_(steps), arena_(arena), outlet_(outlet), file_(scratch) {}
+  Stretch(Values values, Steps& steps, shard::Arena& arena, Outlet& outlet)
+      : values(values), steps_(steps), arena_(arena), outlet_(outlet) {}
   ~Stretch() {
     arena_.refund(by_progress_.size() * sizeof(Value) + (found_.count - expanded_.count) * sizeof(Stamp));
   }
@@ -57,10 +54,7 @@ class Stretch {
     Value(shard::Arena& arena, shard::PageFile& file, size_t words)
         : table(arena), filling(arena, file, words), draining(arena, file, words) {}
 
-    bool is_on_disk(shard::Fingerprint fingerprint) const;
-
     shard::Table table;
-    std::vector<std::unique_ptr<shard::SortedRun>> runs;  // What the table held when memory was short.
     shard::LevelStates filling;
     shard::LevelStates draining;
     shard::LevelReader reader;
@@ -71,14 +65,12 @@ class Stretch {
 
   Value& value_at(shard::Progress progress);
   void file(std::span<const uint64_t> records, uint64_t least_progress);
-  void make_room();
   void gather_batch();
 
   Steps& steps_;
   shard::Arena& arena_;
   Outlet& outlet_;
-  shard::PageFile file_;
-  bool is_disk_full_ = false;
+  shard::PageFile no_file_{nullptr};
   std::map<shard::Progress, Value> by_progress_;
   std::array<Entry*, 8> recent_{};
   shard::Progress least_waiting_ = UINT32_MAX;  // No lesser value has a queue.
