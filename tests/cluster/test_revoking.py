@@ -73,7 +73,11 @@ def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp
         cluster.start_coordinator(index)
     cluster.await_ready()
     start_worker(cluster, "sound")
-    for one in first, reused, *later:
+    everything = cluster.call(0, "/jobs")["jobs"]
+    assert len(everything) == 6  # The night's job is among them.
+    for one in everything:
+        if one["job"] == broken["job"]:
+            continue
         assert (finished(cluster, one)["verdict"], names(job(cluster, one["job"]))) == ("safe", ["sound"])
     assert job(cluster, reused["job"])["reused_from"] == first["job"]
     assert cluster.run("report", tmp_path / "night.json").returncode == 0
