@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 212 bugs of 0.5.0 or later: 156 fixed, 40 partly fixed, 16 open.
+Of the 212 bugs of 0.5.0 or later: 156 fixed, 39 partly fixed, 17 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -105,7 +105,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
 | [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | by its case and by reading |
 | [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
-| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | partly fixed | not yet |
+| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | open | one fix was undone |
 | [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
 | [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | by its case |
 | [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
