@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: fixed
+State: partly fixed
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 
@@ -59,8 +59,29 @@ Plain fairness would blame a holder that prefers work to its `expired` arm, or t
 
 The same tester hid a false assumption behind an unrelated `any`. An assumption now narrows a pick only if a test of the picked value leads to it.
 
-**Its cost.** Each `safe` with an awaited `outlasts` also needs the search for cycles, which has one core and literal states. So a large such variant can now be `incomplete`. Time was not measured.
+**Its cost.** Each `safe` with an awaited `outlasts` also needs the search for cycles, which has one core and literal states.
 A holder whose way to its `stop` can lose a race for ever, as in a retried `compare_swap`, is `starved`. So is `await (has_notice(q) || expired(lease))` in a loop that serves for as long as notices come.
 An `assume` that compares a pick with a word of memory counts as an end of the run, so a holder that waits behind it is `stuck`.
 
 **Its tests.** `timer-holder-counts-on-no-optional-arm.ring`, whose rows expected `stuck` under the first fix, `timer-holder-gets-its-turn.ring`, and the row `PICKS_IDLY` of `end-of-a-run-hides-no-held-timer.ring`.
+
+**A budget.** A tester of that fix (a model) found that one correct lease made quick proofs take minutes or end `incomplete`.
+Where no goal is `fair`, the search for cycles now has a fixed budget of states and of counted bytes. If it is undecided and has found no cycle, the verdict stays `safe`, with a caveat and a phrase in `Assumes`.
+
+| processor seconds, one run each on a busy machine | no search for cycles | no budget (the tester's runs) | budget |
+|---|---|---|---|
+| `ghost-write-after-failover.ring`, `FIXED=1 WRITES=100` | 0.4 | 91, `incomplete` | 1.4 |
+| `striped-flush.ring` beside the manual's lease | 0.3 | 337, `incomplete` | 1.3 |
+| a ring under a lease, 128 messages in 16 slots | 3.4 | 155, `incomplete` | 6.1 |
+
+The first two peaked at 90 MB. Skipping the search where the holder's code surely lets go was not built, for want of time to prove it sound.
+The test is `test_a_lease_with_too_many_cycles_is_safe_with_a_caveat`.
+
+The tester also hid a false assumption behind an `if` on a pick, whose sides had joined again. Now just one side of that test may lead to the assumption. A first version still passed one that follows an assumption on the pick. The tests are the rows `CLAMPS` and `NARROWS` of `end-of-a-run-hides-no-held-timer.ring`.
+
+**What is left.** Each has an expected failure in `tests/known_issues`.
+
+- Beyond the budget, a holder that a fair run keeps from its `stop` is a false `safe`, with that caveat.
+- `assume(n == 1 && ok)` counts as narrowing the pick `n`, even where `ok` is false. That is a false `safe`.
+- Five plausible holders are `starved`. Four need an arm of their own for `expired(lease)`: one with an arm for a watchdog's flag, one whose time-out is `when (true)`, one that tests its lease on a periodic timer, and one with `await (work || expired(lease))`.
+  The fifth waits after its expiry for a worker that is busy again and again. That arm breaks it, and what mends it is that the worker waits while it is barred. No one step serves all five, so the message names none.

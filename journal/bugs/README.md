@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 212 bugs of 0.5.0 or later: 156 fixed, 39 partly fixed, 17 open.
+Of the 212 bugs of 0.5.0 or later: 155 fixed, 40 partly fixed, 17 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -36,7 +36,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | fixed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |

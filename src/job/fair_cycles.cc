@@ -15,6 +15,10 @@ namespace ringcheck {
 namespace {
 
 constexpr int kMostRaisesForCycles = 3;
+// A user can drop a `fair` to check a large variant, but not an `outlasts`. So where only timers ask for the
+// search, it has a budget that fits the smallest worker, and what it leaves open is a caveat.
+constexpr uint64_t kMostStatesForTimers = 200'000;
+constexpr uint64_t kMostBytesForTimers = uint64_t{32} << 20;
 
 CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
   CyclesJudged open;
@@ -61,30 +65,36 @@ CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Tra
 
 CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {
   Bounds raised = without_visible(written, request.raised);
+  const bool is_for_timers = !has_fair_goal(written);
+  const uint64_t max_states = std::min(request.max_states, is_for_timers ? kMostStatesForTimers : UINT64_MAX);
+  const uint64_t max_bytes = is_for_timers ? kMostBytesForTimers : UINT64_MAX;
   for (int raises = 0;; ++raises) {
     const auto searched = std::make_shared<const Program>(with_bounds(written, raised));
-    const CycleOutcome found = search_cycles(*searched, request.reductions, request.max_states);
+    const CycleOutcome found = search_cycles(*searched, request.reductions, max_states, max_bytes);
+    const auto left_open = [&](Cause cause, std::string_view why) {
+      return is_for_timers && !found.trace ? CyclesJudged{.states = found.states, .is_partial = true}
+                                           : cycles_left_open(cause, why);
+    };
     Needs needs;
     if (found.trace) {
       needs = needs_of_cycle(written, raised, *searched, *found.trace);
       if (needs.empty()) return starved_in(*searched, raised, *found.trace);
     } else if (!found.saw_all) {
-      return cycles_left_open(Cause::kStateLimit,
-                              fmt::format("it passed its limit at {} states", found.states));
+      return left_open(Cause::kStateLimit, fmt::format("it passed its limit at {} states", found.states));
     } else {
       const JobVerdict own = verdict_of(
           searched, {.verdict = Verdict::kSafe, .coverage = {found.reached.begin(), found.reached.end()}});
-      if (!own.is(Verdict::kSafe)) return cycles_left_open(own.outcome.cause, own.outcome.reason);
+      if (!own.is(Verdict::kSafe)) return left_open(own.outcome.cause, own.outcome.reason);
       needs = needs_of(written, *searched, found.reached);
       if (needs.empty()) return {{}, found.states};
     }
     const Needs hidden{without_visible(written, needs.waiting), needs.late_receives};
     const std::optional<Bounds> larger = raise_bounds(written, raised, hidden);
     if (hidden.empty() || !larger || raises == kMostRaisesForCycles) {
-      return cycles_left_open(Cause::kDefaultBound, needs.waiting.empty()
-                                                        ? "a `post_recv` can be late"
-                                                        : fmt::format("a default bound makes a step wait; {}",
-                                                                      how_to_state(written, needs.waiting)));
+      return left_open(Cause::kDefaultBound, needs.waiting.empty()
+                                                 ? "a `post_recv` can be late"
+                                                 : fmt::format("a default bound makes a step wait; {}",
+                                                               how_to_state(written, needs.waiting)));
     }
     raised = *larger;
   }
@@ -125,6 +135,7 @@ void add_cycles(JobVerdict& safe, CyclesJudged cycles) {
     return !cycles.states || larger.verdict == Verdict::kSafe;
   });
   safe.cycle_states = cycles.states;
+  safe.lacks_cycles = cycles.is_partial;
   if (cycles.states) return;
   safe.withhold(cycles.found.cause, std::move(cycles.found.obstacle));
   if (cycles.found.violation)

@@ -14,10 +14,11 @@ struct CycleRequest {
   uint64_t max_states = 0;
 };
 
-// A violation, or why there is no answer, or else the states of a search that saw every cycle.
+// A violation, or why there is no answer, or else the states of a search that found no cycle.
 struct CyclesJudged {
   Replayed found;
   std::optional<uint64_t> states;
+  bool is_partial = false;  // It did not see them all. Only where no goal is fair but those of timers.
 };
 
 // Nothing limits its memory, so it is an errand.
@@ -27,7 +28,7 @@ CyclesJudged judge_cycles(const CycleRequest& request);
 Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
                      const Trace& trace);
 
-// It stays safe only if every cycle was seen.
+// It stays safe only if the search has `states`.
 void add_cycles(JobVerdict& safe, CyclesJudged cycles);
 
 }  // namespace ringcheck

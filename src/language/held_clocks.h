@@ -11,8 +11,26 @@
 
 namespace ringcheck {
 
-// Whether the false assumption follows an `any` and a test of its value with no step between, and so only
-// narrows its values.
+// Whether one side of the branch leads to the cut, and the other avoids it until the next pick or round.
+inline bool decides_on(const Thread& thread, Pc branch, Pc cut) {
+  const auto leads_there = [&](Pc side) {
+    bool leads = false;
+    walk(thread, side, [&](Pc pc) {
+      leads |= pc == cut;
+      return pc != branch && thread.code[pc].code != Code::kAny;
+    });
+    return leads;
+  };
+  const auto avoids = [&](Pc side) {
+    while (thread.code[side].code == Code::kReach) side = thread.code[side].next;
+    return thread.code[side].code != Code::kCut && !leads_there(side);
+  };
+  const Instruction& at = thread.code[branch];
+  return (leads_there(at.next) && avoids(at.other)) || (leads_there(at.other) && avoids(at.next));
+}
+
+// Whether the false assumption follows an `any` with no step between, and a test of its value decides on it.
+// Then it only narrows those values.
 inline bool narrows_a_pick(const Program& program, const Thread& thread, const Instruction& cut) {
   std::vector<bool> starts(thread.code.size());
   for (Pc pc = 0; pc < starts.size(); ++pc) starts[pc] = thread.code[pc].code == Code::kAny;
@@ -32,9 +50,12 @@ inline bool narrows_a_pick(const Program& program, const Thread& thread, const I
         picked.insert(at.variable);
     }
   }
-  for (Pc pc = 0; pc < starts.size(); ++pc)
-    starts[pc] = follows[pc] && thread.code[pc].code == Code::kBranch && reads_pick(thread.code[pc]);
-  return reached_from(thread, starts, passes)[&cut - thread.code.data()];
+  const auto place = static_cast<Pc>(&cut - thread.code.data());
+  for (Pc pc = 0; pc < starts.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    starts[pc] = follows[pc] && at.code == Code::kBranch && reads_pick(at) && decides_on(thread, pc, place);
+  }
+  return reached_from(thread, starts, passes)[place];
 }
 
 // Whether a `safe` waits for the search for fair cycles.

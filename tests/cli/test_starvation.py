@@ -57,6 +57,21 @@ def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
         assert (result["cause"], result["states"] > 0) == ("no_room", True)
 
 
+@pytest.mark.parametrize("limit", ["--max-states=2000", "--memory=256M"])
+def test_a_lease_with_too_many_cycles_is_safe_with_a_caveat(tmp_path, limit):
+    lease = """host old { } host new { } qp told: old <-> new;
+        timer lease on old; timer grace on new outlasts lease;
+        service leader on old { start(lease); send(told, 0); await (expired(lease)); stop(lease); }
+        process heir on new { recv(told); start(grace); await (expired(grace)); }"""
+    (tmp_path / "small.ring").write_text("fabric { } " + lease)
+    small = check(tmp_path / "small.ring", limit, status=0)
+    assert small["cycle_states"] > 0 and "lets go" not in json.dumps(small)
+    ghost = ROOT / "tests/field-bugs/ghost-write-after-failover.ring"
+    large = check(ghost, "-DFIXED=1", "-DWRITES=2" if "states" in limit else "-DWRITES=100", limit, status=0)
+    assert "cycle_states" not in large
+    assert all("lets go" in " ".join(large[key]) for key in ("caveats", "assumptions"))
+
+
 def test_larger_bounds_are_not_called_safe():
     result = check(FOLDER / "needs-more-room.ring", "-Dfabric.stores=2", status=0)
     assert "larger_bounds" not in result and any("stores" in caveat for caveat in result["caveats"])

@@ -135,3 +135,15 @@ def test_an_assumption_that_narrows_a_pick_by_a_word_holds_no_lease(tmp_path):
         process operator on old { var n: 0..1 = any(0, 1); assume(n <= %s); retire = true; }"""
     assert check(tmp_path, text % "0")["verdict"] == "safe"
     expect(check(tmp_path, text % "credit")["verdict"], right="safe", known="violation")
+
+
+@known_bug("050-16-lease-stops-time")
+def test_a_holder_that_heeds_its_watchdog_lets_go(tmp_path):
+    text = """fabric { cpu = sc; } host old { mem gone: bool; } host new { } qp q: old <-> new;
+        timer lease on old; timer grace on new outlasts lease;
+        process heir on new { recv(q); start(grace); await (expired(grace)); }
+        service watchdog on old { await (expired(lease)); gone = true; }
+        service leader on old { start(lease); send(q, 0);
+          loop { choose { when (true) { } when (%s) { break; } } } stop(lease); }"""
+    assert check(tmp_path, text % "gone || expired(lease)")["verdict"] == "safe"
+    expect(check(tmp_path, text % "gone")["verdict"], right="safe", known="violation")

@@ -1,11 +1,11 @@
 // The longer timer may be due before another thread ends the run, so that is no way out for a holder that waits for ever.
-// expect with END=ABORTS,IS_SURE,ASSUMES,PICKS_IDLY: violation stuck
+// expect with END=ABORTS,IS_SURE,ASSUMES,PICKS_IDLY,CLAMPS,NARROWS: violation stuck
 // expect with END=ABORTS,IS_SURE,ASSUMES HEEDS=true: safe
 // expect with END=ABORTS,IS_SURE,ASSUMES OWN=true: safe
 // expect with END=ABORTS OWN=true IDLES=true: violation stuck
-// expect with END=PICKS fabric.link_failures=0: safe
+// expect with END=PICKS,PICKS_TWICE fabric.link_failures=0: safe
 // expect with END=HASTY fabric.link_failures=0: violation abort
-enum End { ABORTS, IS_SURE, ASSUMES, PICKS, PICKS_IDLY, HASTY }
+enum End { ABORTS, IS_SURE, ASSUMES, PICKS, PICKS_TWICE, PICKS_IDLY, CLAMPS, NARROWS, HASTY }
 param END = ABORTS;
 param HEEDS = false;
 param OWN = false;  // It is the holder that ends the run.
@@ -23,10 +23,13 @@ timer grace on new outlasts lease;
 fn call() {
   if (END == HASTY) { abort(data); }
   if (END == PICKS) { var size: 0..1 = any(0, 1); assume(size != 0); }
+  if (END == PICKS_TWICE) { for (i in 0..1) { var n: 0..2 = any(0, 2); assume(n != i && n != 2); } }
   send(data, 0);
   if (poll(data) == OK) { return; }
   while (IDLES) { choose { when (has_notice(data)) { return; } when (true) { mfence; } when (true) { break; } } }
   if (END == PICKS_IDLY) { var unused: 0..1 = any(0, 1); }
+  if (END == CLAMPS) { var next: 1..3 = any(1, 3); if (next > 2) { next = 2; } }
+  if (END == NARROWS) { var odd: 0..1 = any(0, 1); assume(odd == 1); }
   if (END == ABORTS) { abort(data); }
   if (END == IS_SURE) { fair abort(data); }
   assume(false);

@@ -22,6 +22,8 @@ namespace {
 // variant.
 constexpr uint64_t kStatesAtFirstLook = 64;
 constexpr uint64_t kMostCycleStates = uint64_t{1} << 31;
+constexpr uint64_t kBytesPerStep = 32;
+constexpr uint64_t kBytesPerConduct = 512;
 
 class CycleSearch {
  public:
@@ -30,13 +32,14 @@ class CycleSearch {
     if (precision) numbered_.emplace(fabric_, *precision);
   }
 
-  CycleOutcome run(uint64_t max_states) {
+  CycleOutcome run(uint64_t max_states, uint64_t max_bytes) {
     const bool starts = fabric_.start(state_, &coverage_).ok();
     next_ = state_;
     if (Conduct unused; starts && take_eager_steps(unused)) number_next(kNone);
     CycleOutcome outcome;
     const auto may_go_on = [&] {
-      return graph_.closed_states() < states_.size() && states_.size() <= max_states;
+      return graph_.closed_states() < states_.size() && states_.size() <= max_states &&
+             counted_bytes_ + graph_.distinct_conducts() * kBytesPerConduct <= max_bytes;
     };
     for (uint64_t look_at = kStatesAtFirstLook; !outcome.trace && may_go_on(); look_at *= 2) {
       while (graph_.closed_states() < look_at && may_go_on()) expand_next();
@@ -53,12 +56,13 @@ class CycleSearch {
   std::optional<uint32_t> number_next(uint32_t parent) {
     if (plan_.reductions.applies(Reduction::kDeadValues)) merged::forget_words(plan_, fabric_, next_);
     encode(next_, bytes_);
-    if (!numbered_) return states_.insert(bytes_).index;
-    const std::optional<Numbering> numbering = numbered_->after(parent, state_, taken_);
-    if (!numbering) return {};
-    numbering->put_key(bytes_);
+    const std::optional<Numbering> numbering =
+        numbered_ ? numbered_->after(parent, state_, taken_) : std::nullopt;
+    if (numbered_ && !numbering) return {};
+    if (numbering) numbering->put_key(bytes_);
     const auto [index, is_new] = states_.insert(bytes_);
-    if (is_new) numbered_->add(index, *numbering);
+    counted_bytes_ += kBytesPerStep + (is_new ? bytes_.size() : 0);
+    if (is_new && numbered_ && numbering) numbered_->add(index, *numbering);
     return index;
   }
 
@@ -155,14 +159,16 @@ class CycleSearch {
   std::vector<Step> taken_;  // From `state_` to `next_`.
   std::optional<NumberedStates> numbered_;
   std::string bytes_;
+  uint64_t counted_bytes_ = 0;
 };
 
 }  // namespace
 
-CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states) {
+CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states,
+                           uint64_t max_bytes) {
   const auto search = [&](std::optional<int32_t> precision) {
     return CycleSearch(program, keeping_fair_cycles(program, reductions), precision)
-        .run(std::min(max_states, kMostCycleStates));
+        .run(std::min(max_states, kMostCycleStates), max_bytes);
   };
   CycleOutcome found = search({});
   for (const int32_t precision : Numbering::kPrecisions) {

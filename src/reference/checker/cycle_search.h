@@ -15,6 +15,8 @@ struct CycleOutcome {
 };
 
 // Any other violation only ends its run. Throws InputError if a step passes a limit of the language.
-CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states);
+// `max_bytes` bounds a count of its states' bytes and its steps, which is the same on every machine.
+CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states,
+                           uint64_t max_bytes = UINT64_MAX);
 
 }  // namespace ringcheck

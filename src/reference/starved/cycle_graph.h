@@ -26,6 +26,7 @@ class CycleGraph {
   void add_step(uint32_t position, uint32_t to, Conduct conduct);
   void close_state() { first_arcs_.push_back(arcs_.size()); }
   uint32_t closed_states() const { return first_arcs_.size() - 1; }
+  size_t distinct_conducts() const { return conducts_.size(); }
 
   // A fair cycle through closed states that lacks the goal, and a shortest way to it.
   std::optional<Lasso> find_cycle_without(uint32_t goal) const;
