@@ -23,3 +23,5 @@ And any other queue pair of the ring on its path now counts for a lone name, whi
 
 **Left.** A receiver with the [very text](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail) of `cursor-rewind` is still excused by its own adapter's death.
 It is one of the exceptions of [bug 1](050-01-plain-abort-excuses-dead-standby.md), whose expected failure stands for all.
+
+**A tester of the last narrowing** (a model) found that it had let one control channel pass for the standby of two rails. Each rail now needs a standby of its own (`test_one_control_channel_is_not_the_standby_of_two_rails`).

@@ -23,3 +23,5 @@ Where the `abort` has rails, names are now advised only if its host has an end t
 
 **Left.** `fair abort` in a routine still holds for all of its calls.
 `test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure` is expected to fail. It shows the harm, though the word does what the manual says.
+
+**Also left.** A correct failover that resets its first rail is advised to name one queue pair for each path, but only `abort(q[1])` or `failover = false` mends it. A tester of the last fix (a model) found that.

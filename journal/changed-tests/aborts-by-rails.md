@@ -30,3 +30,5 @@ These changed when [the exceptions were narrowed](../bugs/050-new-exceptions-hid
 | `abort-beside-a-queue-pair-with-another-use.ring` | It has its violations `A_QUESTION` and `THE_SAME_VERB` back, which the last change had dropped. |
 | `test_a_report_names_the_rails_and_how_to_say_that_they_are_none` | It asked for the advice to name the rails, though they share a path, where no name can hold. It now forbids that advice. `test_the_first_advice_mends_a_correct_ring` asks for it where it works. |
 | The expected failures of `test_rails.py` | Three are mended, and ordinary tests have their like. In their place are a second rail that answers, and standbys whose threads have work of their own. |
+
+**Second readers** (two models) accept the last two sets of changes. One notes that no test now asks for the advice to name rails where there are several paths.

@@ -173,6 +173,18 @@ def test_a_near_miss_of_an_exception_is_a_rail(tmp_path, case):
     expect_both_to_fail(tmp_path, NEAR_MISSES[case])
 
 
+def test_one_control_channel_is_not_the_standby_of_two_rails(tmp_path):
+    expect_both_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
+        host a { } host b { } qp q[i in 2]: a <-> b; qp control: a <-> b { path = 1; reliable = true; }
+        process p on a {
+          for (i in 0..1) { send(q[i], 1); if (poll(q[i]) == OK) { return; } }
+          send(control, 0);
+        }
+        service receiver[i in 2] on b {
+          choose { when (has_notice(q[i])) { recv(q[i]); } when (failed(q[i])) { recv(control); %s; } }
+        }""", names="q[0], q[1]")
+
+
 def test_a_channel_on_which_nothing_is_received_controls_no_failover(tmp_path):
     expect_both_to_fail(tmp_path, TWO_RAILS_AND_A_RELIABLE_ONE + """
         process p on a {

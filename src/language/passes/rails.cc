@@ -184,13 +184,17 @@ class Rails {
     return rails;
   }
 
-  // Whether the host leaves the failover to its peer. Each rail that can fail needs a thread that follows it,
-  // or else it may be the standby of another.
+  // Whether the host leaves the failover to its peer. Each rail that can fail needs a thread that follows it
+  // to a standby of its own, or else it may be the standby of another.
   bool only_follows() const {
-    const auto is_followed = [&](uint32_t id) {
-      return std::ranges::any_of(neighbours_, [&](const Thread* thread) { return follows(*thread, id); });
+    std::set<uint32_t> taken;
+    const auto is_followed = [&](uint32_t rail) {
+      return std::ranges::any_of(neighbours_, [&](const Thread* thread) {
+        const uint32_t standby = standby_of(*thread, rail);
+        return standby != kNone && taken.insert(standby).second;
+      });
     };
-    return std::ranges::any_of(weak_, [&](uint32_t id) { return follows(thread_, id); }) &&
+    return std::ranges::any_of(weak_, [&](uint32_t id) { return standby_of(thread_, id) != kNone; }) &&
            std::ranges::all_of(weak_, is_followed);
   }
 
@@ -269,9 +273,9 @@ class Rails {
            std::ranges::any_of(posts, [](const Post& post) { return !replies(post.second); });
   }
 
-  // Whether the thread takes in no other rail that can fail, and gives up only on what it then receives on a
-  // `reliable` standby. That one brings all that the rail does, and its host never looks for its errors.
-  bool follows(const Thread& thread, uint32_t rail) const {
+  // kNone, unless the thread takes in no other rail that can fail, and gives up only on what it then receives
+  // on a `reliable` standby. That one brings all that the rail does, and its host never looks for its errors.
+  uint32_t standby_of(const Thread& thread, uint32_t rail) const {
     const auto tells_last = [&](uint32_t id) {
       const auto is_told = [&](const Instruction& at) {
         return at.code == Code::kRecv && is_only_on(at, {id});
@@ -283,9 +287,11 @@ class Rails {
              std::ranges::includes(posts_on(id), posts_on(rail)) && !is_watched(id) &&
              comes_before_aborts(thread, 0, is_told) && std::ranges::all_of(thread.code, waits_to_be_told);
     };
-    return std::ranges::any_of(thread.code, is_plain_abort) && only_brings_data(rail) &&
-           std::ranges::all_of(weak_, [&](uint32_t id) { return uses(thread, id) == (id == rail); }) &&
-           std::ranges::any_of(pairs_, tells_last);
+    const auto standby = std::ranges::find_if(pairs_, tells_last);
+    const bool follows =
+        std::ranges::any_of(thread.code, is_plain_abort) && only_brings_data(rail) &&
+        std::ranges::all_of(weak_, [&](uint32_t id) { return uses(thread, id) == (id == rail); });
+    return follows && standby != pairs_.end() ? *standby : kNone;
   }
 
   bool is_private(uint32_t id) const {
