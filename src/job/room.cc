@@ -163,9 +163,11 @@ bool Room::try_next_mix(const Search& search, uint64_t states, const Errands& er
   const uint64_t left = states_for_mixes.value_or(std::max(kStatesWhenRaised, kGrowthByMixes * states));
   if (!has_mixes_left() || left <= states + kStatesLikeACompile) return false;
   states_for_mixes = left - states - kStatesLikeACompile;
-  if (Needs needs{.waiting = full}; !raise_after_round(search, true, needs, errands)) return false;
-  full.clear();
-  return true;
+  // If the next mix cannot be searched, its sizes stay as what is left.
+  Needs needs{.waiting = full};
+  const bool goes_on = raise_after_round(search, true, needs, errands);
+  full = goes_on ? Bounds() : needs.waiting;
+  return goes_on;
 }
 
 bool Room::follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached) {
