@@ -28,5 +28,20 @@ That commit lacks the fixes for fresh connections and for long preludes, and the
 The medians rose by 7% and 10%. The host was busy during the third run of 0.5.0. Fresh connections took the three safe jobs of `failback-arm` from 187,991, 185,684 and 761,406 states
 to 1,864,234, 459,487 and 1,067,512, and the first from 9 to 29 s.
 
-These runs have one process a job, so they do not show what it costs that each worker now compiles its own code.
+A third set has the later rules, and again no verdict was wrong and no job was stopped:
+
+| seconds of processor time | 0.5.0 | 5778d2ce |
+|---|---|---|
+| wide | 259, 274, 275 | 330, 325, 305 |
+| coupled | 386, 403, 422 | 451, 426, 415 |
+
+The medians rose by 19% and 6%. One job is all of the first: [a dead adapter that still places writes](bugs/050-k6-runs-that-the-model-lacks.md) took the larger safe `cursor-rewind` to 29,881,928 states, and from 31 s in 0.5.0 to 83 s.
+
+Those runs have one process a job. `bench/night` on 28 local workers also shows what it costs that each worker now compiles its own code. It ran before that fix of dead adapters, and every answer was right:
+
+| seconds to the last verdict | 0.5.0 | 2c1d7b49 |
+|---|---|---|
+| wide | 25.8, 25.1, 28.0 | 29.4, 28.2, 28.6 |
+| coupled | 30.2, 34.1, 38.8 | 32.8, 36.0, 34.9 |
+
 The [held-out jobs](closing-figures.md) were not timed again.
