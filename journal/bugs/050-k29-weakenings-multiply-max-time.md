@@ -14,3 +14,5 @@ They do not share the job's own time, since a job that had needed half of it wou
 **Test.** `Deadlines.TheWeakeningsOfAJobShareOneLimit` and `test_the_weakenings_of_a_job_share_one_limit`.
 
 **Left.** Each rung of a ladder has such a second limit. With one for the whole ladder, a hopeless weakening of the first rung would hide what breaks on every later one.
+
+**A tester of this fix** (a model) saw once that two weakenings which break at once ended with no search, since their siblings had spent the time. `check` finds both, as it holds half of what is left back. By reading, work that a fault takes from one weakening stays charged to the others.

@@ -13,3 +13,6 @@ Found by a tester who read the rules (a model). Under `arm`, one thread filled a
 **Cost.** Not measured. Such a variant needs a `store_fence` before the hand-over.
 
 **Test.** `tests/litmus/post-lends-a-buffered-word.ring`.
+
+**A lead.** Random variant 5026554 fails the comparison of pulled steps since this fix. A post pulls no commit of another thread, so from one state pulled steps reach only this violation, where small steps can also commit first and come to a hang.
+Every search of that variant gives `ownership`, and a hang behind the post is deeper than the violation at it, so no wrong verdict is known. But the comparison demands that no failing step hides a hang. Either the post must pull those commits, or that demand needs this argument.

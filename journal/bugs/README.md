@@ -70,7 +70,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | not its last fix |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
@@ -153,7 +153,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not its last fix |
-| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed | not yet |
+| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed | yes |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
 | [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
@@ -169,14 +169,14 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
 | [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
 | [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed |  |
-| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed | not yet |
+| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed | yes |
 | [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | partly fixed |  |
 | [K24](jobs-new-part-is-searched-again.md) | Work is repeated with no fault. Bug 75 is one such case | open |  |
 | [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
 | [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
 | [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
-| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed | not yet |
+| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed | yes, and found a gap |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
@@ -201,7 +201,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
 | [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | yes |
-| [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | fixed | not yet |
+| [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | fixed | yes |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
 | [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | not its last fix |
@@ -235,40 +235,40 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
 | [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
-| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed | not yet |
-| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed | not yet |
+| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed | yes |
+| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed | yes, and found a gap |
 | [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
 | [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed | not yet |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | fixed | not yet |
-| [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | fixed | not yet |
+| [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | fixed | by reading |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | fixed | not yet |
 | [new](050-new-trace-left-by-no-room-is-reused.md) | A deep trace that a lack of room had left was reused | fixed | not yet |
 | [new](050-new-engines-count-differently.md) | The engines count different states behind a fence and a `close` | fixed | not yet |
 | [new](050-new-error-rungs-break-keys.md) | A ladder's saved errors break the promises of `--key` | fixed | not yet |
 | [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | fixed | not yet |
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
-| [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | not yet |
+| [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | yes |
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
-| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | not yet |
+| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | its last fix by reading |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
-| [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | not yet |
-| [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | not yet |
+| [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | yes |
+| [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | yes |
 | [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | fixed | not yet |
-| [new](050-new-stopped-proof-understates-collisions.md) | A stopped search gave a collision probability of 0 | fixed | not yet |
-| [new](050-new-large-note-is-called-saved.md) | A note of over 1 MiB was skipped, and reported as saved | fixed | not yet |
-| [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed | not yet |
-| [new](050-new-replay-drops-caveats.md) | `replay --on` called an edit safe, and dropped its caveats | fixed | not yet |
-| [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed | not yet |
-| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed | not yet |
-| [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | not yet |
+| [new](050-new-stopped-proof-understates-collisions.md) | A stopped search gave a collision probability of 0 | fixed | yes |
+| [new](050-new-large-note-is-called-saved.md) | A note of over 1 MiB was skipped, and reported as saved | fixed | by reading |
+| [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed | yes |
+| [new](050-new-replay-drops-caveats.md) | `replay --on` called an edit safe, and dropped its caveats | fixed | yes |
+| [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed | in part |
+| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed | yes, and found a gap |
+| [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | yes |
 | [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed | not yet |
-| [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | not yet |
-| [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | not yet |
-| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed | not yet |
+| [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | yes |
+| [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | yes |
+| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed | not its last fix |
 | [new](050-new-killed-child-spends-max-time.md) | The lost work of a killed child used up `max_time` | fixed | not yet |
-| [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not yet |
-| [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | not yet |
+| [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not its last fix |
+| [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
 | [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | open |  |
 
