@@ -72,6 +72,19 @@ def test_a_lease_with_too_many_cycles_is_safe_with_a_caveat(tmp_path, limit):
     assert all("lets go" in " ".join(large[key]) for key in ("caveats", "assumptions"))
 
 
+def test_a_starved_trace_does_not_pass_where_the_cycles_are_too_many(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 0; fabric { cpu = sc; }
+        host old { mem retire: bool; } host new { } qp q: old <-> new { reliable = true; }
+        timer lease on old; timer grace on new outlasts lease;
+        process heir on new { recv(q); start(grace); await (expired(grace)); }
+        service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
+        service operator on old { loop { choose { when (true) { retire = true; } when (true) { } } } }
+        host tx { } host rx { mem x[3]: bool; } qp lane[3]: tx <-> rx;
+        process w[i in 3] on tx { for (n in 1..N) { write(lane[i], rx.x[i], true); poll(lane[i]); } }""")
+    run("check", tmp_path / "a.ring", "--trace-out", tmp_path / "a.trace", status=1)
+    assert "too many cycles" in one_line(run("replay", tmp_path / "a.trace", "-DN=3", status=3).stdout)
+
+
 def test_larger_bounds_are_not_called_safe():
     result = check(FOLDER / "needs-more-room.ring", "-Dfabric.stores=2", status=0)
     assert "larger_bounds" not in result and any("stores" in caveat for caveat in result["caveats"])
