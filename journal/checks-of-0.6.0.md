@@ -11,3 +11,4 @@ A shorter one with unequal workers, `--faults 300 --seed 7 --at-once 3 --cluster
 **A record of clients** by a tester (a model), at e3640b79, had 40,582 calls, 1,530 commands and 653 faults. It broke none of about 35 promises, and 1,847 results matched `check`. It had no full disks, wrong clocks or lost packets.
 
 **Random variants.** Of 18,000 at 60829dac, none disagreed with literal steps. One crashed the generator, which had run code for Arm on another CPU.
+Of 32,000 at 5845d636, which began with the same seeds, one [disagreed in which violation a state can reach](bugs/050-new-buffered-store-to-a-lent-word.md), and none in its verdict.

@@ -33,3 +33,4 @@ The last tester also killed a child process once, whose lost time stayed charged
 
 **A later tester** (a model) found that retired workers, which are drained and gone, counted as idle members for good, and so multiplied every limit. They no longer count (`Deadlines.WorkersThatHaveRetiredDoNot`).
 The same tester saw once that a night with `workers: 3` still passes over its violation if only one worker has ever registered.
+A further tester (a model) showed that drained workers which still run do count: five of them took a limit of 2 s to 12. That is left, since a drain in the night would otherwise let a job pass with less search.
