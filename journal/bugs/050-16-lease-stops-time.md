@@ -86,6 +86,7 @@ The tester also hid a false assumption behind an `if` on a pick, whose sides had
 - Five plausible holders are `starved`. Four need an arm of their own for `expired(lease)`: one with an arm for a watchdog's flag, one whose time-out is `when (true)`, one that tests its lease on a periodic timer, and one with `await (work || expired(lease))`.
   The fifth waits after its expiry for a worker that is busy again and again. That arm breaks it, and what mends it is that the worker waits while it is barred. No one step serves all five, so the message names none.
 
-**A tester of the budget** (a model) found two flaws in that change, which are mended. A correct variant was `stuck` if its `assume` tested a pick by way of a routine or a flag, since only copies of the value counted. An assignment that a test of the pick decides on now counts too (`PICKS_BY_A_FLAG`).
-And `replay` passed a `starved` trace on a size past the budget, which now gives status 3 (`test_a_starved_trace_does_not_pass_where_the_cycles_are_too_many`).
+**A tester of the budget** (a model) found two flaws in that change. A correct variant is `stuck` if its `assume` tests a pick by way of a routine or a flag, since only copies of the value count. That is left, with an expected failure.
+We counted each assignment that a test of the pick decides on too (606ca0e3), and undid that: the set of picked variables is one for the whole thread, so a further tester (a model) got nine broken variants to pass. A fix must know it by place.
+And `replay` passed a `starved` trace on a size past the budget, which now gives status 3. A `stuck` one still passes there, as `check` does, with the caveat (`test_a_starved_trace_does_not_pass_where_the_cycles_are_too_many`).
 It also showed one more false `safe` of the kind that is left: `if (n == 1) { n = any(0, 1); } assume(ok);`.

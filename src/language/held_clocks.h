@@ -11,12 +11,12 @@
 
 namespace ringcheck {
 
-// Whether one side of the branch leads to that place, and the other avoids it until the next pick or round.
-inline bool decides_on(const Thread& thread, Pc branch, Pc place) {
+// Whether one side of the branch leads to the cut, and the other avoids it until the next pick or round.
+inline bool decides_on(const Thread& thread, Pc branch, Pc cut) {
   const auto leads_there = [&](Pc side) {
     bool leads = false;
     walk(thread, side, [&](Pc pc) {
-      leads |= pc == place;
+      leads |= pc == cut;
       return pc != branch && thread.code[pc].code != Code::kAny;
     });
     return leads;
@@ -43,25 +43,18 @@ inline bool narrows_a_pick(const Program& program, const Thread& thread, const I
                   [&](const Expr& part) { reads |= part.op == Op::kVar && picked.contains(part.value); });
     return reads;
   };
-  const auto test_decides = [&](Pc branch, Pc place) {
-    const Instruction& at = thread.code[branch];
-    return follows[branch] && at.code == Code::kBranch && reads_pick(at) && decides_on(thread, branch, place);
-  };
-  const auto is_behind_a_test = [&](Pc place) {
-    for (Pc branch = 0; branch < starts.size(); ++branch) {
-      if (test_decides(branch, place)) return true;
-    }
-    return false;
-  };
   for (size_t known = SIZE_MAX; std::exchange(known, picked.size()) != picked.size();) {
     for (Pc pc = 0; pc < starts.size(); ++pc) {
       const Instruction& at = thread.code[pc];
-      if (starts[pc] || (follows[pc] && at.code == Code::kAssign && (reads_pick(at) || is_behind_a_test(pc))))
+      if (starts[pc] || (follows[pc] && at.code == Code::kAssign && reads_pick(at)))
         picked.insert(at.variable);
     }
   }
   const auto place = static_cast<Pc>(&cut - thread.code.data());
-  for (Pc pc = 0; pc < starts.size(); ++pc) starts[pc] = test_decides(pc, place);
+  for (Pc pc = 0; pc < starts.size(); ++pc) {
+    const Instruction& at = thread.code[pc];
+    starts[pc] = follows[pc] && at.code == Code::kBranch && reads_pick(at) && decides_on(thread, pc, place);
+  }
   return reached_from(thread, starts, passes)[place];
 }
 

@@ -3,9 +3,9 @@
 // expect with END=ABORTS,IS_SURE,ASSUMES HEEDS=true: safe
 // expect with END=ABORTS,IS_SURE,ASSUMES OWN=true: safe
 // expect with END=ABORTS OWN=true IDLES=true: violation stuck
-// expect with END=PICKS,PICKS_TWICE,PICKS_BY_A_FLAG fabric.link_failures=0: safe
+// expect with END=PICKS,PICKS_TWICE fabric.link_failures=0: safe
 // expect with END=HASTY fabric.link_failures=0: violation abort
-enum End { ABORTS, IS_SURE, ASSUMES, PICKS, PICKS_TWICE, PICKS_BY_A_FLAG, PICKS_IDLY, CLAMPS, NARROWS, HASTY }
+enum End { ABORTS, IS_SURE, ASSUMES, PICKS, PICKS_TWICE, PICKS_IDLY, CLAMPS, NARROWS, HASTY }
 param END = ABORTS;
 param HEEDS = false;
 param OWN = false;  // It is the holder that ends the run.
@@ -24,7 +24,6 @@ fn call() {
   if (END == HASTY) { abort(data); }
   if (END == PICKS) { var size: 0..1 = any(0, 1); assume(size != 0); }
   if (END == PICKS_TWICE) { for (i in 0..1) { var n: 0..2 = any(0, 2); assume(n != i && n != 2); } }
-  if (END == PICKS_BY_A_FLAG) { var k: 0..1 = any(0, 1); var fits: bool; if (k == 1) { fits = true; } assume(fits); }
   send(data, 0);
   if (poll(data) == OK) { return; }
   while (IDLES) { choose { when (has_notice(data)) { return; } when (true) { mfence; } when (true) { break; } } }
