@@ -3,7 +3,7 @@
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
 The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
 
-Of the 212 bugs of 0.5.0 or later: 155 fixed, 40 partly fixed, 17 open.
+Of the 213 bugs of 0.5.0 or later: 155 fixed, 41 partly fixed, 17 open.
 The [earlier entries](#earlier-entries) follow them.
 
 An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
@@ -12,7 +12,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a slow `abort` on Arm](050-new-abort-under-arm-is-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
+| Only a clock or the timing of faults shows it. | [a hint at a start](050-new-refusal-hides-an-absent-coordinator.md), [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a slow `abort` on Arm](050-new-abort-under-arm-is-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
 | It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [old workers](050-new-old-workers-cannot-vouch.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [45](050-45-new-key-discards-revocations.md), [a renamed container](050-new-renamed-host.md) |
@@ -271,6 +271,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
 | [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | open |  |
+| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | partly fixed | not yet |
 
 # Earlier entries
 

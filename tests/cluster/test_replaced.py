@@ -1,5 +1,6 @@
 """A coordinator is replaced. The old one has no say when its machine boots again."""
 import json
+import re
 import shutil
 import subprocess
 
@@ -54,3 +55,8 @@ def test_the_old_one_stays_out_and_says_why(start_cluster, index):
     for job in first, second:
         assert_everyone_has(cluster, job)
     assert (old_folder / "etcd.log").read_bytes() == etcd_log
+
+    # A sound coordinator can be refused so for a moment, so that must hide no other trouble.
+    cluster.kill((index + 1) % 3)
+    both = "is unreachable, and .* if this machine was replaced"
+    eventually(lambda: re.search(both, str(old.api(index, "/api/v1/jobs")[1])), 20)

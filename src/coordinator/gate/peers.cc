@@ -113,15 +113,13 @@ bool Peers::is_stranded(int member) const {
 
 std::string Peers::problem() const {
   std::vector<std::string> missing;
+  int disowner = kNoMember;
   for (int member = 0; member < kCoordinatorCount; ++member) {
     const PeerStatus peer = status(member);
     if (peer.reachable && peer.running) continue;
     if (port_.is_disowned_by(member)) {
-      return fmt::format(
-          "no majority of coordinators: coordinator {} does not find this one at its address for coordinator "
-          "{}; if this machine was replaced, turn it off, or else check that one's cluster.json and its way "
-          "to this `peer_port`",
-          member, index_);
+      disowner = member;
+      continue;
     }
     const CoordinatorAddress address = port_.address(member);
     missing.push_back(fmt::format("coordinator {} ({}:{}) {}", member, address.host, address.api_port,
@@ -130,6 +128,14 @@ std::string Peers::problem() const {
                                   : !peer.reachable            ? "is unreachable"
                                   : peer.failing               ? "cannot start its etcd (see its log)"
                                                                : "waits at the start gate"));
+  }
+  // A machine that may have been replaced gets no advice on how to let it in.
+  if (disowner != kNoMember) {
+    missing.push_back(fmt::format(
+        "coordinator {} does not find this one at its address for coordinator {}; if this machine was "
+        "replaced, turn it off, or else check that one's cluster.json and its way to this `peer_port`",
+        disowner, index_));
+    return fmt::format("no majority of coordinators: {}", fmt::join(missing, ", and "));
   }
   if (missing.empty()) {
     return fmt::format(
