@@ -14,5 +14,7 @@ Found by a tester who read the rules (a model). Under `arm`, one thread filled a
 
 **Test.** `tests/litmus/post-lends-a-buffered-word.ring`.
 
-**A lead.** Random variant 5026554 fails the comparison of pulled steps since this fix. A post pulls no commit of another thread, so from one state pulled steps reach only this violation, where small steps can also commit first and come to a hang.
-Every search of that variant gives `ownership`, and a hang behind the post is deeper than the violation at it, so no wrong verdict is known. But the comparison demands that no failing step hides a hang. Either the post must pull those commits, or that demand needs this argument.
+**A second fix.** Random variant 5026554 then failed the comparison of pulled steps. A post pulled no commit of another thread, so from one state pulled steps reached only this violation, where small steps could also commit first and come to a hang.
+No verdict was wrong, since that hang is deeper than the violation. But the argument for pulled steps needs every state, so each event is now a step before such a post, as before a `post_recv` that overflows its pool.
+That costs nothing where no post fails. We also built it for a post that first waits for room, and took that out, since no variant that we wrote needed it.
+`APostThatLendsABufferedWordHidesNoHang` in `tests/differential/pulled_rules_test.cc` fails without the fix. Its first form did not, since the hang was in the thread that posts.

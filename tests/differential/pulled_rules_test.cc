@@ -191,5 +191,18 @@ TEST(PulledRules, APollThatTurnsItsArmToAnotherQueueIsAStep) {
   EXPECT_TRUE(result.judged && !result.safe);
 }
 
+TEST(PulledRules, APostThatLendsABufferedWordHidesNoHang) {
+  const Program program = build_program(Variant{{{"a.ring", R"(
+      fabric { ownership = true; }
+      host a { mem y: bool; } host b { mem x: bool; } qp q: a <-> b;
+      process reader on a { read(q, b.x, a.y); }
+      process storer on a { a.y = true; }
+      process waiter on b { recv(q); })"}},
+                                                {}});
+  const Comparison result = compare_pulled_steps(program, 10'000);
+  EXPECT_EQ(result.disagreement, "");
+  EXPECT_TRUE(result.judged && !result.safe);
+}
+
 }  // namespace
 }  // namespace ringcheck

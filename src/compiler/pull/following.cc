@@ -230,7 +230,7 @@ bool Puller::take_follower(State state, uint32_t waiter, uint32_t followers) {
     for (uint32_t choice = 0, more = 1; more != 0; ++choice) {
       const Tape::Taken step = tape_.take({rest.action, choice}, state);
       more = stepper_.has_next_choice(rest.action, step.status) ? 1 : 0;
-      if (is_enabled(step.status) && !overflows_its_pool(*rest.at, step.status) &&
+      if (is_enabled(step.status) && !fails_only_before_events(*rest.at, step.status) &&
           follows(thread, rest, step, state)) {
         followed = true;
         go_on(step.status, step.next, kNone, followers + (branches ? kMostFollowers / 2 : 1));

@@ -12,10 +12,11 @@ namespace ringcheck::compiler {
 
 Follows when_it_follows(const Plan& plan, uint32_t thread, Pc pc);
 
-// A notice that took a receive first would have made room, so such a step neither follows nor hides the
-// events.
-inline bool overflows_its_pool(const Instruction& at, int64_t status) {
-  return at.code == Code::kPostRecv && status == status_of(ViolationKind::kOverflow);
+// A notice that took a receive first would have made room in the pool, and a commit would have come before
+// the loan. So such a step neither follows nor hides the events.
+inline bool fails_only_before_events(const Instruction& at, int64_t status) {
+  return (at.code == Code::kPostRecv && status == status_of(ViolationKind::kOverflow)) ||
+         (at.code == Code::kPost && status == status_of(ViolationKind::kOwnership));
 }
 
 // See PullTable::OfThread::can_wait.

@@ -293,7 +293,7 @@ void Puller::tell_sureness(const Move& move, const Try& first) {
 void Puller::pull_for_step(const Move& move, const Try& first, State state) {
   const Instruction& at = *move.thread->steps[first.pc].at;
   const bool is_ready = is_test(at.code) ? first.holds : is_enabled(first.status);
-  if (overflows_its_pool(at, first.status)) {
+  if (fails_only_before_events(at, first.status)) {
     return offer(kNone, state);
   }
   if (at.code == Code::kFinishRevoke && !is_ready) {
