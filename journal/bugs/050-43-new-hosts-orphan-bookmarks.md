@@ -11,5 +11,6 @@ Found by a tester of the job store (a model). Old backups served in silence, and
 **Cost.** Two clusters whose files take turns at one path share their bookmark's place.
 
 **Left.** The files of 0.5.0 are not found if the addresses changed before the first call of a newer command.
+Nor is any bookmark once `cluster.json` has moved. `test_a_command_is_a_witness_though_its_cluster_file_has_moved` is expected to fail. No fix was tried for either.
 
 **Test.** `test_nor_does_a_restore_under_a_new_key_and_at_new_addresses`.

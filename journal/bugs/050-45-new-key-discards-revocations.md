@@ -18,6 +18,6 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 The first form saved the names too, and only after a restore. A tester (a model) showed that one path for two clusters then revoked a sound worker of the same name, and that a founding on the word of new keys still lost the list.
 It costs this: whoever could forge a list under the old key, and get it to an administrator, revokes those workers in the new cluster too. Only the first 8,192 revocations of such a list are read. Test: `test_nor_does_a_founding_under_a_new_key`, which was expected to fail. The test of the trouble now shows its list with a user's token.
 
-**Left.** Names must be revoked again by hand. If the first command from an administrator's account has a user's token, the list is replaced, and only the trouble is left. After a founding on the word of new keys there is not even a trouble, since that is no restore. A tester (a model) showed that.
+**Left.** Names must be revoked again by hand. If the first command from an administrator's account has a user's token, the list is replaced, and only the trouble is left. After a founding on the word of new keys there is not even a trouble, since that is no restore. A tester (a model) showed that. `test_a_revoked_name_outlasts_a_founding_under_a_new_key` is expected to fail.
 
 **Left, with no fix.** Only a user or a worker may still have the list, and no administrator. Take a true list under the lost key, and one that a reader has made up under any other. The new cluster has no record of the old key, so it must treat both alike, and to obey them lets any reader void every `safe` and bar the fleet. So that list stays a trouble, which names each id to revoke. A worker that had heard of its own revocation [stays out](050-new-renamed-host.md) all the same.

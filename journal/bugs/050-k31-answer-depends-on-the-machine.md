@@ -8,4 +8,4 @@ Found by a reader of the lists of promises and known issues (a model). A slow co
 
 **Fix.** None yet.
 
-**Test.** None.
+**Test.** `test_sizing_the_queues_needs_no_more_memory_than_the_search` is expected to fail. Only a clock shows the slow coordinator.

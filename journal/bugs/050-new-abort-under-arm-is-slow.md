@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Not traced. It may be what is left of [the search that takes every step](050-new-abort-beside-a-spin-is-slow.md).
 
-**Fix.** None was tried. Nor was it checked that `fair abort` helps here.
+**Fix.** None was tried. With `fair abort`, the first variant took 0.5 s of a core in place of 8.3, in one run each.
 
-**Test.** None. So far only a clock has shown it.
+**Test.** `test_an_abort_beside_heartbeats_is_quick_on_arm` is expected to fail.

@@ -14,4 +14,4 @@ State: partly fixed
 
 **Test.** `Blame.JobsThatTakeLongOverTheirResultsShutOutNoTrial`.
 
-**Left.** Sixteen on every worker still keep new jobs waiting. Such a search has no place in the line. `Blame.ManyJobsThatTakeLongOverTheirResultsShutOutNoTrial` is expected to fail.
+**Left.** Sixteen on every worker still keep new jobs waiting. Such a search has no place in the line. `Blame.KnownIssueManyJobsThatTakeLongOverTheirResultsShutOutNoTrial` is expected to fail.

@@ -14,4 +14,4 @@ Found by a tester of the operator's tools (a model). With the coordinators upgra
 
 **Left.** An upgrade in the old order still has the gap.
 
-**Test.** None in the suite, since only the manual changed. The tester's script, with one of three workers restarted first, took jobs again with no operator.
+**Test.** `test_a_worker_of_another_build_vouches_for_a_coordinator` is expected to fail. The fix has none, since only the manual changed. The tester's script, with one of three workers restarted first, took jobs again with no operator.

@@ -22,4 +22,4 @@ The second fix first gave a new id to a copy that came back to the first name an
 
 **Left, with no fix.** A worker is revoked while it is down, and so never hears of it. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.
 
-**Test.** The two tests of `own_secret` in log_folder_test.cc, and `test_it_comes_back_only_when_the_operator_says_so`.
+**Test.** The two tests of `own_secret` in log_folder_test.cc, and `test_it_comes_back_only_when_the_operator_says_so`. Two more there, with `KnownIssue` in their names, are expected to fail: for the clone, and for the copy at a first path.

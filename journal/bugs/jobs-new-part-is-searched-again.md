@@ -12,4 +12,4 @@ Found by a model that held the documents against the promises of 0.3.0. It came 
 **Why it stays.** Without turns, a part of 1e12 states keeps another's shallow violation waiting for days, which is worse. The repeat was first taken for the price of that, but it is needed only where the parts do not fit together.
 To keep an unfinished part while there is room needs several sets of logs for one job. That was not attempted.
 
-No test is expected to fail, since a result counts each part once, and only the progress of a running job shows the repeat. `Chain.PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce` holds what happens now.
+`Chain.KnownIssueNoPartIsSearchedTwice` is expected to fail. `Chain.PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce` holds what happens now.

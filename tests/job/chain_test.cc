@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 
@@ -137,6 +138,12 @@ TEST(Chain, PartsThatUseUpTheirTurnsAreSearchedAgainAndCountedOnce) {
               ElementsAre("short", "part 1 of 2", "part 2 of 2", "part 1 of 2", "part 2 of 2"));
   EXPECT_EQ(chain.result.at("verdict"), "safe");
   EXPECT_EQ(chain.result.at("states"), chain.states[3] + chain.states[4]);
+}
+
+// An expected failure: journal/bugs/jobs-new-part-is-searched-again.md.
+TEST(Chain, KnownIssueNoPartIsSearchedTwice) {
+  const Chain chain = run_chain(two_counters(9000, 5000, ""), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(std::ranges::count(chain.searches, "part 1 of 2"), 1), "part 1 of 2");
 }
 
 TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {

@@ -99,3 +99,21 @@ def test_a_timer_that_puts_no_abort_off_keeps_the_eager_steps(tmp_path):
     timed = text.replace("write(link,", "start(t); stop(t); write(link,")
     timed = timed.replace("\nstream", "timer t on tx; stream")
     expect(takes_every_step(timed), right=False, known=True)
+
+
+@known_bug("050-new-abort-under-arm-is-slow")
+def test_an_abort_beside_heartbeats_is_quick_on_arm(tmp_path):
+    """The ratio is about 18."""
+    text = """fabric { link_failures = 1; failover = false; cpu = arm; when_full = wait; }
+        host a { mem x: bool; } host b { mem flag: bool; mem y: bool; } qp data: a <-> b { depth = 2; }
+        qp u: a <-> b { path = 1; reliable = true; depth = 1; }
+        qp v: a <-> b { path = 1; reliable = true; depth = 2; }
+        process sender on a {
+          write(data, b.flag, true); await (failed(data) || has_completion(data));
+          if (failed(data)) { await (x); write(v, b.y, true); poll(v); %s abort; }
+        }
+        process receiver on b { while (!flag) { } }
+        service beat on a { loop { write(u, b.y, true); poll(u); write(u, b.y, true); poll(u); } }
+        service lamp on b { loop { write(v, a.x, true); poll(v); write(v, a.x, false); poll(v); } }"""
+    plain, fair = (processor_s(tmp_path, text % word, "violation") for word in ("", "fair"))
+    expect(plain > 3 * fair, right=False, known=True)

@@ -299,7 +299,7 @@ TEST_F(Blame, JobsThatTakeLongOverTheirResultsShutOutNoTrial) {
 }
 
 // An expected failure: journal/bugs/050-new-long-conclusions-shut-out-trials.md.
-TEST_F(Blame, ManyJobsThatTakeLongOverTheirResultsShutOutNoTrial) {
+TEST_F(Blame, KnownIssueManyJobsThatTakeLongOverTheirResultsShutOutNoTrial) {
   add_workers({4});
   for (int jobs = 0; jobs < 20; ++jobs) {
     const std::vector<TaskReport> earlier = reports[1].tasks;

@@ -1,6 +1,7 @@
 #include "worker/log_folder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -226,6 +227,25 @@ TEST_F(RealFolder, AWorkerKeepsItsSecretInAMovedFolderAndInARenamedContainer) {
   std::filesystem::copy(dir / "c", dir / "a");
   EXPECT_EQ(own_secret(dir / "a", {"first", "", "next boot"}), secret);  // It is back where it began.
   EXPECT_NE(own_secret(dir / "b", {"clone", "", "its own boot"}), secret);
+}
+
+// Two expected failures: journal/bugs/050-new-renamed-host.md.
+TEST_F(RealFolder, KnownIssueACloneThatIsNamedLateHasAnotherSecret) {
+  std::filesystem::create_directories(dir);
+  const std::string of_image = own_secret(dir, {"image", "marks", "boot"});
+  own_secret(dir, {"image", "other marks", "its own boot"});
+  const std::string of_clone = own_secret(dir, {"clone", "other marks", "its own boot"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_clone, of_image), "of_clone");
+}
+
+TEST_F(RealFolder, KnownIssueACopyAtAMovedFoldersFirstPathHasAnotherSecret) {
+  std::filesystem::create_directories(dir / "a");
+  own_secret(dir / "a");
+  std::filesystem::rename(dir / "a", dir / "b");
+  const std::string of_moved = own_secret(dir / "b");
+  std::filesystem::copy(dir / "b", dir / "a");
+  const std::string of_copy = own_secret(dir / "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_copy, of_moved), "of_copy");
 }
 
 TEST(DiskFault, IsASyncThatNeverEnds) {
