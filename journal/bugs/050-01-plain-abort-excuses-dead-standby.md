@@ -1,6 +1,6 @@
 # A failover that could never work passed by a plain `abort`
 
-State: partly fixed
+State: partly fixed; the rest: tried and failed
 
 Found by a reader of the project's lists (a model). The receiver closed the standby along with the primary, and the variant was `safe`.
 

@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: partly fixed
+State: partly fixed; the rest: tried and failed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 

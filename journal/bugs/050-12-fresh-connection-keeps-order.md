@@ -1,6 +1,6 @@
 # A fresh connection stayed behind the old one's writes
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester with protocols from the field (a model). A ring that reconnects with no `settle` was `safe` if written with `reset`, and broken if written with a second queue pair.
 

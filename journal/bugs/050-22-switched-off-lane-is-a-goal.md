@@ -1,6 +1,6 @@
 # A lane that a routine switched off was still a goal
 
-State: partly fixed
+State: partly fixed; the rest: tried and failed
 
 Found by a reviewer of the code (a model). The same guard was `safe` in place, and `stuck` in a routine or a `?:`.
 

@@ -1,6 +1,6 @@
 # Allowing a crash turned "no run finishes" into a pass
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester who modelled protocols from the field (a model). An `assume` cut every real run, and a crash at the start counted as a finished one.
 

@@ -1,6 +1,6 @@
 # A ring of reads that never lapped had no caveat
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester who modelled protocols from the field (a model). It freed a slot before reading it, and was `safe` with fewer messages than slots.
 

@@ -8,4 +8,6 @@ Found by a tester who modelled protocols from the field (a model). A log that lo
 
 **Fix.** The result notes it, and a caveat names `crashes = 0`.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cli/test_empty_passes.py`.

@@ -10,4 +10,6 @@ Found by a tester of large and odd inputs (a model). They were a word's initial 
 
 A tester of the fix (a model) also found that another record still passed as a `param`, and through `any`, `max`, `+=` or the result of a CPU atomic. Now a parameter keeps its record, an atomic gives that of its word, and one function lists the operands that the check looks into.
 
+**Cost.** Not measured.
+
 **Tests.** `FrontEndEdges.AnotherRecordIsRefusedWhereverOneBelongs` and `FrontEndEdges.AnAtomicGivesTheRecordOfItsWord`.

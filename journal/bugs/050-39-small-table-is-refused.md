@@ -8,4 +8,6 @@ Found by a tester of large and odd inputs (a model). The variant had a table of 
 
 **Fix.** Only emitted terms count. The limit on nesting bounds the looks, except in quantifiers, where they have a budget of their own, of eight for each term.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cli/test_large_variants.py`.

@@ -8,4 +8,6 @@ Found by a tester of large and odd inputs (a model). 16,384 words were refused i
 
 **Fix.** Only declared words count.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cli/test_large_variants.py`.

@@ -1,6 +1,6 @@
 # On new hosts, no command showed its bookmark
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the job store (a model). Old backups served in silence, and a revoked token worked.
 

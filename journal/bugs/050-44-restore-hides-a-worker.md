@@ -1,6 +1,6 @@
 # After a restore, a `safe` omitted a worker that had a part in it
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the job store (a model). Revoking that worker voided nothing.
 

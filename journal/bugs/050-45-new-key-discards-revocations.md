@@ -1,6 +1,6 @@
 # A restore under a new key erased the revocations of workers
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the job store (a model). The void `safe` stood again.
 

@@ -1,6 +1,6 @@
 # A reboot in the walk back ended a job with no trace
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** the reader of the lists of promises and known issues (a model).
 

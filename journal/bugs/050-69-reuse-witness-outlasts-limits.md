@@ -1,6 +1,6 @@
 # The look for a reused slot passed every limit
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of stress (a model).
 

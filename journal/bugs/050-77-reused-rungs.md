@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). With every second rung known, each o
 
 **Fix.** A rung starts once all below it have ended, and only if all were `safe`.
 
+**Cost.** Not measured.
+
 **Test.** `test_it_climbs_no_further_than_a_violation_though_the_next_rung_is_known`.

@@ -1,6 +1,6 @@
 # One pause made a night with a violation pass
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the clients (a model).
 

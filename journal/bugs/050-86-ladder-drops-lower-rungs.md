@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). Two of three rungs broke on Arm, and
 
 **Fix.** The row has each caveat, each outcome of a weakening and each loss of coverage of every safe rung, once, with the sizes that have it. The dashboard shows them too.
 
+**Cost.** Not measured.
+
 **Test.** `Ladders.ARowTellsWhatEachRungLeavesOpenWithItsSize`.

@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). Variants that have the caveat alone 
 
 **Fix.** An attempt that was told to stop gives no result.
 
+**Cost.** Not measured.
+
 **Test.** `test_a_sweep_keeps_a_hidden_violation_whose_search_outlasts_the_first_attempt`. The bug was a race, and on 0.5.0 that sweep showed it in 4 runs of 7.

@@ -8,4 +8,6 @@ Found by a reviewer of the code (a model). `submit` printed an exception of the 
 
 **Fix.** The types are checked, and each such answer leaves the fate unknown, as in [the bug before](050-88-proxys-503.md).
 
+**Cost.** Not measured.
+
 **Test.** `tests/cli/test_client_retries.py`, `test_a_proxys_own_answer_leaves_the_fate_unknown`.

@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). A ladder went from a violation to `i
 
 **Fix.** The earlier night's ladders are folded too, and row is compared with row, in `report` and in `/report`.
 
+**Cost.** Not measured.
+
 **Test.** `Ladders.ARowIsComparedWithTheWholeLadderOfTheNightBefore`.

@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). Nothing was submitted, and the statu
 
 **Fix.** Only `bad_variant` and `too_large` are.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cli/test_client_retries.py`, `test_only_a_size_that_is_refused_makes_a_ladder_incomplete`.

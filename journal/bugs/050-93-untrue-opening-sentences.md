@@ -8,4 +8,6 @@ Found by a tester who modelled protocols from the field (a model). They gave `de
 
 **Fix.** Each is mended. Every trace of every litmus test is also held against its events and fates, for ten kinds of claim. Other sentences are not checked so.
 
+**Cost.** Not measured.
+
 **Test.** `tests/reference/sentences_test.cc`.

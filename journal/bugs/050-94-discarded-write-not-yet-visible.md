@@ -10,4 +10,6 @@ Found by a tester of resets (a model). The sentence led its reader to add a flus
 
 A tester of the fix (a model) found the same sentence on the same variant. Since strays count for the shortest trace, that one has no discard: an old acknowledgement completes a write that has not arrived. The opening now says so.
 
+**Cost.** Not measured.
+
 **Test.** `Sentences.DoNotTakeADiscardedWriteForALateOne`, and `test_a_write_that_took_an_old_acknowledgement_is_not_called_a_late_one`.

@@ -8,4 +8,6 @@ Found by a tester who kept a record of requests (a model). A query for the docum
 
 **Fix.** The label is `not_reached`.
 
+**Cost.** Not measured.
+
 **Test.** `test_rungs_that_were_not_reached_count_apart`.

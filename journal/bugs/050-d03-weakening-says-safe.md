@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). It showed after a revocation.
 
 **Fix.** The page reads that job at each refresh.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

@@ -10,4 +10,6 @@ Found by a tester of the dashboard (a model). They went in silence.
 
 A tester of the fix (a model) found that a `max_states` of 2^64 - 1 was rounded, and then refused. The form now sends a whole number with all its digits.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). It showed after a cancel. `SLOTS=2
 
 **Fix.** It says that nothing new was started, and offers "Submit anew". A value counts once.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). A ladder that ran out of time also
 
 **Fix.** A job's page asks for its standing, and a ladder's line has its reason.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

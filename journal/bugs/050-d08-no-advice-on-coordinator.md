@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). The header said only "2 of 3".
 
 **Fix.** The banner names each coordinator that is not ready, and what to do.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_health.py`, in a browser.

@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). It showed in a file's name and an 
 
 **Fix.** A sentence does not tell whose they are, so all stay, as in the terminal. What stands between two is still set as code.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser.

@@ -8,4 +8,6 @@ Found by a tester of the dashboard (a model). A `recover` thread had "ended" bef
 
 **Fix.** The thread "waits for a crash", the job says that it searched nothing, and on a narrow screen each row is a block.
 
+**Cost.** Not measured.
+
 **Test.** `tests/cluster/test_dashboard_truth.py`, in a browser. `tests/reference/sentences_test.cc` has the thread.

@@ -1,6 +1,6 @@
 # A worker of another build was no witness against old disks
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester who listed the known bugs (a model).
 

@@ -1,6 +1,6 @@
 # Whoever had `worker.key` could run code on every worker, and feed any group
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** the reader of the lists of promises and known issues (a model).
 

@@ -8,4 +8,6 @@ Found by a reader of the lists (a model). It keeps pulled steps, merging and dea
 
 **Fix.** It names what the option switches off.
 
+**Cost.** None.
+
 **Test.** None: it is a sentence of the help.

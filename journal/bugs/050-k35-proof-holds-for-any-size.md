@@ -8,4 +8,6 @@ Found by a reader of the lists (a model). A ring that is proved at `depth = 8` o
 
 **Fix.** It says "any larger size".
 
+**Cost.** None.
+
 **Test.** None: it is a sentence of the manual.

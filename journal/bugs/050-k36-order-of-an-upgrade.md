@@ -8,4 +8,6 @@ Found by a reader of the lists of promises and known issues (a model). It said t
 
 **Fix.** The steps upgrade the commands last.
 
+**Cost.** None.
+
 **Test.** None: it is a sentence of the manual.

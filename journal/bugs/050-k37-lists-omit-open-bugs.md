@@ -8,4 +8,6 @@ Found by a reader of the lists of promises and known issues (a model). Five know
 
 **Fix.** The README has the one list of bugs, and the guide has the notes. [This list](README.md) gives each state, and says which open bugs have no test, and why.
 
+**Cost.** None.
+
 **Test.** None, beyond the check of links.

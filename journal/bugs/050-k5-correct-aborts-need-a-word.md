@@ -1,6 +1,6 @@
 # Correct variants get violations by the rules for `abort`
 
-State: partly fixed
+State: partly fixed; the rest: no fix possible
 
 Found by a reader of the project's lists (a model). A plain `abort` beside a routine error is a violation, and a retry or a timer beside a live lane is `stuck`.
 

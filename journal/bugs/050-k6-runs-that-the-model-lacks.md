@@ -1,6 +1,6 @@
 # A dead adapter stopped at once
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of "What the model assumes" (a model). A ring that took `failed` as leave to reuse a buffer was `safe` beside `nic_failures`.
 

@@ -1,6 +1,6 @@
 # A process's `abort` beside a polling consumer multiplies the states
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of [the rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) (a model). It is new since 0.5.0.
 

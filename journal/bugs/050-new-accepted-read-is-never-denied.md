@@ -1,6 +1,6 @@
 # A requester's error made its responder forget an accepted read
 
-State: open
+State: tried and failed
 
 Suspected by a tester of 0.5.0, and shown by a tester of the rules (both models). An owner saw a flag that had passed a read, revoked the region, and asserted that its end had not failed. That was `safe` once the requester had timed out, closed or crashed.
 

@@ -1,6 +1,6 @@
 # The advice at an `abort` can hide a bug, or do nothing
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of [the rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) (a model).
 

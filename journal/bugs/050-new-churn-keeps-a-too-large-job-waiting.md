@@ -1,6 +1,6 @@
 # Spot machines that keep being replaced keep a too large job waiting
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the fixes to jobs (a model). After 26 minutes it still waited, for workers on which it had never searched. By reading, it ends after 48 hours.
 

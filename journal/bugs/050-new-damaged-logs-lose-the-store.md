@@ -1,6 +1,6 @@
 # One bad bit in each disk's log, or in the only backup's, lost every job
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the operator's tools (a model).
 

@@ -12,4 +12,6 @@ State: fixed
 
 **Not chosen.** A key without the error's text. The cluster would take another text under it for a conflict. So a retry that is refused in other words, as by another release, saves its own error.
 
+**Cost.** Not measured.
+
 **Test.** `test_a_longer_ladder_under_a_used_key_saves_no_errors` and `test_a_retry_saves_no_second_error_for_a_refused_rung`.

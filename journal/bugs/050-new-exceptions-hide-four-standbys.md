@@ -1,6 +1,6 @@
 # A plain `abort` overlooked four broken standbys
 
-State: partly fixed
+State: partly fixed; the rest: tried and failed
 
 **Found by** a tester of [the last fix of bug 1](050-01-plain-abort-excuses-dead-standby.md) (a model). Each is `safe` in 0.5.0 too, and a violation once the `abort` names its rails.
 

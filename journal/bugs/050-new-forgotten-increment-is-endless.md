@@ -1,6 +1,6 @@
 # A process that forgets to count was taken to be endless
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the fix of [bug 15](050-15-bounded-loop-excuses-deadlock.md) (a model). 0.5.0 rightly says `stuck`.
 
@@ -9,6 +9,8 @@ State: partly fixed
 **Cause.** `is_endless` took a variable that starts at a literal for a constant. It takes any `progress` for work, even one that another thread serves.
 
 **Fix.** Beside a `progress`, such a variable is state wherever a wait of a process reads it. Its time was not measured. A correct process in `while (running)`, whose flag nothing clears, is `stuck` again, as in 0.5.0; the violation says to make it a `service`.
+
+**Cost.** Not measured.
 
 **Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
 

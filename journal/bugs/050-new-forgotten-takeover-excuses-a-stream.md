@@ -1,6 +1,6 @@
 # A standby that forgot to take over owed nothing
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the rules (a model).
 

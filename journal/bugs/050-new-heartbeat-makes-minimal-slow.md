@@ -1,6 +1,6 @@
 # Beside a heartbeat that nobody reads, `minimal` is slow or is lost
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of [the fix that caused it](050-new-minimal-beside-an-unwatched-bound.md) (a model). No verdict is wrong.
 
@@ -11,5 +11,7 @@ State: partly fixed
 **Fix.** The usual search leaves out each queue pair whose writes it always pulls. That trace now took 0.35 s, in one run.
 
 **Left.** On the reference checker, where placing is a step, the doubt stays.
+
+**Cost.** Not measured.
 
 **Test.** `test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal` is expected to fail.

@@ -1,6 +1,6 @@
 # In a rolling upgrade, one hung etcd made the cluster refuse jobs
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the commands and the operator's tools (a model). Two coordinators were upgraded, and the etcd of the third was paused.
 

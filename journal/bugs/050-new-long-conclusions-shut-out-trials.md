@@ -1,6 +1,6 @@
 # Two searches for starvation on each worker shut out all new jobs
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of jobs (a model).
 

@@ -8,4 +8,6 @@ Found by a tester of the clients (a model), from reading. A manifest's other lim
 
 **Fix.** It does now.
 
+**Cost.** Not measured.
+
 **Test.** `test_a_manifests_trace_overrides_the_option`.

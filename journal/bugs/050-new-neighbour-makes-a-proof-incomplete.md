@@ -1,6 +1,6 @@
 # Another user's jobs made a proof too large
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of jobs (a model).
 

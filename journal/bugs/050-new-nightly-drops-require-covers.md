@@ -8,4 +8,6 @@ Found by a tester of the commands and the operator's tools (a model). The mornin
 
 **Fix.** It sets the tag that the manifest would.
 
+**Cost.** Not measured.
+
 **Test.** `test_covers_that_nightly_requires_are_required_by_the_report`.

@@ -1,6 +1,6 @@
 # In an upgrade, no worker vouched for an upgraded coordinator
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the operator's tools (a model). With the coordinators upgraded and the workers not, one coordinator away and a later crash of another stopped the cluster until `rejoin`. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # Under one `--origin`, one manifest's job replaced another's violation
 
-State: partly fixed; no fix possible for the rest
+State: partly fixed; the rest: no fix possible
 
 Found by a tester of the commands and the operator's tools (a model). Two folders of a repository each had a `night.json` and a `ring.ring`. After both had run, every report passed.
 
@@ -20,5 +20,7 @@ Then `/ci/1/night.json` and `/ci/2/night.json` can be two projects, or one that 
 | Keep both if the first manifest still exists. | So does the last workspace of many CI servers, and a mended night would then never pass. Two projects in two containers would still collide. |
 | Add a hash of the manifest. | Two projects can have the same text, and an edit of an expectation would replace nothing. |
 | Refuse a stated origin outside a checkout. | That stops each CI that copies its sources into an image, even one with a single manifest. |
+
+**Cost.** Not measured.
 
 **Test.** `test_one_stated_origin_tells_the_manifests_of_a_checkout_apart` and `test_one_stated_origin_tells_manifests_apart_outside_git`. `test_two_projects_outside_any_checkout_keep_their_jobs_under_one_origin` shows what is left, and is expected to fail.

@@ -9,4 +9,6 @@ That walked the whole queue for each item in each state, and the runs that find 
 
 **Fix.** One walk goes back from the item, and ends at the first obstacle or at the start of the connection. The rule is the same.
 
+**Cost.** Not measured.
+
 **Test.** `test_a_way_out_that_needs_a_long_queue_and_luck_is_no_hang` in tests/cli/test_hangs_with_any_room.py, among others.

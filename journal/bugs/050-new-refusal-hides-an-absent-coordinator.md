@@ -1,6 +1,6 @@
 # A refusal took a sound coordinator for a replaced one, and hid the real trouble
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a fault test of CI, once, on a crowded machine.
 

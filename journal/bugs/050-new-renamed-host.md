@@ -1,6 +1,6 @@
 # A new host name let a worker escape its revocation
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the operator's tools (a model).
 

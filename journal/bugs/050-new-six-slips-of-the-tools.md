@@ -1,6 +1,6 @@
 # Six small slips of the commands and the operator's tools
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of the commands and the operator's tools (a model). None changes a verdict.
 

@@ -8,4 +8,6 @@ Found by a tester of the clients (a model). `--assumptions` printed `\x0a` for a
 
 **Fix.** The first line is shown, and both spellings are taken.
 
+**Cost.** Not measured.
+
 **Test.** `Ladders.ARowTellsWhatEachRungLeavesOpenWithItsSize`, `test_a_manifests_suffix_may_be_in_capitals` and `test_a_ladder_says_why_it_is_incomplete`.

@@ -8,4 +8,6 @@ Found by a tester of the commands and the operator's tools (a model). One blamed
 
 **Fix.** The sentence names a reset between the two requests, and names the setting only if it is set. An atomic counts.
 
+**Cost.** Not measured.
+
 **Test.** `Summary.BlamesTheResetIfAFreshConnectionPassesTheOldOne` and `Summary.CountsAnAtomicAsAReader`.

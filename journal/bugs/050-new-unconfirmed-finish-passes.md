@@ -1,6 +1,6 @@
 # A `safe` passed on a finish that no real run may have
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester who checked the clients' record (a model).
 

@@ -1,5 +1,7 @@
 # A worker could not be revoked again just after an undo
 
+State: fixed
+
 **Found by** a run of the whole suite, read by a developer (a model).
 
 **How it showed.** A test that revokes, undoes and revokes failed once with "there is no worker".

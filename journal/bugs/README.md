@@ -1,28 +1,41 @@
 # Bugs
 
 Every known bug of 0.3.0, and every one found since. A bug's file tells who found it, how it showed, its cause, its fix and its test.
-The testers are models that did not write the fix. An entry that leaves part of its bug is "partly fixed".
+The testers are models that did not write the fix.
 
-Of the 213 bugs of 0.5.0 or later: 155 fixed, 41 partly fixed, 17 open.
-The [earlier entries](#earlier-entries) follow them.
+| state | means |
+|---|---|
+| fixed | Nothing is known to be left of it. |
+| open | It is there, and no fix of it, or of what is left, has been tried to the end. |
+| tried and failed | A fix was built, and undone or found wanting. Its file has the attempt. |
+| no fix possible | Its file has the argument. |
 
-An open bug, or the open part of one, has a test that is expected to fail, which its file names. These have none:
+An entry that leaves part of its bug is "partly fixed", and is counted under the state of the rest. The numbers in brackets are those.
+
+| bugs | all | fixed | open | tried and failed | no fix possible |
+|---|---|---|---|---|---|
+| of 0.5.0 or later | 219 | 155 | 54 (33) | 7 (5) | 3 (2) |
+| earlier entries | 392 | 350 | 38 (27) | 1 (1) | 3 (3) |
+
+The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
+
+Each bug that is not fixed has a test that is expected to fail, which its file names. These have none:
 
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md) |
-| Only a clock or the timing of faults shows it. | [a hint at a start](050-new-refusal-hides-an-absent-coordinator.md), [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K22](050-k22-waits-that-are-left.md), [K24](jobs-new-part-is-searched-again.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [K31](050-k31-answer-depends-on-the-machine.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a slow `abort` on Arm](050-new-abort-under-arm-is-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md) |
-| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md) |
-| It needs the program of an earlier release, which CI lacks. | [43](050-43-new-hosts-orphan-bookmarks.md), [an old `report`](050-new-old-report-passes-a-cut-night.md), [old workers](050-new-old-workers-cannot-vouch.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
-| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [45](050-45-new-key-discards-revocations.md), [a renamed container](050-new-renamed-host.md) |
+| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [a line of `status`](050-new-status-calls-a-search-ended.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
+| Only a clock or the timing of faults shows it. | [a hint at a start](050-new-refusal-hides-an-absent-coordinator.md), [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md) |
+| It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
+| The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
 
 ## Of 0.5.0: verdicts
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
-| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed | not its last fix |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed; the rest: tried and failed | not its last fix |
+| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed; the rest: tried and failed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
 | [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | yes |
@@ -32,31 +45,31 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [9](050-09-arm-is-a-fence.md) | A variable index made `arm` a fence | fixed | yes |
 | [10](050-10-gap-ends-discards.md) | A packet in order ended the discards under `arrival = any` | fixed | yes |
 | [11](050-11-impossible-way-out.md) | A run that no sequence numbers allow was a way out of a hang | fixed | yes |
-| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed | not its last fix |
+| [12](050-12-fresh-connection-keeps-order.md) | A fresh connection stayed behind the old one's writes | partly fixed; the rest: open | not its last fix |
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed; the rest: tried and failed | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed | not its last fix |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed; the rest: tried and failed | not its last fix |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed | yes, and found a gap |
+| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed; the rest: open | yes, and found a gap |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed | yes |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed | yes, and found a gap |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed; the rest: open | yes |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
-| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed | yes, and found a gap |
+| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed; the rest: open | yes, and found a gap |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
 | [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | yes |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
@@ -68,9 +81,9 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 |---|---|---|---|
 | [41](050-41-replaced-coordinator-returns.md) | A replaced coordinator 0 let itself back in | fixed | yes |
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
-| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed | by its case |
-| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed | by its case |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed | yes, and found a gap |
+| [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed; the rest: open | by its case |
+| [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed; the rest: open | by its case |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: open | yes, and found a gap |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
@@ -92,14 +105,14 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | yes |
 | [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | yes |
 | [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | yes |
-| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
+| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes |
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
 | [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | by its case |
 | [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
 | [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
-| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed | by its case and by reading |
+| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed; the rest: open | by its case and by reading |
 | [70](050-70-explaining-passes-memory.md) | Explaining a result passed `--memory` | fixed | by its case and by reading |
 | [71](050-71-lost-worker-restarts-a-proof.md) | One pause started a long proof again | fixed | by its case and by reading |
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
@@ -116,7 +129,7 @@ An open bug, or the open part of one, has a test that is expected to fail, which
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | yes |
-| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed | not its last fix |
+| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed; the rest: open | not its last fix |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
 | [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
@@ -148,35 +161,35 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed | not its last fix |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed; the rest: tried and failed | not its last fix |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
-| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed | not its last fix |
-| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed | yes |
+| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed; the rest: no fix possible | not its last fix |
+| [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: open | yes |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
-| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed | yes |
+| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not its last fix |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
-| [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed | not yet |
-| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed | by reading |
+| [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed; the rest: open | not yet |
+| [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed; the rest: open | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
 | [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
-| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | open |  |
-| [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed | not yet |
+| [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | no fix possible |  |
+| [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed; the rest: open | not yet |
 | [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
-| [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed |  |
-| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed | yes |
-| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | partly fixed |  |
+| [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed; the rest: open |  |
+| [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed; the rest: open | yes |
+| [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | open |  |
 | [K24](jobs-new-part-is-searched-again.md) | Work is repeated with no fault. Bug 75 is one such case | open |  |
 | [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
 | [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
 | [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
-| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed | yes, and found a gap |
+| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed; the rest: open | yes, and found a gap |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
@@ -196,24 +209,24 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-any-length-skips-sizes-of-short-lengths.md) | A proof for every length skipped sizes of a queue that only a short one can see | fixed | yes, and its gap was mended |
 | [new](050-new-as-of-ahead-repeats-an-order.md) | An `As-Of` ahead of the clock repeated an order | fixed | by reading |
 | [new](050-new-chain-forgets-an-old-value.md) | A chain forgot that its way needed an old value | fixed | yes |
-| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed | by reading |
+| [new](050-new-churn-keeps-a-too-large-job-waiting.md) | Spot machines that keep being replaced keep a too large job waiting | partly fixed; the rest: open | by reading |
 | [new](050-new-coordinators-time-zones.md) | A coordinator in another time zone hid a violation from `report` | fixed | not its last fix |
 | [new](050-new-drain-awaits-a-revoked-worker.md) | `drain --wait` never returned for a revoked worker | fixed | by its case |
 | [new](050-new-event-passes-no-call.md) | `has_event` could not pass a `recv` or a `poll` | fixed | yes |
 | [new](050-new-expiry-waits-for-a-later-lease.md) | A timer that has expired waits for a later lease's stores | fixed | yes |
 | [new](050-new-failed-early-replay.md) | One failed replay dropped what random runs had found | fixed | yes |
 | [new](050-new-fast-clock-blocks-a-revocation.md) | After a fast clock, a worker could not be revoked | fixed | yes, and its gap was mended |
-| [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed | not yet |
+| [new](050-new-long-conclusions-shut-out-trials.md) | Two searches for starvation on each worker shut out all new jobs | partly fixed; the rest: open | not yet |
 | [new](050-new-minimal-beside-an-unwatched-bound.md) | A trace is `minimal` though more room gives a shorter one | fixed | not its last fix |
-| [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed | not yet |
+| [new](050-new-neighbour-makes-a-proof-incomplete.md) | Another user's jobs made a proof too large | partly fixed; the rest: open | not yet |
 | [new](050-new-nightly-drops-require-covers.md) | `nightly --require-covers` did nothing unless it waited | fixed | yes |
 | [new](050-new-old-report-passes-a-cut-night.md) | The `report` of 0.4.0 passes a night that was cut short | open |  |
-| [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed | yes, and found a gap |
+| [new](050-new-one-origin-for-two-manifests.md) | Under one `--origin`, one manifest's job replaced another's violation | partly fixed; the rest: no fix possible | yes, and found a gap |
 | [new](050-new-placing-walks-the-whole-queue.md) | Asking whether a queue is endless took minutes | fixed | by reading |
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed | yes, and its gap was mended |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
@@ -224,22 +237,22 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-wait-passes-an-unproved-ladder.md) | `wait` and `status` passed a ladder that lacked its top rungs | fixed | not its last fix |
 | [new](050-new-worker-compiles-in-half-the-memory.md) | A worker gave up on a variant that `check` compiles in the same memory | fixed | not yet |
 | [new](050-new-dashboard-calls-weakenings-unfinished.md) | The dashboard called every weakening of a ladder unfinished | fixed | not yet |
-| [new](050-new-hung-older-coordinator-stops-jobs.md) | In a rolling upgrade, one hung etcd made the cluster refuse jobs | partly fixed | yes, and found a gap |
+| [new](050-new-hung-older-coordinator-stops-jobs.md) | In a rolling upgrade, one hung etcd made the cluster refuse jobs | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-ladder-hides-a-change.md) | A ladder that became `incomplete` was shown as `safe` and unchanged | fixed | not yet |
 | [new](050-new-manifests-trace-is-overruled.md) | `check --trace first` overruled a manifest's `"trace": "shortest"` | fixed | not yet |
 | [new](050-new-one-proxy-shuts-out-commands.md) | The proxy of one stopped coordinator failed most commands | fixed | not yet |
 | [new](050-new-power-cut-is-not-counted.md) | A result's `recoveries` left out a power cut | fixed | not yet |
 | [new](050-new-two-more-untrue-sentences.md) | Two more opening sentences of traces were untrue | fixed | not yet |
-| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | open |  |
+| [new](050-new-accepted-read-is-never-denied.md) | A requester's error made its responder forget an accepted read | tried and failed |  |
 | [new](050-new-no-dashboard-after-a-founding.md) | A cluster that was founded or restored had no dashboard | fixed | not yet |
 | [new](050-new-pause-makes-a-child-too-large.md) | One pause of 6 s ended a job as too large | fixed | not yet |
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
 | [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
-| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed | yes |
-| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed | yes, and found a gap |
+| [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed; the rest: open | yes |
+| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
-| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed | not yet |
+| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed; the rest: open | not yet |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | fixed | not yet |
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | fixed | by reading |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | fixed | not yet |
@@ -249,33 +262,39 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-failing-job-awaits-an-absent-worker.md) | A failing job waits for an absent worker, and tries no other again | fixed | not yet |
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | yes |
-| [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed | not yet |
-| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed | its last fix by reading |
+| [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed; the rest: open | not yet |
+| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed; the rest: open | its last fix by reading |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
 | [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | yes |
 | [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | yes |
 | [new](050-new-silent-lack-of-receives.md) | A `safe` hides a hang for lack of receives | fixed | not yet |
 | [new](050-new-stopped-proof-understates-collisions.md) | A stopped search gave a collision probability of 0 | fixed | yes |
 | [new](050-new-large-note-is-called-saved.md) | A note of over 1 MiB was skipped, and reported as saved | fixed | by reading |
-| [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed | yes |
+| [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed; the rest: open | yes |
 | [new](050-new-replay-drops-caveats.md) | `replay --on` called an edit safe, and dropped its caveats | fixed | yes |
-| [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed | in part |
-| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed | yes, and found a gap |
+| [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed; the rest: open | in part |
+| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | yes |
-| [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed | not yet |
+| [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed; the rest: open | not yet |
 | [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | yes |
 | [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | yes |
-| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed | not its last fix |
+| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed; the rest: tried and failed | not its last fix |
 | [new](050-new-killed-child-spends-max-time.md) | The lost work of a killed child used up `max_time` | fixed | not yet |
 | [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not its last fix |
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
 | [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | open |  |
-| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | partly fixed | not yet |
+| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | partly fixed; the rest: open | not yet |
+| [new](050-new-faults-end-a-job-before-24-hours.md) | Faults can end a job before 24 hours | open |  |
+| [new](050-new-finished-search-is-not-minimal.md) | A finished search can give a trace that is not `minimal` | tried and failed |  |
+| [new](050-new-only-60-threads-may-revoke.md) | At most 60 threads of a host may `revoke` | open |  |
+| [new](050-new-searches-without-partitions.md) | Some searches are not partitioned by hash | open |  |
+| [new](050-new-status-calls-a-search-ended.md) | `status` says that a search has ended while the job searches past refusals | open |  |
+| [new](050-new-two-bounds-stop-at-255.md) | An unstated `stores` or send queue is raised only to 255 | open |  |
 
 # Earlier entries
 
-Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open are also rows above, unless they are only slow, honestly `incomplete`, or gaps in testing.
+Those that 0.5.0 left open are also rows above, unless they are only slow, honestly `incomplete`, or gaps in testing.
 
 ## The checker
 
@@ -311,10 +330,10 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [verdicts-28](verdicts-28-tapes-outgrow-memory-of-threads.md) | The tapes of several threads outgrew the memory | fixed | yes |
 | [verdicts-29](verdicts-29-hang-trace-not-minimal.md) | The trace of a hang was called minimal, and was not | fixed | yes |
 | [verdicts-30](verdicts-30-early-trace-replaced-by-longer.md) | An early trace was replaced by a longer one | fixed | by its script and random variants |
-| [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed | by its script and random variants |
+| [verdicts-31](verdicts-31-deadlock-beside-heartbeats.md) | A plain deadlock beside three heartbeats got no verdict | partly fixed; the rest: open | by its script and random variants |
 | [verdicts-32](verdicts-32-reference-hides-violation-at-limit.md) | In the reference checker, a limit hid a violation at the same depth | fixed | by its script and random variants |
 | [verdicts-33](verdicts-33-hang-beside-large-any-replays-for-minutes.md) | A hang beside a wide `any` replayed for minutes | fixed | by its script and random variants |
-| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed | its first fix, and only the output of its last |
+| [verdicts-34](verdicts-34-memory-grows-with-messages.md) | The record of the levels filled a long ring's memory | partly fixed; the rest: open | its first fix, and only the output of its last |
 
 ## The job store and the operator's tools
 
@@ -359,7 +378,7 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [jobs-14](jobs-14-parts-make-no-headway.md) | A job that its parts decide never ended in a failing fleet | fixed | yes |
 | [jobs-15](jobs-15-guest-on-drained-worker-hangs.md) | A job that was a guest on a drained worker never ended when it ran out of room | fixed | yes |
 | [jobs-16](jobs-16-taking-a-level-back-freezes.md) | Taking a level back froze a worker | fixed | yes |
-| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | fixed | yes |
+| [jobs-17](jobs-17-trace-too-large-to-replay.md) | `check` wrote a trace that `replay` refused | partly fixed; the rest: open | yes |
 | [jobs-18](jobs-18-parts-jobs-block-trials.md) | Jobs that searched their parts kept a tiny job waiting for two minutes | fixed | yes |
 | [jobs-19](jobs-19-drain-wait-returns-early.md) | `drain --wait` called a busy worker drained | fixed | yes |
 | [jobs-20](jobs-20-deep-search-passes-memory.md) | The leader of a deep search passed `--memory` when its group grew | fixed | yes |
@@ -423,26 +442,26 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [core-06](core-06-executions-that-the-fabric-lacks.md) | The fabric lacked executions that hardware has | fixed | yes, and found a gap |
 | [core-07](core-07-atomic-is-one-lock.md) | Two locks that are written as `atomic` are one | fixed | yes |
 | [core-09](core-09-answers-from-samples.md) | `replay --on` passed on a sample, and other answers rest on one | fixed | yes |
-| [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed | yes |
+| [core-15](core-15-compiling-has-no-limit.md) | Compiling had no limit on time | partly fixed; the rest: open | yes |
 | [core-16](core-16-searches-that-do-not-end.md) | Some searches do not end in a night | open |  |
-| [core-17](core-17-few-comparisons-of-reductions.md) | More false `safe`s may hide in the reductions | partly fixed | not yet |
+| [core-17](core-17-few-comparisons-of-reductions.md) | More false `safe`s may hide in the reductions | partly fixed; the rest: open | not yet |
 | [core-18](core-18-audit-of-forms.md) | The audit of forms failed on seven proofs | fixed | yes |
 | [core-19](core-19-planted-bug-not-caught.md) | No test caught a `close` that pulls no time-out of its peer | fixed | not yet |
 | [core-20](core-20-loosened-comparisons.md) | Comparisons that were loosened after they failed | fixed | yes |
-| [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | partly fixed |  |
+| [core-21](core-21-shared-code-has-no-judge.md) | What both engines share has no independent judge | partly fixed; the rest: open |  |
 | [cluster-04](cluster-04-bad-machines-end-job.md) | Three bad machines, or the only one, ended a healthy job | fixed | not its last fix |
 | [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
-| [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed | yes, and found a gap |
+| [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed; the rest: no fix possible | yes, and found a gap |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
 | [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | open |  |
-| [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed | not yet |
+| [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed; the rest: open | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
 | [cluster-14](cluster-14-two-recovery-paths.md) | Two paths of recovery had never run on real processes | fixed | yes, and found a gap |
-| [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed | not yet |
-| [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed | not yet |
-| [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed | from 0.3.0 only |
-| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forgot revocations | partly fixed |  |
+| [cluster-15](cluster-15-power-loss-untested.md) | No test cut the power of the job store | partly fixed; the rest: open | not yet |
+| [cluster-16](cluster-16-simulator-omits-default-search.md) | The simulator did not run the search that users get by default | partly fixed; the rest: open | not yet |
+| [cluster-17](cluster-17-upgrades-outside-ci.md) | Upgrades were hardly tested in CI | partly fixed; the rest: open | from 0.3.0 only |
+| [cluster-18](cluster-18-shared-worker-key.md) | Workers are trusted with verdicts, and three empty disks forgot revocations | partly fixed; the rest: open |  |
 
 ## Found since
 
@@ -454,7 +473,7 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [jobs-new](jobs-new-full-job-is-not-grown.md) | A job that had run out of memory was never given more workers | fixed | yes |
 | [jobs-new](jobs-new-hang-in-the-allocator.md) | A worker that hung inside the allocator never started afresh | fixed | yes |
 | [jobs-new](jobs-new-large-part-hides-violation.md) | A large part hid a shallow violation in another | fixed | yes |
-| [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed | not yet |
+| [jobs-new](jobs-new-loosened-campaign-checks.md) | Checks of the fault campaign were loosened for chains of searches | partly fixed; the rest: open | not yet |
 | [jobs-new](jobs-new-neighbours-end-job-that-fits.md) | Other users' jobs made a job that fits end as too large | fixed | yes |
 | [jobs-new](jobs-new-pause-across-failover-loses-search.md) | A short pause cost a job its search if the scheduler changed meanwhile | fixed | yes |
 | [jobs-new](jobs-new-scheduler-cut-from-workers.md) | A scheduler that no worker could reach kept its office | fixed | yes |
@@ -484,7 +503,7 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [store-new](store-new-entry-lost-on-all-disks.md) | An entry of the job log that was damaged on all three disks blocked a start | fixed | yes |
 | [store-new](store-new-gate-leads.md) | A read-only disk or a lack of descriptors misled the gate | fixed | yes |
 | [store-new](store-new-half-open-pipe.md) | A connection that was reset at one end stopped the store for two hours | fixed | yes |
-| [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed | at 397 MiB only |
+| [store-new](store-new-large-stores.md) | A large store took too much memory, and is slow to open | partly fixed; the rest: open | at 397 MiB only |
 | [store-new](store-new-refill-spreads-damage-unchecked.md) | A refill took the leader's flipped bit unchecked | fixed | yes |
 | [store-new](store-new-restore-discards-sound-disk.md) | The advised `restore` discarded the one sound disk | fixed | yes |
 | [store-new](store-new-unsaveable-writes.md) | A write that could not be saved was tried for ever, with others behind it | fixed | tried, but could not trigger it |
@@ -526,7 +545,7 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [store-new](store-new-one-run-as-root-needs-restore.md) | After one run as root, sound disks needed a `restore` | fixed | yes, and found a gap |
 | [store-new](store-new-restore-ignored-on-three-copies.md) | `restore` was dropped in silence when all three folders were backups | fixed | yes |
 | [store-new](store-new-slow-scheduler-deposed-at-once.md) | A scheduler that was slow to load its queue was deposed at once | fixed | by its script only |
-| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed | yes |
+| [verdicts-new](verdicts-new-aborts-of-services-are-slow.md) | A service's `abort` could make a search far larger or slower | partly fixed; the rest: open | yes |
 | [verdicts-new](verdicts-new-gaps-of-the-new-executions.md) | The fabric's new executions had three gaps | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-larger-bounds-ignore-defaults.md) | What a `safe` said of larger bounds ignored the default ones | fixed | yes |
 | [verdicts-new](verdicts-new-probe-of-a-failed-path-is-undecided.md) | A probe that goes on over a failed path gets no verdict | open |  |
@@ -537,7 +556,7 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [verdicts-new](verdicts-new-many-late-loads-are-undecided.md) | Under `cpu = arm`, a correct ring with many loads before a store gets no verdict | open |  |
 | [reports-new](reports-new-late-request-ends-an-undone-edit.md) | A late request completed a night that undid an edit | fixed | yes |
 | [reports-new](reports-new-namesakes-that-claim-one-name.md) | A manifest that states another's name replaces its jobs | fixed | yes |
-| [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | partly fixed |  |
+| [store-new](store-new-images-that-no-disk-has-outlived.md) | Images that no disk has outlived lose jobs in silence | partly fixed; the rest: no fix possible |  |
 | [store-new](store-new-unreadable-log-stops-the-cluster.md) | One log that could not be read stopped all three coordinators | fixed | yes |
 | [jobs-new](jobs-new-cut-makes-replay-too-large.md) | A short cut turned a violation into `incomplete` | fixed | yes |
 | [jobs-new](jobs-new-full-ext4-disk-freezes-job.md) | A job stood still on a full ext4 disk | fixed | yes |
@@ -548,14 +567,14 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [store-new](store-new-repeats-ignore-the-quota.md) | A resumed night was written whatever the store's size | fixed | yes |
 | [verdicts-new](verdicts-new-deep-queues-take-small-steps.md) | A deep queue that can time out got no verdict | fixed | yes |
 | [verdicts-new](verdicts-new-hasty-search-misses-a-hang.md) | Beside a service's `abort`, a deferred poll, an old value or an eager store hid a hang | fixed | yes |
-| [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed | not yet |
+| [verdicts-new](verdicts-new-late-loads-compile-slowly.md) | A tiny variant under `cpu = arm` could take half a minute to compile | partly fixed; the rest: open | not yet |
 | [verdicts-new](verdicts-new-late-receive-passes-no-load.md) | Under `cpu = arm`, a late `post_recv` passed no load | fixed | yes |
 | [verdicts-new](verdicts-new-no-proof-beside-an-idle-arm.md) | A consumer that may idle and abort lost its proof for any length | fixed | yes |
 | [verdicts-new](verdicts-new-notice-bound-still-invents-violations.md) | The default bound on notices still invented hangs | fixed | yes |
-| [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed | yes, and found a gap |
+| [verdicts-new](verdicts-new-what-the-model-assumes.md) | Adapters can do things that the model leaves out | partly fixed; the rest: open | yes, and found a gap |
 | [verdicts-new](verdicts-new-work-behind-a-test-of-the-length.md) | "Safe for every N", though one length hangs | fixed | yes |
 | [jobs-new](jobs-new-full-disk-rejoins-and-restarts-job.md) | A worker with a full disk kept sending a job back to its start | fixed | yes, and found a gap |
-| [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed | not its limit, and found a gap |
+| [service-new](service-new-full-store-leaves-no-memory.md) | With a store near its limit, requests take a coordinator past 4 GiB | partly fixed; the rest: open | not its limit, and found a gap |
 | [store-new](store-new-flood-deposes-the-scheduler.md) | A full queue and a flood of requests caused elections | fixed | yes |
 | [verdicts-new](verdicts-new-answered-read-ends-the-duplicates.md) | An accepted read was taken for proof that sequence numbers agree | fixed | yes |
 | [verdicts-new](verdicts-new-early-receive-hides-a-hang.md) | A receive that passed a store was a way out of a hang | fixed | by random variants |
@@ -583,8 +602,8 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [jobs-new](jobs-new-cancel-counts-a-level-too-many.md) | A job that was cancelled just after its search ended had one level too many | fixed | under load only |
 | [cluster-new](cluster-new-drain-fails-during-upgrade.md) | During an upgrade from 0.3.0, `drain` failed at random with a raw JSON error | fixed | yes |
 | [jobs-new](jobs-new-drain-and-job-wait-for-each-other.md) | A drain and a job waited for each other, after another worker had been away | fixed | yes, and found a gap |
-| [store-new](store-new-crash-in-first-start.md) | A crash during a cluster's first start could lock it out | fixed | yes, and found a gap |
-| [jobs-new](jobs-new-restart-of-draining-worker-strands-young-job.md) | A restart of a draining worker left a young job queued | fixed | yes |
+| [store-new](store-new-crash-in-first-start.md) | A crash during a cluster's first start could lock it out | partly fixed; the rest: open | yes, and found a gap |
+| [jobs-new](jobs-new-restart-of-draining-worker-strands-young-job.md) | A restart of a draining worker left a young job queued | partly fixed; the rest: open | yes |
 | [verdicts-new](verdicts-new-test-passes-no-unlock.md) | Under `cpu = arm`, a test passed no load in an `atomic` block before it | fixed | yes |
 | [verdicts-new](verdicts-new-write-takes-an-old-acknowledgement.md) | A write could take the acknowledgement of one from before a reset | fixed | twice, and each found a gap; the last fix had no tester |
 | [verdicts-new](verdicts-new-strays-multiply-the-states.md) | Strays and early tests multiply the states of correct rings | open |  |
@@ -595,8 +614,8 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [verdicts-new](verdicts-new-loop-behind-a-test-of-the-length.md) | A proof for any length exempted a process that one length holds to its end | fixed | yes |
 | [verdicts-new](verdicts-new-close-passes-a-late-receive.md) | A `close` could pass its thread's late `post_recv` | fixed | yes, and found a gap |
 | [jobs-new](jobs-new-large-blocks-waste-small-budget.md) | A simulated job "did not fit" while its members had a quarter of their memory free | fixed | only for harm to real workers |
-| [store-new](store-new-cut-backup-restores-without-jobs.md) | A backup whose log was cut short restored without its jobs | fixed | yes |
-| [jobs-new](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) | A job that only just fitted can lose its violation to a fault in the walk back | partly fixed |  |
+| [store-new](store-new-cut-backup-restores-without-jobs.md) | A backup whose log was cut short restored without its jobs | partly fixed; the rest: no fix possible | yes |
+| [jobs-new](jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md) | A job that only just fitted can lose its violation to a fault in the walk back | partly fixed; the rest: tried and failed |  |
 | [verdicts-new](verdicts-new-credit-outruns-efas-doorbell.md) | A credit on another path can outrun EFA's doorbell for a receive | fixed | yes |
 | [jobs-new](jobs-new-stalled-disk-ends-a-job.md) | One stall of a shared disk ended a healthy job | fixed | yes, and found a gap |
 | [service-new](service-new-cancelled-sweep-holds-up-results.md) | One user's cancel of a sweep held up everyone's results | fixed | yes, and found a gap |
@@ -606,9 +625,9 @@ Of these 392: 360 fixed, 21 partly fixed, 11 open. Those that 0.5.0 left open ar
 | [verdicts-new](verdicts-new-lock-is-a-fence.md) | Under `cpu = arm`, entering an `atomic` block orders more than a lock that only acquires | fixed | yes |
 | [verdicts-new](verdicts-new-unlock-is-a-fence.md) | Under `cpu = arm`, leaving an `atomic` block held back every later store | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-unlock-passes-too-few-stores.md) | Under `cpu = arm`, an unlock that waits for a late load passed too few later stores | fixed | yes |
-| [service-new](service-new-concurrent-submissions-pass-quota.md) | Concurrent submissions passed the store's quota | fixed | yes |
-| [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed | yes |
-| [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | fixed | yes |
+| [service-new](service-new-concurrent-submissions-pass-quota.md) | Concurrent submissions passed the store's quota | partly fixed; the rest: open | yes |
+| [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed; the rest: open | yes |
+| [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | partly fixed; the rest: open | yes |
 
 ## Found in 0.4.0 or since
 
@@ -633,7 +652,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-broken-standbys-still-excused.md) | Three broken failovers were still `safe` | fixed |
 | [verdicts](verdicts-close-passes-earlier-store.md) | A `close` could pass its thread's earlier stores | fixed |
 | [verdicts](verdicts-dead-lane-beside-a-live-one.md) | A ring that was dead on every schedule was `safe` beside a live one | fixed |
-| [verdicts](verdicts-default-bounds-decide.md) | Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal` | fixed |
+| [verdicts](verdicts-default-bounds-decide.md) | Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal` | partly fixed; the rest: open |
 | [verdicts](verdicts-endless-bound-makes-a-hang.md) | An endless bound made a hang that 45 places end | fixed | yes |
 | [verdicts](verdicts-error-completions-at-once.md) | All error completions came with the error | fixed |
 | [verdicts](verdicts-forms-miss-failed-results.md) | A form did not count a result that can land after a `close` | fixed |
@@ -670,7 +689,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-timer-is-blamed-for-another-channel.md) | A timer is blamed for an error on another channel | fixed | yes |
 | [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | open |
 | [verdicts](verdicts-nothing-passed-a-recv.md) | Nothing passed a `recv` that followed no store | fixed |
-| [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | fixed |
+| [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | partly fixed; the rest: open |
 | [jobs](jobs-new-last-mix-crashes.md) | The last mix of sizes crashed its job | fixed |
 | [strays](strays-two-runs-neither-followed-nor-withheld.md) | Two runs with strays were neither followed nor withheld | fixed |
 | [verdicts](verdicts-new-neighbours-make-receives-endless.md) | An end's receives were taken for endless beside four others | fixed |
@@ -690,10 +709,10 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-shared-queue-makes-a-probe-an-attempt.md) | A shared completion queue made an attempt of a probe | fixed |
 | [verdicts](verdicts-new-trace-names-another-datagram.md) | A trace names another datagram than the search did | fixed |
 | [verdicts](verdicts-stale-packets-in-any-order.md) | Stale packets came in orders that no RC responder takes | fixed | yes |
-| [cancel](cancel-waits-for-a-saved-trace.md) | A cancel waited for a trace that was already saved | fixed |
+| [cancel](cancel-waits-for-a-saved-trace.md) | A cancel waited for a trace that was already saved | partly fixed; the rest: open |
 | [jobs](jobs-new-early-late-receives-lose-violation.md) | A job that skipped its first round lost a violation at its limit | fixed |
 | [jobs](jobs-new-pause-costs-a-proof-its-stretches.md) | A pause of 5 s cost a proof all its open stretches | fixed |
-| [jobs](jobs-new-pilot-depends-on-memory.md) | A result depended on whether the pilot fitted in memory | fixed |
+| [jobs](jobs-new-pilot-depends-on-memory.md) | A result depended on whether the pilot fitted in memory | partly fixed; the rest: open |
 | [jobs](jobs-new-proof-never-saves-between-losses.md) | A proof by stretches never ended if it lost a worker every 2 s | fixed |
 | [jobs](jobs-new-real-workers-lose-a-proofs-checkpoints.md) | Real workers never found a proof's checkpoints again, and never deleted them | fixed |
 | [marks](marks-took-an-eager-flush-for-a-barrier.md) | Marks took an eager flush for a barrier | fixed |
@@ -704,7 +723,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [jobs](jobs-new-move-restarts-a-young-proof.md) | A move to another worker began a young proof again | fixed |
 | [verdicts](verdicts-new-count-that-overflows-runs-out.md) | A count that overflows passed for one that runs out | fixed |
 | [verdicts](verdicts-refusal-behind-a-time-out.md) | Under `srd`, a routine refusal behind a time-out takes an `abort`'s excuse away | fixed |
-| [jobs](jobs-new-member-stalls-with-no-fault.md) | A dealer reports a stalled member with no fault | partly fixed |
+| [jobs](jobs-new-member-stalls-with-no-fault.md) | A dealer reports a stalled member with no fault | partly fixed; the rest: open |
 | [jobs](jobs-new-proof-needs-the-workers-it-filled.md) | A proof came to need the workers whose memory it happened to fill | fixed |
 | [jobs](jobs-new-proofs-that-do-not-spread.md) | Some long proofs gain nothing from more workers, and still take them | fixed |
 | [jobs](jobs-new-stretch-takes-over-its-scouts-batch.md) | A stretch that outlasted an epoch could count states twice | fixed |

@@ -1,6 +1,6 @@
 # A job in a failing fleet could make no headway
 
-State: partly fixed
+State: partly fixed; the rest: no fix possible
 
 Found by a reading of the journal (a model). `jobs_get_on_under_faults` had failed in two campaigns, with seeds 77 and 2027.
 

@@ -1,6 +1,6 @@
 # The times to recover were missed, and the checks on time were soft
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal (a model). CI allowed 20 s for a cancel and for SIGTERM, where the promise is 2 s.
 

@@ -1,6 +1,6 @@
 # No test cut the power of the job store
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model).
 

@@ -1,6 +1,6 @@
 # The simulator did not run the search that users get by default
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model).
 

@@ -1,6 +1,6 @@
 # Upgrades were hardly tested in CI
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model).
 

@@ -1,6 +1,6 @@
 # Workers are trusted with verdicts, and three empty disks forgot revocations
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Known from the design.
 

@@ -1,6 +1,6 @@
 # Compiling had no limit on time
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a review of the engine, and by a review against LLVM (models).
 

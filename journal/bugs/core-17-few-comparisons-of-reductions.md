@@ -1,6 +1,6 @@
 # More false `safe`s may hide in the reductions
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model).
 

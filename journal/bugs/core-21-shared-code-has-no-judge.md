@@ -1,6 +1,6 @@
 # What both engines share has no independent judge
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model).
 

@@ -1,6 +1,6 @@
 # `check` wrote a trace that `replay` refused
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a review of the code (a model). A run of 28,000 wide writes gave a file of over 64 MiB.
 

@@ -1,6 +1,6 @@
 # A job that only just fitted can lose its violation to a fault in the walk back
 
-State: partly fixed
+State: partly fixed; the rest: tried and failed
 
 **Found by** a fixer of the scheduler (a model), in seed 9015590 of the simulator. It has not been shown on real processes.
 

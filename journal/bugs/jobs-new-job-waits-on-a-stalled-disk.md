@@ -1,5 +1,5 @@
 # A job that has one worker waits out the hang limit if that worker's disk stalls
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester of [the fix for stalled disks](jobs-new-stalled-disk-ends-a-job.md) (a model). It is only a delay.
 

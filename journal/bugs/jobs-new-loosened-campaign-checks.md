@@ -1,6 +1,6 @@
 # Checks of the fault campaign were loosened for chains of searches
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of jobs (a model), who read the changes to `tests/campaign` since 0.3.0.
 

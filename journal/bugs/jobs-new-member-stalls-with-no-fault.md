@@ -1,6 +1,6 @@
 # A dealer reports a stalled member with no fault
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by [the closing check](../closing-check.md), in the calm minute of its run 405. On `cubes SIDE=12 BULGE=3500`, the dealer dealt again three times because "a member has stalled", while nothing was harmed. So the proof repeated work. No answer was wrong.
 

@@ -1,5 +1,5 @@
 # A result depended on whether the pilot fitted in memory
-State: fixed
+State: partly fixed; the rest: open
 
 Named by its author, and shown by a tester (a model). No release had it.
 
@@ -10,6 +10,6 @@ That would have cost this variant its verdict in 256 MiB, since room for 64 old 
 
 **Also.** The pilot could raise `stores` to 5 or 7. A buffer of under 8 gets the code that is meant for a stated one, so a trace need not replay with more room. It now gives at least 8, as doubling does. No wrong verdict was shown.
 
-**What is left.** Under `arm`, once `stores` has waited, the pilot can need more memory than any search of the job.
+**What is left.** Under `arm`, once `stores` has waited, the pilot can need more memory than any search of the job. [A later entry](050-k31-answer-depends-on-the-machine.md) has the expected failure.
 
 **Tests.** `test_nor_on_whether_the_pilot_fits_in_memory` and `Pilot.ItGivesAStoreBufferAtLeastEightPlaces`.

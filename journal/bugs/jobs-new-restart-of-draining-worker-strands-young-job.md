@@ -1,6 +1,6 @@
 # A restart of a draining worker left a young job queued
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester of jobs (a model), in 3 of 3 runs.
 

@@ -1,6 +1,6 @@
 # Concurrent submissions passed the store's quota
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the tools (a model). Its run on 0.3.0, which does not count records at all, was inconclusive. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # With a store near its limit, requests take a coordinator past 4 GiB
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the commands and the tools (a model).
 

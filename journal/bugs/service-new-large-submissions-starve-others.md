@@ -1,6 +1,6 @@
 # One user's large submissions made another's commands fail
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the tools (a model). 0.3.0 was not tried. Nothing was lost.
 

@@ -1,6 +1,6 @@
 # A crash during a cluster's first start could lock it out
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the job store (a model). 0.3.0 has it too. No data was lost, since the cluster had saved nothing yet.
 

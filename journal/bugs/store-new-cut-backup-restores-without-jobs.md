@@ -1,6 +1,6 @@
 # A backup whose log was cut short restored without its jobs
 
-State: fixed
+State: partly fixed; the rest: no fix possible
 
 Seen once by a tester of the job store (a model), and reproduced by its fixer (a model).
 

@@ -1,6 +1,6 @@
 # Images that no disk has outlived lose jobs in silence
 
-State: partly fixed
+State: partly fixed; the rest: no fix possible
 
 This is what is left of [an earlier bug](store-10-old-plus-empty-disk.md). A job or a revocation is lost unnoticed if both its disks go back at once, one as an image of the whole disk that no other disk has seen go further.
 The same goes for three copies of one moment.

@@ -1,6 +1,6 @@
 # A large store took too much memory, and is slow to open
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a review of the code against etcd (a model), and by trying large stores.
 

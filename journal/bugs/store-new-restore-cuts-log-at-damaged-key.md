@@ -9,6 +9,6 @@ and nothing more could be saved, since the next place was taken.
 
 **Fix.** The source keeps its mark, and no coordinator records a restore while a running one has vouched for more than it has read.
 
-**Left.** The same can happen if the source also crashes in the second after its partner is refilled, or has no mark.
+**What that left.** The same could happen if the source also crashed in the second after its partner was refilled, or had no mark. [That is fixed too](050-42-restore-with-damaged-key.md).
 
 **Test.** `test_a_backup_in_which_a_key_is_damaged_is_restored_with_the_later_jobs`.

@@ -1,6 +1,6 @@
 # A plain deadlock beside three heartbeats got no verdict
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the journal and the documents (a model). The search for a way from the first state had the product of the heartbeats' states, passed its 128 MiB, and was undecided.
 

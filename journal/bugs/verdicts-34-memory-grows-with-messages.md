@@ -1,6 +1,6 @@
 # The record of the levels filled a long ring's memory
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 A tester of large variants (a model) ran a ring of two slots with 100,000 messages in 256 MiB. Four threads ran out of memory at depth 262,144, though no level had more than a few states.
 

@@ -1,6 +1,6 @@
 # Bounds that the variant never stated decided a `safe`, a `stuck` and `minimal`
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by testers who did not write the code (models). [The decision](../default-bounds.md) has the options and the costs.
 
@@ -27,4 +27,4 @@ And the result had only the coverage of the largest size, so the code behind a "
 
 Tests: `tests/cli/test_visible_bounds.py`. An endless sender that polls only when it has no room is now `incomplete` until it states `depth`.
 
-**What is left.** Visible bounds below 4 are tried only if they are stated. `stores` and a send queue end at 255.
+**What is left.** Visible bounds below 4 are tried only if they are stated. `stores` and a send queue [end at 255](050-new-two-bounds-stop-at-255.md), which has the expected failure.

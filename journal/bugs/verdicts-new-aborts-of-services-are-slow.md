@@ -1,5 +1,5 @@
 # A service's `abort` could make a search far larger or slower
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the fix of [verdicts-04](verdicts-04-abort-with-no-fault.md) (a model), whose price it is. No verdict was wrong.
 

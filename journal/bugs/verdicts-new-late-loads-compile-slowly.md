@@ -1,6 +1,6 @@
 # A tiny variant under `cpu = arm` could take half a minute to compile
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester of [late loads](verdicts-22-arm-store-passes-load.md) (a model). 0.3.0 took under a second.
 

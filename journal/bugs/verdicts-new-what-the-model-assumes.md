@@ -1,5 +1,5 @@
 # Adapters can do things that the model leaves out
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a reading of the list "What the model assumes" in docs/fabric.md (a model), after [core-06](core-06-executions-that-the-fabric-lacks.md). A ring that only such an execution breaks is `safe`.
 The source for duplicates is `duplicate_request` in Linux's rxe driver. Nothing was tried on an adapter.

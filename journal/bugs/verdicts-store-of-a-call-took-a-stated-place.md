@@ -1,6 +1,6 @@
 # The store of a `poll` took a place of a stated `stores`
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester (a model), in the [fix for calls behind stores](verdicts-poll-passes-plain-store.md). It was never released.
 

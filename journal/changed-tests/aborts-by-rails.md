@@ -16,14 +16,14 @@
 Two more changed with the third reading, and nobody else has checked them. `abort-of-a-timer-after-a-failover.ring` had four `safe` lines with a third rail that is never tried. It now says `failover = false` there, and a new line expects the violation without.
 `abort-does-not-hide-earlier-harm.ring` no longer needs that setting.
 
-These changed when [every queue pair became a rail](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail). Nobody else has checked them yet.
+These changed when [every queue pair became a rail](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail).
 
 | test | change |
 |---|---|
 | Nine litmus files, with `abort-does-not-hide-earlier-harm.ring` | A side channel says `failover = false`, and they expect what they did. |
 | `abort-beside-a-queue-pair-with-another-use.ring` | Its goodbye asserted the bug, and is now a violation unless the `abort` has a name. Its refusals test for `RETRY_EXC`, and their old text is a violation. |
 
-These changed when [the exceptions were narrowed](../bugs/050-new-exceptions-hide-four-standbys.md). Nobody else has checked them yet.
+These changed when [the exceptions were narrowed](../bugs/050-new-exceptions-hide-four-standbys.md).
 
 | test | change |
 |---|---|

@@ -10,3 +10,5 @@ That row needs the death between two neighbouring tests. With the seeds 1 to 6, 
 | after | 51,835; 50,414; 59,828; 59,697; 609; 324,989 |
 
 So most seeds would have failed before too. The row moved to `tests/cli/test_open_runs.py`, beside `ERROR=LINK`, and both `check` and `simulate` must still give `final`. The latter may take 1,000,000 runs, so it is less strict about speed. The tests that go through all litmus rows no longer see this one.
+
+**A second reader** (a model) accepts the change, but finds the test not as strict as it was.
