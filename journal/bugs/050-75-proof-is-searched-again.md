@@ -1,18 +1,25 @@
 # A proof starts again once one message outgrows a worker
 
-State: open
+State: partly fixed
 
 Found by a tester who checked the clients' record (a model). With no fault, its states fell from ten million to nothing.
 
-**Cause.** A stretch cannot overflow to disk, so the proof goes on by levels, from the initial state.
+**Cause.** A stretch could not overflow to disk, so the proof went on by levels, from the initial state.
+In the campaign the same job had a second setback before that. Its wide message passed the cache, so its owner seemed slow, and the dealer gave the message to another.
 
-**Fix.** None. One was built (c33a545c) and undone. When memory was short, a stretch moved its queues to disk, and then its largest table, as a sorted run with a filter. In 256 MiB a proof then reached 18.9 million states in place of 6.5, and the first case passed.
-A tester of that fix (a model) found every count and digest right under faults, and two flaws:
+**Fix.** Each value of a stretch is now kept as a partition of the levels is, and the same code moves it to disk, slice by slice, and looks up repeats in batches. Making room ends a call.
+A waiting state had a stamp of 4 bytes in memory; now each batch has one. An owner is not left out for being slow on a value of over 16 times the recent size.
 
-- The table was written in one step. On a disk of 2.7 MB/s that took over 10 s, so the scheduler dropped the owner, and each later owner at the same place. The job never ended, which is worse than a search that starts again.
-- At 512 MiB and 1 GiB it gained a tenth. No table went to disk, probably since the filter must be reserved whole while the table is still held.
+**What failed.** A first fix (c33a545c) wrote a value's one table as a sorted run, and was undone. A tester of it (a model) found every count and digest right under faults, and two flaws:
 
-Both come from one table for a whole value. The levels split theirs into slices (`shard/store/slice.h`) and write one at a time, and a stretch should use those.
-The other choice is to begin the levels at the exits of the last final stretch. But all members and their logs would have to agree on that start and keep it through faults, and a mistake there gives a false `safe`.
+- The table was written in one step. On a disk of 2.7 MB/s that took over 10 s, so the scheduler dropped each owner at the same place, and the job never ended. That case is now `safe` after 59 s, with no recovery.
+- At 512 MiB it gained a tenth, from 20 to 22 million states, probably since the whole filter had to fit beside the table. One such worker now finishes a proof whose 55th message has 94 million, in 82 s and with 1 GiB of disk.
 
-**Test.** `KnownIssue.AProofKeepsItsWorkWhenAValueOutgrowsTheMemory` is expected to fail.
+The other choice was to begin the levels at the exits of the last final stretch. But all members and their logs would have to agree on that start and keep it through faults, and a mistake there gives a false `safe`.
+
+**Cost.** One member searches such a value, where the whole group did. So the slow disks above take 59 s, where starting again by levels took 13 s, since three workers had the memory. A small member no longer hands a value to a larger one until its disk is full too.
+
+**Test.** The tests of `Outgrowing`, and `OutsizeValue.IsNotTakenFromItsOwner`.
+
+**Left.** A proof still starts again if a value in its first half has over 16,777,216 states, if a value's exits fill the memory or its states the disk, and at `--max-states`.
+The first is by choice: one member would search billions of states alone, with no checkpoint, while the rest of its group waited.

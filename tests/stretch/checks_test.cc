@@ -67,9 +67,9 @@ struct FirstStretch {
 
   search::MemberSetup setup;
   Steps steps{setup};
-  shard::Arena arena{SIZE_MAX};
-  Outlet outlet{arena, steps.words, SIZE_MAX, false};
-  Stretch stretch{{0, 3}, steps, arena, outlet};
+  stretch::Store store{{}};
+  Outlet outlet{store.arena, steps.words, SIZE_MAX, false};
+  Stretch stretch{{0, 3}, steps, store, outlet};
 };
 
 TEST(Checks, AStretchIsNotDryUntilItsExitsAreInBatches) {

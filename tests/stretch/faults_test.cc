@@ -99,7 +99,6 @@ TEST(Sizes, AValueThatIsTooMuchForOneMemberGoesToALarger) {
   config.final_progress = config.tuning.long_progress = 5;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model(lanes), config);
-  group.scratch = std::make_unique<MemoryScratch>();
   group.add_members(1);
   group.config.memory_bytes = 640 << 10;
   begin_with(group, 2);

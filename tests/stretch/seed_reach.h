@@ -13,9 +13,9 @@
 namespace ringcheck::stretch {
 
 struct Sown {
-  Sown(uint64_t value, Steps& steps, shard::Arena& arena)
-      : outlet(arena, steps.words, SearchTuning().batch_bytes, true),
-        stretch({value, value + 1}, steps, arena, outlet) {}
+  Sown(uint64_t value, Steps& steps, Store& store)
+      : outlet(store.arena, steps.words, SearchTuning().batch_bytes, true),
+        stretch({value, value + 1}, steps, store, outlet) {}
 
   Outlet outlet;
   Stretch stretch;
@@ -32,7 +32,7 @@ inline SeedReach measure_seeds(const search::MemberSetup& setup, Values values, 
   SeedReach reach;
   Steps steps(setup);
   Scout scout(*setup.model, steps);
-  shard::Arena arena(SIZE_MAX);
+  Store store({});
   for (scout.aim({.values = {values.low, values.low + 1}, .scout_states = 1}); !scout.is_done();)
     scout.advance();
   reach.run_states =
@@ -40,7 +40,7 @@ inline SeedReach measure_seeds(const search::MemberSetup& setup, Values values, 
 
   std::list<Sown> chain;
   for (uint64_t value = values.low; value < values.high; ++value) {
-    Stretch& stretch = chain.emplace_back(value, steps, arena).stretch;
+    Stretch& stretch = chain.emplace_back(value, steps, store).stretch;
     for (scout.aim({.values = stretch.values, .scout_states = scout_states}); !scout.is_done();)
       stretch.sow(scout.advance());
   }

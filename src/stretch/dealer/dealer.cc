@@ -243,7 +243,7 @@ void Dealer::watch(uint64_t now_us) {
     Hand& first = hands_.at(sweep_.stretches().front().owner);
     crawled_us_ += is_slow(first) ? passed_us : 0;
     if (standstill_us_ >= tuning_.suspect_after_us << stalls_ && 2 * crawled_us_ > standstill_us_ &&
-        are_most_idle() && !first.is_benched)
+        are_most_idle() && !first.is_benched && !portions_.is_outsize(sweep_.stretches().front()))
       is_stalled = first.is_benched = true;
   }
   if (!is_stalled) return;

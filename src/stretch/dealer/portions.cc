@@ -15,6 +15,7 @@ constexpr double kRoundsLeft = 3;          // Stretches shrink so that each memb
 constexpr size_t kMostBesideDealing = 64;  // In a larger group, the dealer only deals.
 constexpr double kTableBytesPerState = 40;
 constexpr double kLeastAppetite = 0.6;  // Of a value. A member that owes less may always have another.
+constexpr double kOutsizeFactor = 16;
 constexpr double kScoutShare = 0.02;
 constexpr double kLeastScoutStates = 500;
 constexpr double kMostScoutStates = 200'000;
@@ -48,6 +49,13 @@ void Portions::learn(const Dealt& closed) {
   recent_.push_back(sample_of(closed));
   closed_values_ += static_cast<uint64_t>(recent_.back().values);
   if (recent_.size() > kRecentStretches) recent_.pop_front();
+}
+
+bool Portions::is_outsize(const Dealt& stretch) const {
+  const Sample own = sample_of(stretch);
+  return !recent_.empty() && std::ranges::all_of(recent_, [&](const Sample& other) {
+    return own.states / own.values > kOutsizeFactor * other.states / other.values;
+  });
 }
 
 void Portions::measure(const Sweep& sweep, const Hands& hands) {

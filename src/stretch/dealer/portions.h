@@ -37,6 +37,9 @@ class Portions {
   bool deal_to_larger(const Hands& hands, uint64_t room_bytes);
   bool is_too_small(const Hand& hand) const { return hand.standing.room_bytes < least_room_bytes_; }
 
+  // Whether its values have far more states than any recent one. Any member would be slow on those.
+  bool is_outsize(const Dealt& stretch) const;
+
   // These are as of the last choose().
   double mean_states() const { return sizes_.mean; }  // Of a value.
   double most_states() const { return sizes_.most; }

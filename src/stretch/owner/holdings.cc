@@ -18,7 +18,7 @@ Holdings::Holdings(const search::MemberSetup& setup, Vault& vault, Effort& effor
     : setup_(setup),
       vault_(vault),
       effort_(effort),
-      arena_(setup.shard_options().memory_budget_bytes),
+      store_(setup.shard_options()),
       steps_(setup),
       scout_(*setup.model, steps_) {}
 
@@ -68,7 +68,7 @@ void Holdings::drop_leftovers(const auto& is_dropped) {
 
 Holdings::Open& Holdings::open_at(Values values) {
   drop_leftovers([&](Values old) { return old != values && old.low < values.high && values.low < old.high; });
-  Open& open = open_.try_emplace(values.low, values, steps_, arena_, setup_).first->second;
+  Open& open = open_.try_emplace(values.low, values, steps_, store_, setup_).first->second;
   if (open.stretch.values != values) throw Setback{Setback::kFailedCheck, kUnknownStretch};
   open.stage = std::max(open.stage, Stage::kEntered);
   return open;
@@ -137,9 +137,11 @@ void Holdings::obey(const Save& /*save*/) {
 
 bool Holdings::take_entries() {
   int batches = 0;
-  for (; batches < kEntryBatchesPerSlice; ++batches) {
+  const auto is_backed_up = [](const auto& entry) { return entry.second.stretch.is_backed_up(); };
+  for (bool made_room = false; batches < kEntryBatchesPerSlice && !made_room; ++batches) {
     search::PeerLane* link = links_->ready(search::Lane::kLevels);
-    if (link == nullptr) break;
+    if (link == nullptr || std::ranges::any_of(open_, is_backed_up)) break;
+    made_room = store_.make_room();
     const auto entry = search::decode<std::pair<Values, ExitBatch>>(link->peek().value_or(""));
     link->pop();
     // Only the word that no more follow can come after the dealer has closed a stretch.
@@ -180,6 +182,16 @@ void Holdings::scout_for(Open& open) {
   open.needs_seeds = !scout_.is_done();
 }
 
+bool Holdings::settle() {
+  for (auto& [low, open] : open_) {
+    if (!open.stretch.settle()) continue;
+    store_.make_room();
+    return true;
+  }
+  return false;
+}
+
+// Only once nothing must be settled, so a stretch that has work has a queue.
 bool Holdings::search() {
   if (!steps_.is_midway()) {
     const auto first = std::ranges::find_if(open_, [](const auto& entry) { return entry.second.has_work(); });
@@ -189,6 +201,7 @@ bool Holdings::search() {
   Open& open = *current_;
   if (open.checkpoint) {
     load_checkpoint(open, *open.checkpoint);
+    store_.make_room();
     return true;
   }
   // Entries that overtook the grant may be midway.
@@ -197,11 +210,14 @@ bool Holdings::search() {
   const uint64_t last_state = steps_.expanded + states;
   const uint64_t last_work = steps_.work + states * kWorkPerState;
   const uint64_t begun_us = setup_.now_us();
+  uint64_t took_us = 0;
+  // Making room ends the slice, as a disk may be slow. Nor is its time held against the member, since any
+  // other would need it too.
   do {
     scouts ? scout_for(open) : open.stretch.expand();
-  } while ((scouts ? open.needs_seeds : open.stretch.has_work()) && steps_.expanded < last_state &&
-           steps_.work < last_work);
-  const uint64_t took_us = setup_.now_us() - begun_us;
+    took_us = setup_.now_us() - begun_us;
+  } while (!store_.make_room() && (scouts ? open.needs_seeds : open.stretch.has_queue()) &&
+           !open.stretch.is_backed_up() && steps_.expanded < last_state && steps_.work < last_work);
   (scouts ? effort_.scouting_us : effort_.searching_us) += took_us;
   // One pause says nothing of a member's speed.
   const bool is_pause = took_us >= setup_.config.tuning.suspect_after_us / kBeatsPerSuspicion;
@@ -234,7 +250,7 @@ bool Holdings::work() {
   bool worked = courier_->work();
   if (!yields()) {
     worked = take_entries() || worked;
-    worked = search() || worked;
+    worked = settle() || search() || worked;
   }
   return pass_exits_on() || worked;
 }

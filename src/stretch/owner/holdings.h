@@ -5,7 +5,8 @@
 // that has very good seeds: it takes all its entries again, sends all its exits again, and is audited as any
 // other.
 //
-// It throws a Setback, FailedCheck or std::bad_alloc, and is then fit only to be destroyed. Not thread-safe.
+// It throws a Setback, FailedCheck, ScratchError or std::bad_alloc, and is then fit only to be destroyed.
+// Not thread-safe.
 #pragma once
 
 #include <cstdint>
@@ -52,7 +53,7 @@ class Holdings {
   void report(Report& report);
   uint64_t report_gap_us() const { return report_gap_us_; }
   uint64_t grants() const { return grants_; }
-  uint64_t memory_bytes() const { return arena_.used_bytes(); }
+  uint64_t memory_bytes() const { return store_.arena.used_bytes(); }
 
  private:
   struct Loading {
@@ -70,10 +71,10 @@ class Holdings {
   };
 
   struct Open {
-    Open(Values values, Steps& steps, shard::Arena& arena, const search::MemberSetup& setup)
-        : outlet(
-              std::make_shared<Outlet>(arena, steps.words, setup.config.tuning.batch_bytes, setup.has_log())),
-          stretch(values, steps, arena, *outlet) {}
+    Open(Values values, Steps& steps, Store& store, const search::MemberSetup& setup)
+        : outlet(std::make_shared<Outlet>(store.arena, steps.words, setup.config.tuning.batch_bytes,
+                                          setup.has_log())),
+          stretch(values, steps, store, *outlet) {}
 
     bool has_work() const { return stretch.has_work() || needs_seeds || checkpoint.has_value(); }
     Account account() const;
@@ -99,6 +100,7 @@ class Holdings {
   bool take_entries();
   void load_checkpoint(Open& open, Loading& loading);
   void scout_for(Open& open);
+  bool settle();
   bool search();
   bool pass_exits_on();
 
@@ -106,7 +108,7 @@ class Holdings {
   search::Links* links_ = nullptr;
   Vault& vault_;
   Effort& effort_;
-  shard::Arena arena_;
+  Store store_;
   Steps steps_;
   Scout scout_;
   Base base_;

@@ -38,6 +38,8 @@ void Owner::attempt(const auto& act) {
   } catch (const FailedCheck& error) {
     give_up({Setback::kFailedCheck, error.what()});
     is_to_blame_ = true;
+  } catch (const ScratchError& error) {
+    give_up({Setback::kNoRoom, error.what()});
   } catch (const std::bad_alloc&) {
     give_up({Setback::kNoRoom, "a member's stretches outgrew its memory"});
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <new>
-#include <numeric>
 
 #include "base/failed_check.h"
 
@@ -13,52 +12,75 @@ constexpr size_t kProbesAtOnce = 64;  // Their buckets are fetched together.
 
 }  // namespace
 
+Stretch::~Stretch() {
+  store_.remove(static_cast<uint32_t>(values.low));
+  store_.arena.refund(by_progress_.size() * sizeof(Value) + lots_ * sizeof(Lot));
+}
+
 inline Stretch::Value& Stretch::value_at(shard::Progress progress) {
   Entry*& entry = recent_[progress % recent_.size()];
   if (entry == nullptr || entry->first != progress) [[unlikely]] {
-    if (!arena_.reserve(sizeof(Value))) throw std::bad_alloc();
-    const auto [place, is_new] = by_progress_.try_emplace(progress, arena_, no_file_, steps_.words);
-    if (is_new) arena_.charge(sizeof(Value));
+    if (!store_.arena.reserve(sizeof(Value))) throw std::bad_alloc();
+    const auto [place, is_new] = by_progress_.try_emplace(progress, static_cast<uint32_t>(values.low),
+                                                          store_.arena, store_.file, steps_.words);
+    if (is_new) {
+      store_.arena.charge(sizeof(Value));
+      store_.add(place->second);
+    }
     entry = &*place;
   }
   return entry->second;
 }
 
+[[gnu::always_inline]] inline void Stretch::insert(const shard::Probe& probe) {
+  const shard::Insertion insertion = probe.slice->table.insert(probe.fingerprint);
+  if (insertion == shard::Insertion::kPresent) return;
+  if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
+  const Tally tally = probe.fingerprint.tally(probe.progress);
+  if (probe.progress >= values.high) return outlet_.add(probe.record, tally);
+  auto& value = static_cast<Value&>(*probe.partition);
+  if (!value.found.add(probe.record, probe.fingerprint, probe.progress)) throw std::bad_alloc();
+  if (value.lots.empty() || value.lots.back().states == lot_states_) {
+    value.lots.emplace_back();
+    ++lots_;
+    store_.arena.charge(sizeof(Lot));
+  }
+  ++value.lots.back().states;
+  value.lots.back().stamp += static_cast<Stamp>(tally.digest);
+  found_ += tally;
+  least_waiting_ = std::min(least_waiting_, probe.progress);
+}
+
 void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
-  struct Probe {
-    shard::Fingerprint fingerprint;
-    shard::Progress progress;
-    Value* value;
-  };
   const size_t words = steps_.words;
   std::array<shard::WordSums, kProbesAtOnce> sums;
-  std::array<Probe, kProbesAtOnce> probes;
+  std::array<shard::Probe, kProbesAtOnce> probes;
   while (!records.empty()) {
     const size_t count = std::min(kProbesAtOnce, records.size() / words);
     steps_.fingerprinter.sum(records.data(), words, std::span(sums).first(count));
     for (size_t index = 0; index < count; ++index) {
-      const shard::Progress progress = steps_.fingerprinter.progress(&records[index * words]);
+      const uint64_t* record = &records[index * words];
+      const shard::Progress progress = steps_.fingerprinter.progress(record);
       check_own_work(progress >= least_progress, "a successor has less progress than the state before it");
-      probes[index] = {shard::Fingerprinter::fingerprint(sums[index]), progress, &value_at(progress)};
-      probes[index].value->table.prefetch(probes[index].fingerprint);
+      const shard::Fingerprint fingerprint = shard::Fingerprinter::fingerprint(sums[index]);
+      Value& value = value_at(progress);
+      shard::Slice* slice = value.visited.slice_for(progress, fingerprint);
+      if (slice == nullptr) throw std::bad_alloc();
+      ++slice->heat;
+      slice->table.prefetch(fingerprint);
+      if (slice->run) slice->run->prefetch(fingerprint);
+      probes[index] = {fingerprint, progress, slice, &value, record};
     }
-    for (size_t index = 0; index < count; ++index) {
-      const auto [fingerprint, progress, value] = probes[index];
-      const shard::Insertion insertion = value->table.insert(fingerprint);
-      if (insertion == shard::Insertion::kPresent) continue;
-      if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
-      if (progress >= values.high) {
-        outlet_.add(&records[index * words], fingerprint.tally(progress));
-        continue;
-      }
-      if (!value->filling.add(&records[index * words], fingerprint, progress)) throw std::bad_alloc();
-      value->stamps.push_back(static_cast<Stamp>(fingerprint.tally(progress).digest));
-      arena_.charge(sizeof(Stamp));
-      found_ += fingerprint.tally(progress);
-      least_waiting_ = std::min(least_waiting_, progress);
-    }
+    for (const shard::Probe& probe : std::span(probes).first(count))
+      probe.may_be_on_disk() ? candidates_.add(probe) : insert(probe);
     records = records.subspan(count * words);
   }
+}
+
+bool Stretch::settle() {
+  if (candidates_.empty() || (has_queue() && !is_backed_up())) return false;
+  for (const shard::Probe& probe : candidates_.decide()) insert(probe);
+  return true;
 }
 
 bool Stretch::enter(const ExitBatch& batch) {
@@ -77,29 +99,30 @@ bool Stretch::enter(const ExitBatch& batch) {
 }
 
 void Stretch::gather_batch() {
-  const auto least = std::find_if(
-      by_progress_.lower_bound(least_waiting_), by_progress_.end(),
-      [](const Entry& entry) { return entry.second.unread + entry.second.filling.tally().count > 0; });
+  const auto least = std::find_if(by_progress_.lower_bound(least_waiting_), by_progress_.end(),
+                                  [](const Entry& entry) { return !entry.second.lots.empty(); });
   check_own_work(least != by_progress_.end(), shard::kChangedState);
   batch_progress_ = least_waiting_ = least->first;
   Value& value = least->second;
-  batch_.resize(std::min(steps_.batch_words, (value.unread + value.filling.tally().count) * steps_.words));
+  batch_.resize(value.lots.front().states * steps_.words);
+  batch_stamp_ = value.lots.front().stamp;
+  value.lots.pop_front();
+  --lots_;
+  store_.arena.refund(sizeof(Lot));
   for (std::span<uint64_t> room = batch_; !room.empty();) {
-    if (value.unread == 0) {
-      value.draining.take(value.filling);
-      value.reader.open(value.draining);
-      value.unread = value.draining.tally().count;
+    if (value.unread() == 0) {
+      value.frontier.take(value.found);
+      value.expanded = 0;
+      value.reader.open(value.frontier);
     }
     const size_t words = value.reader.read(room).size();
     check_own_work(words > 0, shard::kChangedState);
     room = room.subspan(words);
-    value.unread -= words / steps_.words;
+    value.expanded += words / steps_.words;
   }
-  if (value.unread == 0) value.draining.clear();
-  const auto count = static_cast<ptrdiff_t>(batch_.size() / steps_.words);
-  check_own_work(count <= std::ssize(value.stamps), shard::kChangedState);
-  batch_stamp_ = std::accumulate(value.stamps.begin(), value.stamps.begin() + count, Stamp{0});
-  value.stamps.erase(value.stamps.begin(), value.stamps.begin() + count);
+  if (value.unread() > 0) return;
+  value.frontier.clear();
+  value.expanded = 0;
 }
 
 void Stretch::expand() {
@@ -110,21 +133,21 @@ void Stretch::expand() {
   transitions_ += successors.size() / steps_.words;
   const Tally batch = steps_.fingerprinter.tally(batch_);
   check_own_work(static_cast<Stamp>(batch.digest) == batch_stamp_, shard::kChangedState);
-  if (steps_.is_midway()) return;
-  expanded_ += batch;
-  arena_.refund(batch.count * sizeof(Stamp));
+  if (!steps_.is_midway()) expanded_ += batch;
 }
 
 Account Stretch::account() const {
   return {values.low, !has_work() && !outlet_.has_unsealed(), found_, in_, outlet_.flow(), transitions_};
 }
 
-Account Stretch::audit() const {
+Account Stretch::audit() {
   Tally inside;
   Tally beyond;
-  for (const auto& [progress, value] : by_progress_) {
-    check_own_work(value.table.is_intact(), "a table's entries do not add up");
-    (progress < values.high ? inside : beyond) += value.table.tally(progress);
+  for (auto& [progress, value] : by_progress_) {
+    value.visited.for_each_slice([](const shard::Slice& slice) {
+      check_own_work(slice.table.is_intact(), "a table's entries do not add up");
+    });
+    (progress < values.high ? inside : beyond) += value.visited.live();
   }
   check_own_work(inside == found_ && inside == expanded_,
                  "a stretch has not expanded the states that it found");
