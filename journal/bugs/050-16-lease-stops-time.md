@@ -81,12 +81,38 @@ The tester also hid a false assumption behind an `if` on a pick, whose sides had
 
 **What is left.** Each has an expected failure in `tests/known_issues`.
 
-- Beyond the budget, a holder that a fair run keeps from its `stop` is a false `safe`, with that caveat.
 - `assume(n == 1 && ok)` counts as narrowing the pick `n`, even where `ok` is false. That is a false `safe`.
 - Five plausible holders are `starved`. Four need an arm of their own for `expired(lease)`: one with an arm for a watchdog's flag, one whose time-out is `when (true)`, one that tests its lease on a periodic timer, and one with `await (work || expired(lease))`.
   The fifth waits after its expiry for a worker that is busy again and again. That arm breaks it, and what mends it is that the worker waits while it is barred. No one step serves all five, so the message names none.
 
 **A tester of the budget** (a model) found two flaws in that change. A correct variant is `stuck` if its `assume` tests a pick by way of a routine or a flag, since only copies of the value count. That is left, with an expected failure.
 We counted each assignment that a test of the pick decides on too (606ca0e3), and undid that: the set of picked variables is one for the whole thread, so a further tester (a model) got nine broken variants to pass. A fix must know it by place.
-And `replay` passed a `starved` trace on a size past the budget, which now gives status 3. A `stuck` one still passes there, as `check` does, with the caveat (`test_a_starved_trace_does_not_pass_where_the_cycles_are_too_many`).
+And `replay` passed a `starved` trace on a size past the budget, and a `stuck` one. Both went with the budget.
 It also showed one more false `safe` of the kind that is left: `if (n == 1) { n = any(0, 1); } assume(ok);`.
+
+**The budget is gone** wherever it decided anything. Beyond it, a holder that a fair run kept from its `stop` was a false `safe` with a caveat, and `replay` passed that holder's traces.
+A reader of the code (a model) also saw that a cycle from before a raise of a default bound was forgotten if the next round passed the budget. We reproduced that in `judge_cycles`, but not by a command, since a job has mostly raised such a bound before.
+
+A `safe` now needs the whole search, or a proof from the code that each holder lets go (`src/job/letting_go.cc`). The proof leans on the job's own search: it shows that a starved holder would also be `stuck`. The caveat and `coverage.lacks_cycles` are deleted.
+
+| option | why not |
+|---|---|
+| Only drop the budget. | That was the first fix, which made quick proofs `incomplete`. |
+| Read only the holder's code. | Not built. Each `poll` and post is a wait, so it would prove no ring. |
+| Search only the threads that can affect the holder. | Not built. A ring under its lease is one such group. |
+| Skip the search after a proof. | Within the old budget the search still checks the proof, so no variant that it caught before can pass now. |
+
+| processor seconds, one run each on a busy machine | budget | proof |
+|---|---|---|
+| `ghost-write-after-failover.ring`, `FIXED=1 WRITES=100` | 1.4, caveat | 1.2 |
+| a ring under a lease, 128 messages in 16 slots | 6.1, caveat | 5.3 |
+| `striped-flush.ring` beside the manual's lease | 1.1, caveat | 0.7 |
+| an optional release beside three lanes | a false `safe` | 5.2, `starved` |
+
+The first two figures for the budget are those from above. The proof also succeeds for every example beside the manual's lease.
+It succeeded for 5,272 of 9,000 random variants with leases. A search of 8,000 states found a cycle in 1,071 of those. A check called 1,031 of them `stuck` or otherwise broken, 37 `incomplete` and none `starved`. In the other 3, the cycle waited at a default bound, which the job raises.
+
+**Its cost.** A correct variant that the proof misses needs the whole search, on one core, and can be `incomplete` where it was `safe` with the caveat.
+The proof misses a holder that waits for an endless thread or shares a send queue with one, an endless holder whose lease itself outlasts a timer, and two leases under one grace if a holder can `abort`. Of 300 random variants that it missed, 101 were `safe` by the search, many of them in odd shapes.
+
+**Its tests.** `tests/job/letting_go_test.cc`, `test_a_lease_with_too_many_cycles_is_safe_by_its_code` and `test_a_held_lease_is_found_in_a_large_variant_and_fails_its_replay`. The last two [replace older ones](../changed-tests/leases-past-the-budget.md).

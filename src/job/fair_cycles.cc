@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "job/letting_go.h"
 #include "job/round.h"
 #include "language/frontend.h"
 #include "reference/checker/cycle_search.h"
@@ -15,10 +16,10 @@ namespace ringcheck {
 namespace {
 
 constexpr int kMostRaisesForCycles = 3;
-// A user can drop a `fair` to check a large variant, but not an `outlasts`. So where only timers ask for the
-// search, it has a budget that fits the smallest worker, and what it leaves open is a caveat.
-constexpr uint64_t kMostStatesForTimers = 200'000;
-constexpr uint64_t kMostBytesForTimers = uint64_t{32} << 20;
+// Where the code shows that there is no such cycle, the search only checks that proof. Its budget then fits
+// the smallest worker.
+constexpr uint64_t kMostStatesBesideProof = 200'000;
+constexpr uint64_t kMostBytesBesideProof = uint64_t{32} << 20;
 
 CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
   CyclesJudged open;
@@ -65,15 +66,16 @@ CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Tra
 
 CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {
   Bounds raised = without_visible(written, request.raised);
-  const bool is_for_timers = !has_fair_goal(written);
-  const uint64_t max_states = std::min(request.max_states, is_for_timers ? kMostStatesForTimers : UINT64_MAX);
-  const uint64_t max_bytes = is_for_timers ? kMostBytesForTimers : UINT64_MAX;
+  bool is_proved = !has_fair_goal(written) && holders_surely_let_go(written);
   for (int raises = 0;; ++raises) {
     const auto searched = std::make_shared<const Program>(with_bounds(written, raised));
-    const CycleOutcome found = search_cycles(*searched, request.reductions, max_states, max_bytes);
+    const CycleOutcome found =
+        is_proved ? search_cycles(*searched, request.reductions,
+                                  std::min(request.max_states, kMostStatesBesideProof), kMostBytesBesideProof)
+                  : search_cycles(*searched, request.reductions, request.max_states);
+    is_proved &= !found.trace;
     const auto left_open = [&](Cause cause, std::string_view why) {
-      return is_for_timers && !found.trace ? CyclesJudged{.states = found.states, .is_partial = true}
-                                           : cycles_left_open(cause, why);
+      return is_proved ? CyclesJudged{.states = found.states} : cycles_left_open(cause, why);
     };
     Needs needs;
     if (found.trace) {
@@ -135,7 +137,6 @@ void add_cycles(JobVerdict& safe, CyclesJudged cycles) {
     return !cycles.states || larger.verdict == Verdict::kSafe;
   });
   safe.cycle_states = cycles.states;
-  safe.lacks_cycles = cycles.is_partial;
   if (cycles.states) return;
   safe.withhold(cycles.found.cause, std::move(cycles.found.obstacle));
   if (cycles.found.violation)

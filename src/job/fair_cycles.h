@@ -14,11 +14,11 @@ struct CycleRequest {
   uint64_t max_states = 0;
 };
 
-// A violation, or why there is no answer, or else the states of a search that found no cycle.
+// A violation, or why there is no answer, or else the states of a search that found no cycle. It has seen
+// them all, unless the code shows that there is none.
 struct CyclesJudged {
   Replayed found;
   std::optional<uint64_t> states;
-  bool is_partial = false;  // It did not see them all. Only where no goal is fair but those of timers.
 };
 
 // Nothing limits its memory, so it is an errand.

@@ -1,131 +1,23 @@
-// In an endless run, a thread stays from some time on within one strongly connected set of its flow. It
-// cannot pass these points of such a set again and again, so they are taken out, which may break up the set:
-//
-// - a `deliver`;
-// - an assignment that raises a variable which the set only raises, or lowers one that it only lowers;
-// - a `poll` or `recv`, if no set of any thread still has a post that feeds it.
-//
-// Runs are finite if the sets that are left only try guards.
+// Runs are finite if the points that may recur only try guards.
 #include "merge/finite_runs.h"
 
 #include <algorithm>
-#include <boost/graph/adjacency_list.hpp>
-#include <boost/graph/strong_components.hpp>
-#include <map>
 
-#include "merge/counters.h"
-#include "merge/dead/thread_flow.h"
+#include "merge/recurring_points.h"
 
 namespace ringcheck {
-namespace {
-
-std::vector<std::vector<ExprId>> indexes_of_picks(const Thread& thread) {
-  std::vector<ExprId> indexes(thread.code.size());
-  std::ranges::transform(thread.code, indexes.begin(), [](const Instruction& at) { return at.pick.index; });
-  return {indexes};
-}
-
-// The points that one thread may pass again and again.
-class RecurringPoints {
- public:
-  RecurringPoints(const Plan& plan, uint32_t thread)
-      : plan_(plan),
-        flow_(plan.program, plan.liveness, thread, indexes_of_picks(plan.program.threads[thread]), {}),
-        recurs_(flow_.points().size(), true) {}
-
-  // `is_fed` says of each end whether posts on it may recur. Gives false if it took out no point.
-  bool narrow(const std::vector<bool>& is_fed) {
-    const std::vector<bool> before = recurs_;
-    const std::vector<uint32_t> set_of = keep_cycles();
-    std::map<std::pair<uint32_t, uint32_t>, uint8_t> drifts;  // By set and variable.
-    for_each([&](uint32_t point, const Instruction& at) {
-      drifts[{set_of[point], at.variable}] |= drift_of(plan_.program, at);
-      for (const uint32_t other : {at.id_variable, at.which_variable})
-        drifts[{set_of[point], other}] = kEitherWay;
-    });
-    for_each([&](uint32_t point, const Instruction& at) {
-      const auto feeds = [&](EndId end) { return is_fed[at.code == Code::kRecv ? peer_of(end) : end]; };
-      const bool runs_dry =
-          (at.code == Code::kPoll || at.code == Code::kRecv) &&
-          std::ranges::none_of(polls_shared_queue(at) ? at.pick.ids : flow_.picked(point), feeds);
-      const bool runs_out = drifts.at({set_of[point], at.variable}) != kEitherWay;
-      recurs_[point] = !runs_dry && !runs_out && at.code != Code::kDeliver;
-    });
-    return recurs_ != before;
-  }
-
-  void add_fed_ends(std::vector<bool>& is_fed) const {
-    for_each([&](uint32_t point, const Instruction& at) {
-      if (at.code != Code::kPost) return;
-      for (const EndId end : flow_.picked(point)) is_fed[end] = true;
-    });
-  }
-
-  // A statement is a move even in a function that a guard calls.
-  bool has_move() const {
-    bool moves = false;
-    for_each([&](uint32_t, const Instruction& at) {
-      moves = moves || at.code == Code::kReach || (is_step(at.code) && !tries_guard(at));
-    });
-    return moves;
-  }
-
- private:
-  template <typename Visit>
-  void for_each(const Visit& visit) const {
-    for (uint32_t point = 0; point < recurs_.size(); ++point) {
-      if (recurs_[point]) visit(point, flow_.instruction(point));
-    }
-  }
-
-  // The flow lets every `poll` give an error.
-  bool is_possible(uint32_t point, uint32_t next) const {
-    const Instruction& at = flow_.instruction(point);
-    const auto can_fail = [&](EndId end) {
-      return plan_.can_fail[end] || plan_.program.queue_pair_of(end).has_pieces();
-    };
-    return at.code != Code::kPoll || at.variable == kNone || polls_shared_queue(at) ||
-           flow_.variable(next, at.variable).value_or(0) == 0 ||
-           std::ranges::any_of(flow_.picked(point), can_fail);
-  }
-
-  // Takes out the points that lie on no cycle, and gives the set of each.
-  std::vector<uint32_t> keep_cycles() {
-    std::vector<std::pair<uint32_t, uint32_t>> edges;
-    for_each([&](uint32_t point, const Instruction&) {
-      for (const uint32_t next : flow_.next(point)) {
-        if (is_possible(point, next)) edges.emplace_back(point, next);
-      }
-    });
-    std::vector<uint32_t> set_of(recurs_.size());
-    boost::strong_components(boost::adjacency_list<>(edges.begin(), edges.end(), set_of.size()),
-                             set_of.data());
-    recurs_.assign(recurs_.size(), false);
-    for (const auto& [from, to] : edges) {
-      if (set_of[from] == set_of[to]) recurs_[from] = true;
-    }
-    return set_of;
-  }
-
-  const Plan& plan_;
-  ThreadFlow flow_;
-  std::vector<bool> recurs_;
-};
-
-}  // namespace
 
 bool runs_are_finite(const Plan& plan) {
-  constexpr int kMostNarrowings = 32;
   std::vector<RecurringPoints> threads;
   threads.reserve(plan.program.threads.size());
   for (uint32_t id = 0; id < plan.program.threads.size(); ++id) threads.emplace_back(plan, id);
-  bool has_narrowed = true;
-  for (int round = 0; round < kMostNarrowings && std::exchange(has_narrowed, false); ++round) {
-    std::vector<bool> is_fed(plan.program.ends());
-    for (const RecurringPoints& thread : threads) thread.add_fed_ends(is_fed);
-    for (RecurringPoints& thread : threads) has_narrowed |= thread.narrow(is_fed);
-  }
-  return std::ranges::none_of(threads, &RecurringPoints::has_move);
+  narrow_together(threads, plan.program.ends(),
+                  [&](uint32_t id, const std::vector<bool>& is_fed) { return threads[id].narrow(is_fed); });
+  // A statement is a move even in a function that a guard calls.
+  const auto moves = [](uint32_t, const Instruction& at) {
+    return at.code == Code::kReach || (is_step(at.code) && !tries_guard(at));
+  };
+  return std::ranges::none_of(threads, [&](const RecurringPoints& thread) { return thread.any_of(moves); });
 }
 
 }  // namespace ringcheck

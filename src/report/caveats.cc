@@ -211,10 +211,6 @@ std::vector<std::string> caveats(const json& result) {
   const json& coverage = result.at("coverage");
   const json larger_bounds = result.value("larger_bounds", json::array());
   note_hidden_violations(larger_bounds, out);
-  if (coverage.contains("lacks_cycles"))
-    out.emplace_back(
-        "It was not shown at this size that each holder of a lease lets go. One that does not hides all that "
-        "follows the longer timer's expiry. Check a smaller size.");
   const json progressed = result.value("progress_reached", json());
   const bool is_empty = progressed.is_null() ? !result.at("done_reached") : progressed == false;
   if (is_empty && coverage.contains("unconfirmed")) {

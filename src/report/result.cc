@@ -292,13 +292,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (!verdict.raised.empty()) result["raised"] = verdict.raised;
   if (verdict.length) add_length(result, verdict, *verdict.length);
   for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
-  if (verdict.lacks_cycles) {
-    result["coverage"]["lacks_cycles"] = true;
-    result["assumptions"].push_back(
-        "each holder of a lease lets go in every fair run, which was not shown at this size");
-  } else if (verdict.cycle_states) {
-    result["cycle_states"] = *verdict.cycle_states;
-  }
+  if (verdict.cycle_states) result["cycle_states"] = *verdict.cycle_states;
   if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
   add_reductions_off(result, verdict.reductions_off);
   result["caveats"] = caveats(result);

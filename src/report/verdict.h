@@ -114,7 +114,6 @@ struct JobVerdict {
   std::vector<uint32_t> unconfirmed;  // Reached points, to which no run with sequence numbers was found.
   // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
   std::optional<uint64_t> cycle_states;
-  bool lacks_cycles = false;                 // That search was only for timers, and did not see every cycle.
   Reductions reductions;                     // That its search asked for,
   std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 

@@ -57,32 +57,29 @@ def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
         assert (result["cause"], result["states"] > 0) == ("no_room", True)
 
 
-@pytest.mark.parametrize("limit", ["--max-states=2000", "--memory=256M"])
-def test_a_lease_with_too_many_cycles_is_safe_with_a_caveat(tmp_path, limit):
-    lease = """host old { } host new { } qp told: old <-> new;
-        timer lease on old; timer grace on new outlasts lease;
-        service leader on old { start(lease); send(told, 0); await (expired(lease)); stop(lease); }
-        process heir on new { recv(told); start(grace); await (expired(grace)); }"""
-    (tmp_path / "small.ring").write_text("fabric { } " + lease)
-    small = check(tmp_path / "small.ring", limit, status=0)
-    assert small["cycle_states"] > 0 and "lets go" not in json.dumps(small)
+@pytest.mark.parametrize("limit, writes", [("--max-states=2000", 2), ("--memory=256M", 100)])
+def test_a_lease_with_too_many_cycles_is_safe_by_its_code(limit, writes):
     ghost = ROOT / "tests/field-bugs/ghost-write-after-failover.ring"
-    large = check(ghost, "-DFIXED=1", "-DWRITES=2" if "states" in limit else "-DWRITES=100", limit, status=0)
-    assert "cycle_states" not in large
-    assert all("lets go" in " ".join(large[key]) for key in ("caveats", "assumptions"))
+    assert check(ghost, "-DFIXED=1", f"-DWRITES={writes}", limit, status=0)["caveats"] == []
 
 
-def test_a_starved_trace_does_not_pass_where_the_cycles_are_too_many(tmp_path):
-    (tmp_path / "a.ring").write_text("""param N = 0; fabric { cpu = sc; }
-        host old { mem retire: bool; } host new { } qp q: old <-> new { reliable = true; }
-        timer lease on old; timer grace on new outlasts lease;
-        process heir on new { recv(q); start(grace); await (expired(grace)); }
-        service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
-        service operator on old { loop { choose { when (true) { retire = true; } when (true) { } } } }
-        host tx { } host rx { mem x[3]: bool; } qp lane[3]: tx <-> rx;
-        process w[i in 3] on tx { for (n in 1..N) { write(lane[i], rx.x[i], true); poll(lane[i]); } }""")
-    run("check", tmp_path / "a.ring", "--trace-out", tmp_path / "a.trace", status=1)
-    assert "too many cycles" in one_line(run("replay", tmp_path / "a.trace", "-DN=3", status=3).stdout)
+# Its lanes multiply the states. The leader steps down when its operator says so, which may be never.
+BESIDE_LANES = """param N = 0; param ASKS = true; fabric { cpu = sc; }
+    host old { mem retire: bool; } host new { } qp q: old <-> new { reliable = true; }
+    timer lease on old; timer grace on new outlasts lease;
+    process heir on new { recv(q); start(grace); await (expired(grace)); }
+    service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
+    service operator on old { loop { choose { when (ASKS) { retire = true; } when (true) { } } } }
+    host tx { } host rx { mem x[3]: bool; } qp lane[3]: tx <-> rx;
+    process w[i in 3] on tx { for (n in 1..N) { write(lane[i], rx.x[i], true); poll(lane[i]); } }"""
+
+
+def test_a_held_lease_is_found_in_a_large_variant_and_fails_its_replay(tmp_path):
+    (tmp_path / "a.ring").write_text(BESIDE_LANES)
+    stuck = check(tmp_path / "a.ring", "-DASKS=false", "--trace-out", tmp_path / "a.trace", status=1)
+    assert stuck["violation"]["kind"] == "stuck"
+    replayed = run("replay", tmp_path / "a.trace", "-DASKS=true", "-DN=3", status=1)
+    assert "(starved)" in one_line(replayed.stdout)
 
 
 def test_larger_bounds_are_not_called_safe():

@@ -38,15 +38,6 @@ LEASE = """host old { mem retire: bool; } host new { } qp q: old <-> new { relia
 
 
 @known_bug("050-16-lease-stops-time")
-def test_a_holder_that_may_never_let_go_is_found_in_a_large_variant(expect_both_broken):
-    expect_both_broken("fabric { cpu = sc; }" + LEASE + """
-        service operator on old { loop { choose { when (true) { retire = true; } when (true) { } } } }
-        host tx { } host rx { mem x[3]: bool; } qp lane[3]: tx <-> rx;
-        process writer[i in 3] on tx { for (n in 1..%d) { write(lane[i], rx.x[i], true); poll(lane[i]); } }
-        """, caught=1, missed=3)
-
-
-@known_bug("050-16-lease-stops-time")
 def test_an_assumption_that_also_tests_a_pick_rescues_no_holder(expect_both_broken):
     expect_both_broken("fabric { }" + LEASE + """
         process operator on old { var ok: bool = retire; var n: 0..1 = any(0, 1); assume(%s); retire = true; }

@@ -89,10 +89,6 @@ Retried retry_and_check(const Program& program, const Trace& trace, const Progra
          .trace = std::move(found)}};
   }
   const nlohmann::json result = result_json(verdict, 0);
-  if (verdict.lacks_cycles && trace.violation.kind == ViolationKind::kStarved) {
-    tried.explanation += " That rules out nothing: the whole variant has too many cycles to check them all.";
-    return {std::move(tried), ExitStatus::kIncomplete, result.at("caveats")};
-  }
   tried.explanation +=
       verdict.is(Verdict::kSafe)
           ? " A check of the whole variant finds it safe."

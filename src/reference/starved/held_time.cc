@@ -9,18 +9,6 @@
 namespace ringcheck {
 namespace {
 
-bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers) {
-  bool heeds = false;
-  walk(thread, arm, [&](Pc pc) {
-    const Instruction& at = thread.code[pc];
-    if (!at.in_guard || at.code == Code::kRetry || at.code == Code::kAwait || at.code == Code::kChoose)
-      return false;
-    heeds |= at.code == Code::kExpired && std::ranges::count(timers, at.number) != 0;
-    return true;
-  });
-  return heeds;
-}
-
 void add_turns(const Fabric& fabric, const State& before, Step step, const std::vector<uint32_t>& holding,
                Conduct& conduct) {
   const Program& program = fabric.program();
@@ -40,6 +28,18 @@ void add_turns(const Fabric& fabric, const State& before, Step step, const std::
 }
 
 }  // namespace
+
+bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers) {
+  bool heeds = false;
+  walk(thread, arm, [&](Pc pc) {
+    const Instruction& at = thread.code[pc];
+    if (!at.in_guard || at.code == Code::kRetry || at.code == Code::kAwait || at.code == Code::kChoose)
+      return false;
+    heeds |= at.code == Code::kExpired && std::ranges::count(timers, at.number) != 0;
+    return true;
+  });
+  return heeds;
+}
 
 std::vector<uint32_t> fair_goals(const Program& program) {
   std::vector<uint32_t> goals;
