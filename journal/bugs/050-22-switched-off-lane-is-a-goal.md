@@ -36,4 +36,17 @@ Our own attack on that rule found five more lanes that 0.5.0 calls `stuck`, such
 A tester of this fix (a model) showed that only a number counted as a literal. A member of an enum, a record of literals and any operator on those now do too (`variable-that-nothing-moves-excuses-no-hang.ring`).
 The same tester showed a further cost: a service whose `progress` lies behind a wait that a parameter closes is now `stuck`. `if (SPARE) { ... }` around the lane mends that.
 
-**Left.** A lane whose credit starts at a parameter or a `const`, and is never granted, is `safe`. It has the text of one that is switched off. `test_a_lane_whose_credit_stays_at_a_constant_keeps_its_goal` is expected to fail.
+**A `var` is state.** That left a lane whose credit starts at a parameter or a `const`, and is never granted, as `safe`, where 0.5.0 says `stuck`. It has the text of one that is switched off, so one of the two must be judged wrongly, and we chose the false `stuck`.
+Now no `var` that starts at a constant switches a duty off, even at the top of its thread. The violation names its line, and says to make it a `const`. `settled_for_duties` runs once, for the whole program.
+
+| option | why not |
+|---|---|
+| No `var` is ever a constant. | A call cannot stand in an `if`, so `var on: bool = is_on(i); if (on)` has no other spelling. A computed `var` counts up to the next step or loop. |
+| Each `var` counts that far. | It passes a lane whose missing statement stood between the `var` and its test. |
+| A computed `var` counts for good. | It passes `var credit: 0..4 = first_credit(i);` with no grant. |
+| Arguments are state too. | This bug's own report asks for `while (forever)` with a constant argument. |
+
+**Its cost.** A correct lane that `var on: bool = SPARE;` switches off is `stuck` again, as in 0.5.0. Each compilation copies the program once more; its time was not measured.
+[Three tests changed](../changed-tests/var-is-state.md). Six new rows of `variable-that-nothing-moves-excuses-no-hang.ring` failed before the fix.
+
+**Left.** A lane whose credit is a routine's own parameter, is given a constant and is never set, is `safe`, where 0.5.0 says `stuck`. That is the text of `fn serve(i)` with `i < LANES`, which this bug is about. `test_a_lane_whose_credit_is_an_argument_that_nothing_moves_keeps_its_goal` is expected to fail.

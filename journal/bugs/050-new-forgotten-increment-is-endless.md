@@ -14,4 +14,6 @@ State: partly fixed; the rest: open
 
 **Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
 
-**Left.** Two of the tester's dead processes stay `safe`: one in a `loop` with no way out, and one with a shared goal, in a loop that an argument closes. The manual calls both endless. `test_a_process_whose_count_stays_at_a_constant_is_not_endless` is expected to fail, for a loop that a constant closes.
+A count that starts at a parameter or a `const` was still endless, until [each `var` became state](050-22-switched-off-lane-is-a-goal.md) (the row `A_COUNT_FROM_A_CONST`).
+
+**Left.** One of the tester's dead processes stays `safe`: it has a shared goal, and is in a loop that an argument closes. The manual calls that endless. `test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless` is expected to fail.

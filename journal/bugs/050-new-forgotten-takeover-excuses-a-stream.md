@@ -18,4 +18,8 @@ I first meant such a variable to be state everywhere. But `var off: bool = false
 
 **A tester of this fix** (a model) showed that a copy of such a variable, made at the top of the thread, was still a constant. The opening now ends at the first copy (`A_COPY`).
 
-**Left.** A standby whose variable starts at a `param`, a `const` or its thread's index, and which nothing moves, still owes only what that value selects. It has the text of a correct receiver with `var me: 0..1 = i;`, which bug 21 is about. 0.5.0 calls both `stuck`. `test_a_standby_that_starts_at_a_constant_and_never_takes_over_owes_the_stream` is expected to fail.
+The same tester showed that a standby whose variable starts at a `param`, a `const` or its thread's index still owed only what that value selects. Now [each `var` is state](050-22-switched-off-lane-is-a-goal.md), and the exception for the top of a thread is gone.
+A `var` that a statement sets can select any stream that its type allows, too, so a standby that moves to the wrong lane owes the right one. The last four rows of the test failed before that.
+A correct receiver with `var me: 0..1 = i;` is `stuck` beside a crash, as in 0.5.0. The violation says to make that a `const`.
+
+**Left.** A standby whose lane is a routine's own parameter, which nothing sets, owes only that lane. That is the text of bug 21's `hand_over(me)`. [Bug 22](050-22-switched-off-lane-is-a-goal.md) has the expected failure for arguments.

@@ -23,14 +23,15 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     ProgramBuilder builder(program);
     builder.keeps_values_apart = keeps_values_apart;
     lower_declarations(builder, declarations);
-    add_clock(builder);
-    number_points(program, builder.marks);
-    find_progress_goals(program);
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};
     }
-    exempt_endless_processes(program);
-    find_excused_streams(program);
+    const Program duties = settled_for_duties(program);
+    add_clock(builder, duties);
+    number_points(program, builder.marks);
+    find_progress_goals(program, duties);
+    exempt_endless_processes(program, duties);
+    find_excused_streams(program, duties);
     if (!program.old.code_counts_as_written) settle_constants(program);
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);

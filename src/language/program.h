@@ -273,8 +273,8 @@ struct Variable {
   std::string name;  // Empty for a temporary, which holds a step's result or an operand saved across one.
   Type type;         // It starts at type.low, and only ever holds values of this type.
   uint32_t size = 1;
-  // What its `var` gives it. See passes/constants.cc.
-  enum class Given : uint8_t { kExpression, kLiteral, kNothing } given = Given::kExpression;
+  // What its `var` gives it, or for a result, each `return`. See passes/constants.cc.
+  enum class Given : uint8_t { kByNoVar, kNothing, kSpeltOut, kComputed } given = Given::kByNoVar;
 };
 
 // One of `ids`: ends, or streams. `index` is kNone when there is only one.
@@ -387,6 +387,7 @@ struct Thread {
   bool buffers_signals = false;   // It starts or stops a timer, or arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
   Failover failover;
+  std::vector<Location> unmoved;  // Each `var` that keeps a constant, and is taken for state all the same.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 

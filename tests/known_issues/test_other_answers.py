@@ -97,33 +97,21 @@ def test_a_plain_abort_after_a_fault_is_excused_beside_a_refusal_that_is_retried
     expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
 
 
-@known_bug("050-new-forgotten-takeover-excuses-a-stream")
-def test_a_standby_that_starts_at_a_constant_and_never_takes_over_owes_the_stream(tmp_path):
-    text = """const OWN = 1; fabric { crashes = 1; } host a crashes { } host b { mem ready[2]: bool = true; }
-        stream s[2]: 1; service first on a { deliver(s[0], 1); }
-        service second on b {
-          var lane: 0..1 = %s;
-          loop { await (ready[lane]); ready[lane] = false; deliver(s[lane], 1); }
-        }"""
-    assert check(tmp_path, text % "1")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "OWN")["verdict"], right="violation", known="safe")
-
-
 @known_bug("050-22-switched-off-lane-is-a-goal")
-def test_a_lane_whose_credit_stays_at_a_constant_keeps_its_goal(tmp_path):
-    text = """const START = 0; fabric { } host h { } service s on h { loop { mfence; progress; } }
-        service lane on h { var credit: 0..1 = %s; loop { mfence; if (credit == 1) { progress; } } }"""
-    assert check(tmp_path, text % "0")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "START")["verdict"], right="violation", known="safe")
+def test_a_lane_whose_credit_is_an_argument_that_nothing_moves_keeps_its_goal(tmp_path):
+    text = """fabric { } host h { } service s on h { loop { mfence; progress; } }
+        fn run(credit: 0..1) { %s loop { mfence; if (credit == 1) { progress; } } }
+        service lane on h { run(0); }"""
+    assert check(tmp_path, text % "credit = 0;")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "")["verdict"], right="violation", known="safe")
 
 
 @known_bug("050-new-forgotten-increment-is-endless")
-def test_a_process_whose_count_stays_at_a_constant_is_not_endless(tmp_path):
-    text = """const START = 0; fabric { } host h { mem x: bool; }
-        service s on h { loop { mfence; progress(ring); } }
-        process p on h { var n: 0..2 = %s; while (n < 2) { await (x); progress(ring); } }"""
-    assert check(tmp_path, text % "0")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "START")["verdict"], right="violation", known="safe")
+def test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless(tmp_path):
+    text = """fabric { } host h { mem x: bool; } service s on h { loop { mfence; progress(ring); } }
+        fn run(n: 0..2) { while (n < 2) { await (x); progress(ring); %s } } process p on h { run(0); }"""
+    assert check(tmp_path, text % "n += 1;")["violation"]["kind"] == "stuck"
+    expect(check(tmp_path, text % "")["verdict"], right="violation", known="safe")
 
 
 @known_bug("050-new-assumption-with-a-load-holds-a-lease")

@@ -1,11 +1,11 @@
-// A constant switches a goal off, by whatever way it comes to the test. A variable that the text moves elsewhere is
-// no constant, even if that statement is switched off, and what follows an `await` is always on. Nor is a variable
-// that starts at a literal, if a loop keeps testing it.
-// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE: safe
-// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_VARIABLE ON=true: violation stuck
-// expect with BY=A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN,A_FORGOTTEN_GRANT: violation stuck
+// A constant switches a goal off by way of an argument, a result, a `?:` or a `const`. A `var` does so only if it is
+// computed and tested at once. What follows an `await` is always on.
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST: safe
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST ON=true: violation stuck
+// expect with BY=A_VARIABLE,A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN,A_FORGOTTEN_GRANT: violation stuck
 enum By {
-  AN_ARGUMENT, A_RESULT, A_SELECTION, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN, A_FORGOTTEN_GRANT
+  AN_ARGUMENT, A_RESULT, A_SELECTION, A_CONST, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN,
+  A_FORGOTTEN_GRANT
 }
 param BY: By = AN_ARGUMENT;
 param ON = false;
@@ -19,6 +19,7 @@ fn has_work(wanted: bool) -> bool { if (!wanted) { return false; } return work; 
 service clock on a { loop { mfence; progress; } }
 
 service worker on a {
+  const WANTED = ON;
   var wanted: bool = ON;
   var credit: bool;
   var flag: bool;
@@ -28,6 +29,7 @@ service worker on a {
     if (BY == AN_ARGUMENT) { serve(ON); }
     if (BY == A_RESULT) { var found: bool = has_work(ON); if (found) { progress(spare); } }
     if (BY == A_SELECTION && (ON ? work : false)) { progress(spare); }
+    if (BY == A_CONST && WANTED && work) { progress(spare); }
     if (BY == A_VARIABLE && wanted && work) { progress(spare); }
     if (ON) { credit = true; }
     if (BY == A_CREDIT_THAT_NEVER_COMES && credit) { progress(spare); }

@@ -37,8 +37,9 @@ class Rewriter {
       const std::string own = body(at);
       if (is_thread && own.find("fn ") == std::string::npos) {  // No block can hold a routine.
         std::string& neighbour = neighbours[tokens_[at - 1].text];
-        text += fmt::format("{{ var off_: bool = false; if (off_) {{ {} }} for (once_ in 0..0) {{ {} }} }}\n",
-                            neighbour, own);
+        text += fmt::format(
+            "{{ var off_: bool = same_(false, 1); if (off_) {{ {} }} for (once_ in 0..0) {{ {} }} }}\n",
+            neighbour, own);
         if (is_single) neighbour = own;
       } else {
         text += fmt::format("{{ {} }}\n", own);
@@ -74,6 +75,13 @@ class Rewriter {
     });
   }
 
+  // A `var` that could hold another value switches off no goal, stream or clock.
+  std::string type_for(const std::string& value) const {
+    const bool has_duties = program_.has_progress || !program_.timers.empty() ||
+                            (program_.crashes > 0 && !program_.streams.empty());
+    return has_duties ? fmt::format("{0}..{0}", value) : "-9999..9999";
+  }
+
   // The bounds of `i in K..K`, and a timer's index, must stay constants.
   std::string body(size_t open) const {
     std::set<std::string> passed;
@@ -91,7 +99,7 @@ class Rewriter {
     }
     std::string text;
     for (const std::string& name : passed)
-      text += fmt::format("var {0}_: -9999..9999 = same_(true, {0});\n", name);
+      text += fmt::format("var {0}_: {1} = same_(true, {0});\n", name, type_for(name));
     return text + statements;
   }
 

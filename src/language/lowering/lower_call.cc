@@ -226,7 +226,7 @@ ExprId Lowering::inline_routine(const Symbol& symbol, const Node& call, bool nee
                     .type = builder_.stored_type(*routine.result, signature, routine.name.text + "()"),
                     .record = record_of(*routine.result, signature)};
     add_variable(frame.result, "");
-    note_given(frame.result, Variable::Given::kLiteral);
+    note_given(frame.result, Variable::Given::kSpeltOut);
   }
   const Entered entered(*this, body);
   frames_.push_back(frame);

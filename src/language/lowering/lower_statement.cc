@@ -6,16 +6,19 @@
 namespace ringcheck::language {
 namespace {
 
-// No parameter, constant or variable has a part in it.
-bool is_spelt_out(const Node& node, const Scope& scope) {
+// No variable, word or call has a part in it, nor a parameter or a `const` unless it `may_name_constants`.
+bool is_spelt_out(const Node& node, const Scope& scope, bool may_name_constants) {
   if (node.kind == Node::kReference || node.kind == Node::kCall) {
     const Symbol* symbol = node.owner.empty() ? scope.find(node.name.text) : nullptr;
     if (symbol == nullptr) return false;
     const auto is_it = [&](const Name& member) { return member.text == node.name.text; };
     const bool is_member = symbol->members != nullptr && std::ranges::any_of(symbol->members->members, is_it);
-    if (!is_member && symbol->kind != Symbol::kRecord) return false;
+    if (!is_member && symbol->kind != Symbol::kRecord &&
+        !(may_name_constants && symbol->kind == Symbol::kConstant))
+      return false;
   }
-  return std::ranges::all_of(node.children, [&](const Node& child) { return is_spelt_out(child, scope); });
+  return std::ranges::all_of(
+      node.children, [&](const Node& child) { return is_spelt_out(child, scope, may_name_constants); });
 }
 
 }  // namespace
@@ -163,9 +166,9 @@ void Lowering::declare_variable(const Binding& binding, Location where) {
   symbol.type = builder_.stored_type(*binding.type, *scope_, binding.name.text);
   add_variable(symbol, binding.name.text);
   using enum Variable::Given;
-  const auto given = !binding.value                          ? kNothing
-                     : is_spelt_out(*binding.value, *scope_) ? kLiteral
-                                                             : kExpression;
+  const auto given = !binding.value                                ? kNothing
+                     : is_spelt_out(*binding.value, *scope_, true) ? kSpeltOut
+                                                                   : kComputed;
   note_given(symbol, given);
   const ExprId initial = binding.value ? right_side(*binding.value) : out_.constant(symbol.type.low, where);
   if (binding.value) {
@@ -330,7 +333,10 @@ void Lowering::return_from(const Statement& statement) {
     if (statement.operands.empty()) {
       refuse(statement.where, "this return needs a value, {}", subject);
     }
-    if (!is_spelt_out(statement.operands[0], *scope_)) note_given(frame.result, Variable::Given::kExpression);
+    // A routine that does nothing but return a parameter is a name for it.
+    const bool does_more = &statement != &frame.routine->body.front();
+    if (!is_spelt_out(statement.operands[0], *scope_, does_more))
+      note_given(frame.result, Variable::Given::kByNoVar);
     set_variable({&frame.result}, right_side(statement.operands[0]), subject, statement.where);
     check_record(frame.result.type, statement.operands[0]);
   }

@@ -21,10 +21,10 @@ namespace ringcheck::language {
 namespace {
 
 // Those that outlast another, each with a place where a thread waits for it.
-std::map<uint32_t, Location> awaited_longer_timers(Program& program) {
+std::map<uint32_t, Location> awaited_longer_timers(const Program& program) {
   std::map<uint32_t, Location> timers;
   for (const Thread& thread : program.threads) {
-    const std::vector<bool> is_on = on_for_goals(program, thread);
+    const std::vector<bool> is_on = switched_on(program, thread);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       const Instruction& at = thread.code[pc];
       if (is_on[pc] && at.code == Code::kExpired && !program.timers[at.number].outlasts.empty())
@@ -80,11 +80,11 @@ void let_it_skip_to(Pc end, Emitter& out, Location where) {
 
 }  // namespace
 
-void add_clock(ProgramBuilder& builder) {
+void add_clock(ProgramBuilder& builder, const Program& duties) {
   Program& program = builder.program;
   if (program.timers.empty() || program.old.timers_hold_for_ever) return;
   std::map<Clock, std::map<uint32_t, Location>> watched;
-  for (const auto& timer : awaited_longer_timers(program)) {
+  for (const auto& timer : awaited_longer_timers(duties)) {
     for (const Clock clock : clocks_for(program, program.timers[timer.first])) watched[clock].insert(timer);
   }
   for (const auto& [clock, timers] : watched) {

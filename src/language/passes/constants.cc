@@ -6,9 +6,10 @@
 // that waits for it is dead, not switched off. So is a result that is returned from within a wait. No step
 // gives a constant, so every dependency on a load is kept.
 //
-// What a thread owes is decided with fewer constants. A variable or a result that only ever gets one literal
-// is state from the thread's first step or loop on. No parameter can be meant to switch anything by it, and
-// the statement that should move it may be the one that is missing.
+// What a thread owes is decided with fewer constants, since the statement that should move a variable may be
+// the one that is missing. There, a `var` is state, and so is a result that each `return` spells out alike.
+// But a condition cannot hold every call, so a `var` that is computed may stand in for its value, up to the
+// next step or loop.
 #include <functional>
 #include <map>
 #include <optional>
@@ -48,6 +49,8 @@ class ConstantSettler {
     cells_[variable].known_until = std::min(cells_[variable].known_until, pc);
   }
 
+  bool is_constant(uint32_t variable) const { return !cells_[variable].varies && cells_[variable].value; }
+
   ExprId constant(int64_t value, Location where) {
     return make({.value = value, .range = {value, value}, .where = where});
   }
@@ -58,8 +61,7 @@ class ConstantSettler {
       open_.pop();
       Instruction& at = thread_.code[pc];
       settle_operands(pc);
-      if (at.variable != kNone)
-        set(at.variable, at.code == Code::kAssign ? known(at.value, pc) : std::nullopt);
+      if (at.variable != kNone) set(at, pc);
       for (const Pc way : ways_out_[pc]) add(way);
       const std::optional<int64_t> holds = known(at.code == Code::kBranch ? at.value : kNone, pc);
       if (holds) {
@@ -103,8 +105,16 @@ class ConstantSettler {
     });
   }
 
-  void set(uint32_t variable, std::optional<int64_t> value) {
-    Cell& cell = cells_[variable];
+  // A copy is known for no longer than what it copies.
+  void set(const Instruction& at, Pc pc) {
+    const std::optional<int64_t> value = at.code == Code::kAssign ? known(at.value, pc) : std::nullopt;
+    if (value) {
+      for_each_part(program_, at.value, [&](const Expr& part) {
+        if (part.op == Op::kVar && cells_[part.value].known_until >= pc)
+          forget_after(cells_[part.value].known_until, at.variable);
+      });
+    }
+    Cell& cell = cells_[at.variable];
     ensure(!cell.is_read, "lowered code is first reached in the order of its text");
     cell.varies = cell.varies || !value || cell.value.value_or(*value) != *value;
     cell.value = value;
@@ -156,34 +166,51 @@ class ConstantSettler {
   std::priority_queue<Pc, std::vector<Pc>, std::greater<>> open_;
 };
 
-// If it is an assignment that reads no variable.
-std::optional<int64_t> value_set_by(const Program& program, const Instruction& at) {
-  if (at.code != Code::kAssign) return std::nullopt;
-  return known_value(program, at.value, [](uint32_t) { return std::optional<int64_t>(); });
-}
-
-// By variable: all that sets it gives it the same literal.
-std::vector<bool> stay_at_a_literal(const Program& program, const Thread& thread) {
-  std::vector<bool> stays;
-  stays.reserve(thread.variables.size());
-  for (const Variable& variable : thread.variables)
-    stays.push_back(variable.given != Variable::Given::kExpression);
-  std::map<uint32_t, int64_t> values;
+// By variable: a statement sets a `var` again, or two `return`s may differ.
+std::vector<bool> moved_variables(const Program& program, const Thread& thread) {
+  std::vector<bool> moved(thread.variables.size());
+  std::map<uint32_t, std::optional<int64_t>> first_values;
   for (const Instruction& at : thread.code) {
-    if (at.variable == kNone || !stays[at.variable]) continue;
-    const std::optional<int64_t> value = value_set_by(program, at);
-    stays[at.variable] = value && values.try_emplace(at.variable, *value).first->second == *value;
+    if (at.variable == kNone) continue;
+    const std::optional<int64_t> value =
+        at.code == Code::kAssign
+            ? known_value(program, at.value, [](uint32_t) { return std::optional<int64_t>(); })
+            : std::nullopt;
+    const auto [first, is_first] = first_values.try_emplace(at.variable, value);
+    if (!is_first && (!thread.variables[at.variable].name.empty() || first->second != value))
+      moved[at.variable] = true;
   }
-  return stays;
+  return moved;
 }
 
-// How many instructions come before its first step, loop or copy of a variable.
-Pc opening_of(const Program& program, const Thread& thread) {
-  const auto opens = [&](const Instruction& at) {
-    return at.code == Code::kBranch || at.code == Code::kJump || at.code == Code::kReach ||
-           value_set_by(program, at);
+void settle_for_duties(Program& program, Thread& thread) {
+  using enum Variable::Given;
+  const std::vector<bool> moved = moved_variables(program, thread);
+  const auto may_be_state = [&](uint32_t id) {
+    if (id == kNone) return false;
+    const Variable& variable = thread.variables[id];
+    if (variable.given == kComputed) return variable.type.low != variable.type.high;
+    return variable.given != kByNoVar && !(variable.name.empty() && moved[id]);
   };
-  return std::ranges::find_if_not(thread.code, opens) - thread.code.begin();
+  ConstantSettler settler(program, thread);
+  for (Pc pc = thread.code.size(), next_step = kNone; pc-- > 0;) {
+    const Instruction& at = thread.code[pc];
+    if (may_be_state(at.variable))
+      settler.forget_after(thread.variables[at.variable].given == kComputed ? next_step : 0, at.variable);
+    if (is_step(at.code) || at.code == Code::kEnterLoop) next_step = pc;
+  }
+  settler.run();
+  // Nor may ranges tell its value.
+  for (Instruction& at : thread.code) {
+    if (at.code != Code::kAssign || !may_be_state(at.variable)) continue;
+    const Variable& variable = thread.variables[at.variable];
+    const bool is_constant = settler.is_constant(at.variable);
+    if (is_constant && !variable.name.empty()) thread.unmoved.push_back(at.where);
+    if (variable.given == kComputed && !is_constant && !moved[at.variable]) continue;
+    at.code = Code::kAny;
+    at.value = settler.constant(variable.type.low, at.where);
+    at.last = settler.constant(variable.type.high, at.where);
+  }
 }
 
 }  // namespace
@@ -192,27 +219,13 @@ void settle_constants(Program& program) {
   for (Thread& thread : program.threads) ConstantSettler(program, thread).run();
 }
 
-Thread settled_for_duties(Program& program, Thread thread) {
-  if (program.old.code_counts_as_written) return thread;
-  const std::vector<bool> stays = stay_at_a_literal(program, thread);
-  const Pc last_known = std::max(opening_of(program, thread), 1U) - 1;
-  ConstantSettler settler(program, thread);
-  for (uint32_t variable = 0; variable < stays.size(); ++variable) {
-    if (stays[variable]) settler.forget_after(last_known, variable);
+Program settled_for_duties(Program& program) {
+  Program duties = program;
+  for (size_t id = 0; id < program.threads.size() && !program.old.code_counts_as_written; ++id) {
+    settle_for_duties(duties, duties.threads[id]);
+    program.threads[id].unmoved = duties.threads[id].unmoved;
   }
-  settler.run();
-  for (Instruction& at : thread.code) {
-    if (at.variable == kNone || !stays[at.variable]) continue;
-    const Type& type = thread.variables[at.variable].type;
-    at.code = Code::kAny;
-    at.value = settler.constant(type.low, at.where);
-    at.last = settler.constant(type.high, at.where);
-  }
-  return thread;
-}
-
-std::vector<bool> on_for_goals(Program& program, const Thread& thread) {
-  return switched_on(program, settled_for_duties(program, thread));
+  return duties;
 }
 
 }  // namespace ringcheck::language

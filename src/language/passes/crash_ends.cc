@@ -8,18 +8,16 @@
 
 namespace ringcheck::language {
 
-void find_excused_streams(Program& program) {
+void find_excused_streams(Program& program, const Program& duties) {
   if (program.crashes == 0 || program.streams.empty()) return;
   std::vector<std::set<uint32_t>> hosts(program.streams.size());
-  Program settled = program;
-  for (Thread& thread : settled.threads) thread = settled_for_duties(settled, thread);
   const bool is_as_written = program.old.code_counts_as_written;
-  const Program narrowed = is_as_written ? settled : with_narrow_picks(settled);
-  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+  const Program narrowed = is_as_written ? duties : with_narrow_picks(duties);
+  for (uint32_t id = 0; id < duties.threads.size(); ++id) {
     const Thread& thread = narrowed.threads[id];
-    Thread& flow = settled.threads[id];
-    if (is_as_written) take_constant_branches(settled, flow);
-    const std::vector<bool> is_on = is_as_written ? reachable(flow) : switched_on(settled, flow);
+    Thread flow = duties.threads[id];
+    if (is_as_written) take_constant_branches(duties, flow);
+    const std::vector<bool> is_on = is_as_written ? reachable(flow) : switched_on(duties, flow);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       if (!is_on[pc] || !is_on_stream(thread.code[pc].code)) continue;
       for (const uint32_t stream : thread.code[pc].pick.ids) hosts[stream].insert(thread.host);

@@ -104,10 +104,11 @@ bool is_endless(const Program& program, Thread thread) {
   return !reachable(opened)[end_of(thread)] && always_loops(program, thread, rounds);
 }
 
-void number_goals_given_up(Program& program) {
-  for (Thread& thread : program.threads) {
+void number_goals_given_up(Program& program, const Program& duties) {
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
     if (!thread_has(thread, Code::kAbort)) continue;
-    const std::vector<bool> is_on = on_for_goals(program, thread);
+    const std::vector<bool> is_on = switched_on(duties, duties.threads[id]);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
       if (at.code != Code::kAbort || at.text.empty()) continue;
@@ -122,12 +123,12 @@ void number_goals_given_up(Program& program) {
 
 }  // namespace
 
-void find_progress_goals(Program& program) {
+void find_progress_goals(Program& program, const Program& duties) {
   std::map<std::pair<std::string, uint32_t>, uint32_t> numbers;  // By name, or else by thread.
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     Thread& thread = program.threads[id];
     if (!thread_has(thread, Code::kProgress)) continue;
-    const std::vector<bool> is_on = on_for_goals(program, thread);
+    const std::vector<bool> is_on = switched_on(duties, duties.threads[id]);
     for (Pc pc = 0; pc < thread.code.size(); ++pc) {
       Instruction& at = thread.code[pc];
       if (at.code != Code::kProgress) continue;
@@ -141,13 +142,13 @@ void find_progress_goals(Program& program) {
       if (threads.empty() || threads.back() != id) threads.push_back(id);
     }
   }
-  number_goals_given_up(program);
+  number_goals_given_up(program, duties);
 }
 
-void exempt_endless_processes(Program& program) {
-  for (Thread& thread : program.threads) {
-    if (!thread.is_service && program.has_progress)
-      thread.is_service = is_endless(program, settled_for_duties(program, thread));
+void exempt_endless_processes(Program& program, const Program& duties) {
+  for (uint32_t id = 0; id < duties.threads.size() && program.has_progress; ++id) {
+    Thread& thread = program.threads[id];
+    thread.is_service = thread.is_service || is_endless(duties, duties.threads[id]);
   }
 }
 

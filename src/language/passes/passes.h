@@ -16,21 +16,18 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // must not be simplified yet.
 void settle_constants(Program& program);
 
-// The same for a copy by which to decide what the thread owes: its goals, its end and its streams. There, a
-// variable whose every setting is one literal can have any value. The thread must not be settled yet.
-Thread settled_for_duties(Program& program, Thread thread);
+// The same for a copy, the *duties*, by which to decide what each thread owes: its goals, its end and its
+// streams. There, a `var` is state. `program` must not be settled yet, and gets Thread::unmoved.
+Program settled_for_duties(Program& program);
 
 // By pc: constants do not switch it off. What follows a wait is on. See waits.h.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
-// Likewise, for a thread whose constants are not yet settled, by settled_for_duties().
-std::vector<bool> on_for_goals(Program& program, const Thread& thread);
-
 // Adds the threads that find a timer which is held back for ever. The points must not be numbered yet.
-void add_clock(ProgramBuilder& builder);
+void add_clock(ProgramBuilder& builder, const Program& duties);
 
-// Fills Program::goals, and gives each a point. The constants must not be settled yet.
-void find_progress_goals(Program& program);
+// Fills Program::goals, and gives each a point.
+void find_progress_goals(Program& program, const Program& duties);
 
 // Marks those that are fair. `length` names the parameter that is `any`, if one is. Throws SourceError.
 void find_fair_goals(Program& program, std::string_view length);
@@ -45,8 +42,8 @@ void find_computed_mods(Program& program);
 void find_hand_wraps(Program& program);
 
 // In a variant with `progress`, makes a service of each process that, at every length, loops and has no way
-// to end. The constants must not be settled yet.
-void exempt_endless_processes(Program& program);
+// to end.
+void exempt_endless_processes(Program& program, const Program& duties);
 
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
@@ -126,8 +123,8 @@ std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
 
-// Sets Stream::excused_by. The constants must not be settled yet.
-void find_excused_streams(Program& program);
+// Sets Stream::excused_by.
+void find_excused_streams(Program& program, const Program& duties);
 
 // Gives a kEnd to each endless thread that a crash can end or start. No code leads there, so it comes last.
 // A `recover` block also gets a first step that does nothing, so that a crash itself runs none of its code.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "language/frontend.h"
 #include "language/locks.h"
@@ -143,6 +144,23 @@ std::string HangMessage::how_to_run_for_ever(const State& rest) const {
   return "";
 }
 
+std::string HangMessage::how_to_name_a_constant() const {
+  const Program& program = fabric_.program();
+  if (!program.has_progress && (program.crashes == 0 || program.streams.empty()) && !has_clock(program))
+    return "";
+  std::set<std::string> places;
+  for (uint32_t id = 0; id < threads_.size(); ++id) {
+    if (goal_ != kAnyGoal && std::ranges::count(program.goals[goal_].threads, id) == 0) continue;
+    for (const Location where : program.threads[id].unmoved)
+      places.insert(file_and_line(program.variant, where));
+  }
+  if (places.empty()) return "";
+  return fmt::format(
+      ". Nothing changes the `var` at {}, but a `var` switches nothing off. If it is meant to, make it a "
+      "`const`, or write its value where it is used",
+      fmt::join(places, " or "));
+}
+
 std::string HangMessage::how_to_give_up() const {
   if (shunned_.line == 0 || fabric_.program().variant.fabric != kFabricVersion) return "";
   return fmt::format(
@@ -200,8 +218,9 @@ Violation HangMessage::violation(const State& rest) const {
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
-  violation.message = fmt::format("{}: {}{}{}{}", lost_progress(rest), fmt::join(clauses, "; "),
-                                  how_to_share_goal(), how_to_run_for_ever(rest), how_to_give_up());
+  violation.message =
+      fmt::format("{}: {}{}{}{}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_name_a_constant(),
+                  how_to_share_goal(), how_to_run_for_ever(rest), how_to_give_up());
   return violation;
 }
 

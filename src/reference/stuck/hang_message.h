@@ -31,6 +31,7 @@ class HangMessage {
 
   std::string about_thread(const State& rest, uint32_t thread) const;
   std::string lost_progress(const State& rest) const;
+  std::string how_to_name_a_constant() const;
   std::string how_to_share_goal() const;
   std::string how_to_run_for_ever(const State& rest) const;
   std::string how_to_give_up() const;
