@@ -23,7 +23,7 @@ A promise that is not named here has its old words, or stronger ones. *Restored*
 | L3 | A plain `abort` is excused only if no error is the protocol's own. | **Changed**: only its own ring's errors count | Another ring's error cannot have led to it, and [gave false violations](bugs/050-k5-correct-aborts-need-a-word.md). Nor does another ring's fault excuse it any longer. |
 | L4 | A failover that could never work does not pass. | Restored | See W4. |
 | L5 | An `abort` that a run can put off hides no hang. | Stronger | It now holds for processes too. Only a user who writes `fair abort` waives it. |
-| L6 | A dead ring is `stuck` beside a live one. | Kept in words | [A variable that stays at a constant](bugs/050-22-switched-off-lane-is-a-goal.md) |
+| L6 | A dead ring is `stuck` beside a live one. | Kept in words | [A routine's parameter that nothing sets](bugs/050-22-switched-off-lane-is-a-goal.md). This is worse than 0.5.0. |
 | L12 | A variant may have 256 threads. | Restored | [Only 60 of a host may `revoke`](bugs/050-new-only-60-threads-may-revoke.md). This is worse than 0.5.0. |
 | F1, B3 | The model has exactly the runs of hardware, but for a list. | Kept in words | The list is longer, since 0.5.0 left the same runs out unsaid: [dead adapters](bugs/050-k6-runs-that-the-model-lacks.md), [accepted reads](bugs/050-new-accepted-read-is-never-denied.md). |
 | F4 | No write of its own queue pair falls within an atomic. | Restored | [One can after a fresh reset](bugs/050-12-fresh-connection-keeps-order.md). This is worse than 0.5.0. |
