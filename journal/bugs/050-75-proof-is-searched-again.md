@@ -1,6 +1,6 @@
 # A proof starts again once one message outgrows a worker
 
-State: partly fixed
+State: partly fixed; the rest: open
 
 Found by a tester who checked the clients' record (a model). With no fault, its states fell from ten million to nothing.
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cstring>
+#include <deque>
 #include <random>
 #include <set>
 #include <thread>
@@ -95,6 +96,24 @@ TEST(Table, ThreadsShareTheStoreOfSegments) {
         EXPECT_EQ(audit, table.tally(1));
       }
     });
+  }
+}
+
+// States go to disk only between two batches.
+TEST(Tables, OfOneSizeLeaveTimeToMakeRoom) {
+  for (size_t budget = 12 << 20; budget < 20 << 20; budget += 1 << 20) {
+    Arena arena(budget);
+    arena.can_spill = true;
+    std::deque<Table> tables;
+    while (tables.size() < 16) tables.emplace_back(arena);
+    std::mt19937_64 random(budget);
+    size_t count = 0;
+    const auto fill_to = [&](double fill) {
+      while (arena.fill() < fill) tables[count++ % tables.size()].insert({random(), 1});
+      return count;
+    };
+    const size_t when_crowded = fill_to(1);
+    EXPECT_GT(fill_to(1.15), when_crowded + when_crowded / 20) << budget;
   }
 }
 

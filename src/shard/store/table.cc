@@ -22,8 +22,9 @@ Loads loads_for(const Arena& arena) {
   if (arena.is_frugal) return kTightestLoads;
   const double fill = arena.fill();
   if (fill < 0.3) return {66, 33, 1};
-  // The tightest tables cost more time than moving their excess to disk does.
-  if (fill < 0.6 || arena.can_spill) return {82, 58, 2};
+  // The tightest tables cost more time than moving their excess to disk does. But tables of one size all grow
+  // at once, which is faster than anything moves there.
+  if (fill < (arena.can_spill ? 1.03 : 0.6)) return {82, 58, 2};
   return kTightestLoads;
 }
 
