@@ -4,3 +4,6 @@
 Since [such reads need no branch](../bugs/050-36-pairwise-invariant.md), that variant is within the limits on code. It ends `safe` after 69 s of processor time, so a refusal would be wrong.
 
 The test's terms now compute their indexes, and so need a branch each, as the old ones did. Their number, the expected refusal and the test's time limit are the same.
+
+Since [the second fix of bug 36](../bugs/050-36-pairwise-invariant.md), that invariant of 20,000 terms compiles in 28 s, and is rightly taken.
+The test now has a thread of 1,000 posts on any of 32 queue pairs, which the same count refuses. It asserts what it did.

@@ -155,11 +155,8 @@ def test_a_variant_that_would_be_analysed_for_minutes_is_refused(tmp_path):
 
 
 def test_a_variant_that_would_compile_for_hours_is_refused(tmp_path):
-    term = "(h.x + i + j) % 7 != h.y || (h.z[h.x % 4] + i) % 3 != h.y + 2 || h.x <= 4 - h.z[1] + h.z[1]"
-    (tmp_path / "v.ring").write_text(
-        "fabric { } host h { mem x: 0..4; mem y: 0..4; mem z[4]: 0..4; }\n"
-        "process p on h { x = any(0, 4); y = any(0, 4); z[1] = any(0, 4); }\n"
-        f"invariant forall (j in 0..19) forall (i in 0..999) ({term});\n")
+    (tmp_path / "v.ring").write_text("""fabric { } host a { } host b { mem x: bool; } qp q[32]: a <-> b;
+        process p on a { var i: 0..31 = any(0, 31); %s }""" % ("write(q[i], b.x, true); poll(q[i]);" * 1000))
     assert "too long to compile" in run("check", tmp_path / "v.ring", status=2).stderr
 
 

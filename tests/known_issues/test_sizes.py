@@ -79,14 +79,6 @@ def test_a_payload_behind_a_passed_flag_does_not_square_the_states(tmp_path):
     expect(long["states"] > 3 * short["states"], right=False, known=True)
 
 
-@known_bug("050-36-pairwise-invariant")
-def test_a_computed_index_does_not_slow_the_compiling_of_an_invariant(tmp_path):
-    text = """fabric { } host h { mem w[30]: 0..3; mem first: 0..29; } process p on h { w[0] = 1; first = 1; }
-        invariant forall (i in 0..29) forall (j in 0..29) h.w[i] < 2 || h.w[%s] != 3;"""
-    fixed, computed = (processor_s(tmp_path, text % index, "safe") for index in ("j", "(h.first + j) % 30"))
-    expect(computed > 3 * fixed, right=False, known=True)
-
-
 @known_bug("050-new-abort-beside-a-spin-is-slow")
 def test_a_timer_that_puts_no_abort_off_keeps_the_eager_steps(tmp_path):
     def takes_every_step(text):

@@ -88,12 +88,11 @@ Value Codegen::fit(Value value, const Range& from, const Type& to) const {
     code.leave_if(outside, kOutOfRange);
     return value;
   }
-  const Cell held = code.cell(value);
-  code.when(outside, [&] {
+  const auto wrapped = [&] {
     code.reach_if(to.high != 0, program.points.wrapped(to.mod));
-    held.set(divide(value, Value(to.high) + 1, from.low >= 0).second);
-  });
-  return held.get();
+    return divide(value, Value(to.high) + 1, from.low >= 0).second;
+  };
+  return code.either(outside, wrapped, [&] { return value; });
 }
 
 Value Codegen::fit_value_of(ExprId id, Value value, const Type& to) const {
@@ -121,11 +120,6 @@ Value Codegen::evaluate(ExprId id, const Variables& variables) const {
   const auto of = [&](ExprId operand) { return evaluate(operand, variables); };
   const auto fitted = [&](const Type& to) { return fit_value_of(expr.a, a, to); };
   const WideCode wide(*this, sequence_of_operands(program, expr));
-  const auto choose = [&](const std::function<Value()>& if_true, const std::function<Value()>& if_false) {
-    const Cell chosen = code.cell();
-    code.when(a, [&] { chosen.set(if_true()); }, [&] { chosen.set(if_false()); });
-    return chosen.get();
-  };
   const auto b_is_true = [&] { return of(expr.b) != 0; };
   const bool branch_free = is_harmless(program, expr.b) && is_harmless(program, expr.c);
   switch (expr.op) {
@@ -140,12 +134,12 @@ Value Codegen::evaluate(ExprId id, const Variables& variables) const {
     case Op::kWrap:
       return fitted({0, expr.value - 1, true, expr.mod});
     case Op::kAnd:
-      return branch_free ? a && of(expr.b) : choose(b_is_true, [] { return 0; });
+      return branch_free ? a && of(expr.b) : code.either(a, b_is_true, [] { return 0; });
     case Op::kOr:
-      return branch_free ? a || of(expr.b) : choose([] { return 1; }, b_is_true);
+      return branch_free ? a || of(expr.b) : code.either(a, [] { return 1; }, b_is_true);
     case Op::kCond:
       return branch_free ? select(a, of(expr.b), of(expr.c))
-                         : choose([&] { return of(expr.b); }, [&] { return of(expr.c); });
+                         : code.either(a, [&] { return of(expr.b); }, [&] { return of(expr.c); });
     case Op::kLength:
       return WideCode(*this, expr.range.sequence).length();
     case Op::kNear:

@@ -232,6 +232,21 @@ void Emitter::when(Value condition, const Body& then, const Body& otherwise) {
   enter(after);
 }
 
+Value Emitter::either(Value condition, const std::function<Value()>& then,
+                      const std::function<Value()>& otherwise) {
+  if (condition.is_constant()) return condition.constant != 0 ? then() : otherwise();
+  std::vector<LLVMOpaqueValue*> values;
+  std::vector<Block> sources;
+  const auto note_side = [&](Value value) {
+    values.push_back(wide(value));
+    sources.push_back(LLVMGetInsertBlock(builder_));
+  };
+  when(condition, [&] { note_side(then()); }, [&] { note_side(otherwise()); });
+  LLVMOpaqueValue* joined = LLVMBuildPhi(builder_, word_, "");
+  LLVMAddIncoming(joined, values.data(), sources.data(), values.size());
+  return {this, joined};
+}
+
 void Emitter::leave_if(Value condition, Value result) {
   if (condition.is_constant()) {
     return when(condition, [&] { leave(result); });

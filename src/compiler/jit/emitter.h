@@ -116,6 +116,8 @@ class Emitter {
   Cell unset_cell();
 
   void when(Value condition, const Body& then, const Body& otherwise = {});
+  // Writes each side behind its own branch. It needs no cell, which would cost LLVM time for each block.
+  Value either(Value condition, const std::function<Value()>& then, const std::function<Value()>& otherwise);
   void leave_if(Value condition, Value result);
   void repeat_while(const std::function<Value()>& condition, const Body& body);
   void for_range(Value first, Value end, const std::function<void(Value)>& body);
