@@ -81,18 +81,18 @@ TEST_F(Outgrowing, ALossOrADamagedPageChangesNoAnswer) {
 TEST(OutsizeValue, IsNotTakenFromItsOwner) {
   constexpr uint64_t kBulge = 8;
   constexpr uint64_t kStateUs = 500;
-  const std::shared_ptr<const Model> cubes = compile(build_program(
-      load_variant(RINGCHECK_SOURCE_DIR "/tests/campaign/cubes.ring", {{"SIDE", "3"}, {"BULGE", "100"}})));
-  const shard::Fingerprinter fingerprinter(cubes->state_words(), cubes->progress_fields());
+  const std::shared_ptr<const Model> model =
+      compile(build_program(load_variant(RINGCHECK_SOURCE_DIR "/tests/stretch/variants/bulge.ring", {})));
+  const shard::Fingerprinter fingerprinter(model->state_words(), model->progress_fields());
   uint64_t* now_us = nullptr;
   const auto expand = [&](Expander& real, std::span<const uint64_t> records) {
     *now_us += (fingerprinter.progress(records.data()) == kBulge ? kStateUs : kStateUs / 10) *
-               records.size() / cubes->state_words();
+               records.size() / model->state_words();
     return real.expand(records);
   };
   MemberConfig config = proof_config();
   config.final_progress = 64;
-  TestGroup group(std::make_shared<MeddledModel>(cubes, expand), config);
+  TestGroup group(std::make_shared<MeddledModel>(model, expand), config);
   now_us = &group.now_us;
   begin_with(group, 4);
   const SearchOutcome outcome = group.finish();
