@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <netdb.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -12,6 +13,20 @@
 #include "net/test_cluster.h"
 
 namespace ringcheck::coordinator {
+
+constexpr uint16_t kPortOfSlowName = 24994;
+static std::atomic<bool> look_ups_hang = false;
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names.
+extern "C" int __real_getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                                  addrinfo** found);
+extern "C" int __wrap_getaddrinfo(const char* host, const char* port, const addrinfo* hints,
+                                  addrinfo** found) {
+  if (port != nullptr && port == std::to_string(kPortOfSlowName)) look_ups_hang.wait(true);
+  return __real_getaddrinfo(host, port, hints, found);
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace {
 
 TEST(PeerPort, CallsThatPileUpHoldUpNoOtherKindAndAreDroppedOnceGivenUp) {
@@ -71,6 +86,27 @@ TEST(PeerPort, ServesOnlyTheProcessAtAMembersAddress) {
   while (!replaced.is_disowned_by(1)) ASSERT_FALSE(replaced.call(1, "echo", 2, 60s));
   EXPECT_EQ(replacement.call(1, "echo", 3, 60s), json(3));
   EXPECT_FALSE(replacement.is_disowned_by(1));
+}
+
+TEST(PeerPort, DisownsNoCallerWhoseAddressItHasYetToLookUp) {
+  using nlohmann::json;
+  net::TestCluster cluster;
+  const std::string host = fmt::format("127.79.{}.{}", getpid() / 250 % 250, getpid() % 250 + 1);
+  cluster.coordinators = {{host, 1, 1, kPortOfSlowName}, {host, 1, 1, 24991}, {host, 1, 1, 24992}};
+  const std::filesystem::path file = cluster.credentials / "cluster.json";
+  std::ofstream(file) << json(static_cast<const ClusterFile&>(cluster));
+  const Folder callers_folder(cluster.credentials / "0", 0);
+  const Folder folder(cluster.credentials / "1", 1);
+  PeerPort caller(file, 0, host, callers_folder);
+  look_ups_hang = true;
+  PeerPort port(file, 1, host, folder);
+  port.handle("echo", 1, [](const json& request) { return request; });
+  caller.start();
+  port.start();
+
+  EXPECT_EQ(caller.call(1, "echo", 1, 60s), json(1));
+  look_ups_hang = false;
+  look_ups_hang.notify_all();
 }
 
 }  // namespace

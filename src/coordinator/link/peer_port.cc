@@ -15,6 +15,7 @@
 
 #include "base/service_limits.h"
 #include "net/link.h"
+#include "net/names.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -220,7 +221,14 @@ class PeerPort::Impl {
   awaitable<PeerLink> open(int member, Duration timeout) {
     auto link = std::make_shared<net::Link>(tcp::socket(io_), tls_);
     link->expire_after(timeout);
-    co_await link->connect(addresses_.at(member)->endpoints());
+    tcp::resolver::results_type endpoints = addresses_.at(member)->endpoints();
+    // A peer that calls just after this one's start must not be disowned for want of its address.
+    if (endpoints.empty()) {
+      const net::Address listed{address(member).host, address(member).peer_port};
+      const net::FoundHost found = co_await net::look_up(listed);
+      endpoints = found.endpoints;
+    }
+    co_await link->connect(endpoints);
     co_return link;
   }
 
