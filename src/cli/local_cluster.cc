@@ -16,7 +16,6 @@
 #include "base/durable_file.h"
 #include "base/error.h"
 #include "cli/terminal.h"
-#include "coordinator/common/folder.h"
 #include "coordinator/common/word.h"
 #include "net/tls.h"
 
@@ -183,14 +182,6 @@ void LocalCluster::start(const std::map<size_t, std::vector<std::string>>& argum
 void note_if_keys_are_new(const fs::path& credentials, const std::vector<std::string>& made) {
   if (std::ranges::count(made, "coordinator.key") > 0)
     coordinator::give_word(credentials / coordinator::kNewKeysFile);
-}
-
-bool holds_job_store(const fs::path& dir) {
-  const auto has_data = [&](const char* name) {
-    return fs::exists(coordinator::wal_folder(dir / name)) ||
-           fs::exists(coordinator::database_file(dir / name));
-  };
-  return has_data("etcd") || has_data("etcd.rebuilt");
 }
 
 size_t stop_nodes(const std::vector<LocalNode>& nodes) {

@@ -58,9 +58,6 @@ CoordinatorAddress coordinator_at(const std::string& host, uint16_t first_port);
 // Call it with what make_credentials() has made. New keys ask for a cluster to be founded.
 void note_if_keys_are_new(const std::filesystem::path& credentials, const std::vector<std::string>& made);
 
-// Whether a coordinator's etcd has ever started in that folder.
-bool holds_job_store(const std::filesystem::path& dir);
-
 // Returns once they are gone, with the number that were running.
 size_t stop_nodes(const std::vector<LocalNode>& nodes);
 

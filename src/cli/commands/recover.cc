@@ -10,6 +10,7 @@
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
+#include "coordinator/common/folder.h"
 #include "coordinator/common/small_file.h"
 #include "coordinator/common/word.h"
 
@@ -23,7 +24,7 @@ constexpr const char* kRenewTokens =
 // Gives whether a running coordinator took the word.
 bool leave_word(const std::filesystem::path& dir, const char* name) {
   using namespace std::chrono_literals;
-  if (!holds_job_store(dir)) {
+  if (!coordinator::holds_job_store(dir)) {
     throw InputError(
         fmt::format("{} holds no job store. Give the folder that the refusal names.", dir.string()));
   }
@@ -46,7 +47,7 @@ Action define_found(CLI::App& app) {
   app.footer("Run it for one coordinator. It has no effect if another holds a job store.");
   return [dir = add_folder_option(app)] {
     const std::filesystem::path folder = std::filesystem::absolute(*dir);
-    if (holds_job_store(folder)) {
+    if (coordinator::holds_job_store(folder)) {
       throw InputError(fmt::format("{} holds a job store. A new cluster needs three empty folders.", *dir));
     }
     std::error_code error;

@@ -17,6 +17,7 @@
 #include "cli/local_cluster.h"
 #include "cli/terminal.h"
 #include "coordinator/api/access.h"
+#include "coordinator/common/folder.h"
 #include "coordinator/common/word.h"
 #include "net/http_client.h"
 
@@ -177,7 +178,7 @@ void check_store_or_founding(const LocalCluster& cluster) {
   using coordinator::time_of_word_ms;
   if (time_of_word_ms(cluster.dir / "credentials" / coordinator::kNewKeysFile)) return;
   for (const LocalNode& node : std::span(cluster.nodes).first(kCoordinatorCount)) {
-    if (holds_job_store(node.dir) ||
+    if (coordinator::holds_job_store(node.dir) ||
         time_of_word_ms(std::filesystem::path(node.dir) / coordinator::kFoundFile))
       return;
   }

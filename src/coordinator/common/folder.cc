@@ -48,6 +48,13 @@ std::vector<fs::path> wal_files(const fs::path& data_dir) {
   return files;
 }
 
+bool holds_job_store(const fs::path& dir) {
+  const auto has_data = [&](const char* name) {
+    return fs::exists(wal_folder(dir / name)) || fs::exists(database_file(dir / name));
+  };
+  return has_data(Folder::kDataName) || has_data(Folder::kRebuiltDataName);
+}
+
 Folder::Folder(const fs::path& path, int index) : path_(fs::absolute(path)) {
   const fs::path sockets = path_ / "sockets";
   fs::create_directories(sockets);

@@ -18,8 +18,14 @@ inline std::filesystem::path wal_folder(const std::filesystem::path& data_dir) {
 // Oldest first. Throws std::system_error.
 std::vector<std::filesystem::path> wal_files(const std::filesystem::path& data_dir);
 
+// Whether a coordinator's etcd has ever started in that folder.
+bool holds_job_store(const std::filesystem::path& dir);
+
 class Folder {
  public:
+  static constexpr const char* kDataName = "etcd";
+  static constexpr const char* kRebuiltDataName = "etcd.rebuilt";
+
   // Makes the folder if need be. Throws InputError if it is in use, or is another coordinator's.
   Folder(const std::filesystem::path& path, int index);
   ~Folder();
@@ -27,8 +33,8 @@ class Folder {
   Folder& operator=(const Folder&) = delete;
 
   const std::filesystem::path& path() const { return path_; }
-  std::filesystem::path data() const { return path_ / "etcd"; }
-  std::filesystem::path rebuilt_data() const { return path_ / "etcd.rebuilt"; }
+  std::filesystem::path data() const { return path_ / kDataName; }
+  std::filesystem::path rebuilt_data() const { return path_ / kRebuiltDataName; }
   std::filesystem::path damaged_data() const { return path_ / "etcd.damaged"; }
   // It has a folder for each store that was set aside with jobs of its own. Only the operator deletes those.
   std::filesystem::path given_up_data() const { return path_ / "etcd.given-up"; }
