@@ -3,7 +3,6 @@ import re
 import shutil
 
 import pytest
-from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, eventually, litmus_job
 from test_bookmarks import await_refusal, back_up_all, bookmark_of
 from test_damage import database
@@ -11,7 +10,7 @@ from test_forks import await_words, put_back, serve_on_old_disks, set_later_disk
 from test_gate import (assert_everyone_has, copy_while_running, flip_a_bit_in_the_log, obey, overwrite,
                        refusal, save_job, wreck_the_database)
 from test_lost_entries import key_of
-from test_operator import await_restore, folder, put_in, serves_unless, start
+from test_operator import await_restore, folder, put_in, start
 
 PORT = 24400
 
@@ -80,8 +79,10 @@ def test_a_disk_from_before_a_restore_is_kept_and_can_be_restored(start_cluster,
 
 
 def test_old_disks_that_gave_way_to_a_wrecked_one_can_be_put_back(start_cluster, tmp_path):
-    """Only a start of etcd shows this damage."""
+    """Only a start of etcd shows this damage. The log begins at a snapshot, so it cannot mend that."""
     cluster = start_cluster(0)
+    restore_from_a_rebuilt_disk(cluster)
+    shutil.rmtree(folder(cluster, 1) / "etcd.given-up")
     first = save_job(cluster, *COORDINATORS)
     set_later_disks_aside(cluster, tmp_path)
     put_back(cluster, tmp_path, 1)
@@ -208,115 +209,141 @@ def test_the_only_backup_is_restored_as_far_as_its_database_and_its_damaged_log_
         assert_everyone_has(cluster, second)
 
 
-@known_bug("050-new-damaged-logs-lose-the-store")
 def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wrecked(start_cluster):
     cluster = start_cluster(0)
-    save_job(cluster, *COORDINATORS)
-    cluster.kill(*COORDINATORS)
+    job = save_job(cluster, *COORDINATORS)
+    assert_everyone_has(cluster, job)
+    keep_only_disk_1(cluster)
     wreck_the_database(folder(cluster, 1) / "etcd")
-    put_in(cluster, 0)
-    put_in(cluster, 2)
     assert cluster.run("restore", "--dir", folder(cluster, 1)).returncode == 0
     start(cluster, *COORDINATORS)
-    expect(serves_unless(cluster, 0, "all three disks are damaged"), right=True, known=False)
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)
+
+
+class LateJobs:
+    """Jobs that the databases of the `disks` lack once they have stopped, so that only their logs have them."""
+
+    def __init__(self, cluster, backups, disks):
+        self.cluster, self.backups, self.disks, self.jobs = cluster, backups, disks, {}
+        for index in disks:
+            save_in_the_database(cluster, index)
+        back_up_all(cluster, backups)
+        cluster.await_ready()
+
+    def submit(self, note, *running):
+        """Gives its text's key and its entry's."""
+        (self.jobs[note],) = self.cluster.submit(running[0], litmus_job(note=note))
+        for index in running:
+            self.cluster.call(index, f"/jobs/{self.jobs[note]['job']}")
+        entries = self.log(running[0]).read_bytes()
+        text = re.findall(rb"blob/\w+", entries)[-1]
+        return text, re.search(rb"log/\d+", entries[entries.rindex(text):])[0]
+
+    def log(self, index):
+        (log,) = folder(self.cluster, index).glob("etcd/member/wal/*.wal")
+        return log
+
+    def stop(self, *running):
+        self.cluster.kill(*running)
+        for index in COORDINATORS:
+            if index in self.disks:
+                shutil.copy(self.backups / f"{index}/etcd/member/snap/db", database(self.cluster, index))
+            else:
+                put_in(self.cluster, index)
+
+    def damage(self, index, key):
+        """Reads name that key too, but only its write has a zstd frame behind it."""
+        write = re.search(key + rb"(/0000)?\x12..?\x28\xb5\x2f\xfd", self.log(index).read_bytes(), re.DOTALL)
+        overwrite(self.log(index), write.start(), b"x")
+
+    def refusal(self):
+        start(self.cluster, *COORDINATORS)
+        return refusal(self.cluster, 0, "ringcheck restore")
+
+    def assert_a_restore_keeps_them(self):
+        obey(self.cluster, self.refusal())
+        await_restore(self.cluster)
+        for note, job in self.jobs.items():
+            assert_everyone_has(self.cluster, job)
+            assert note in str(self.cluster.call(1, f"/jobs/{job['job']}/variant"))
 
 
 def test_of_two_damaged_logs_the_refusal_names_the_one_that_still_has_the_last_job(start_cluster, tmp_path):
     cluster = start_cluster(0)
-    save_in_the_database(cluster, 0)
-    save_in_the_database(cluster, 2)
-    back_up_all(cluster, tmp_path)
-    cluster.await_ready()
-    (job,) = cluster.submit(0, litmus_job(note="a new text"))
-    assert_everyone_has(cluster, job)
+    late = LateJobs(cluster, tmp_path, (0, 2))
+    text, _ = late.submit("a new text", *COORDINATORS)
     cluster.kill(2)
     cluster.await_ready(0, 1)
     await_the_database(cluster, 0)  # So 2 cannot be ahead by chance.
-    cluster.kill(0, 1)
-    put_in(cluster, 1)
-    for index in 0, 2:
-        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
-    (log,) = folder(cluster, 0).glob("etcd/member/wal/*.wal")
-    overwrite(log, log.read_bytes().rindex(b"blob/"), b"x")
+    late.stop(0, 1)
+    late.damage(0, text)
     blank_the_logs_first_sector(folder(cluster, 2) / "etcd")
-    start(cluster, *COORDINATORS)
-    message = refusal(cluster, 0, "ringcheck restore")
-    named = [index for index in COORDINATORS if f"restore --dir {folder(cluster, index)}" in message]
-    assert named == [2]
+    message = late.refusal()
+    assert [index for index in COORDINATORS if f"restore --dir {folder(cluster, index)}" in message] == [2]
 
 
 def test_a_restore_takes_each_late_job_from_a_log_in_which_it_is_sound(start_cluster, tmp_path):
-    cluster = start_cluster(0)
-    save_in_the_database(cluster, 0)
-    save_in_the_database(cluster, 2)
-    back_up_all(cluster, tmp_path)
-    cluster.await_ready()
-    jobs = {note: cluster.submit(0, litmus_job(note=note))[0] for note in ("one text", "another text")}
-    for job in jobs.values():
-        assert_everyone_has(cluster, job)
-    cluster.kill(*COORDINATORS)
-    put_in(cluster, 1)
-    for index, lost in (0, -2), (2, -1):
-        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
-        (log,) = folder(cluster, index).glob("etcd/member/wal/*.wal")
-        texts = list(dict.fromkeys(re.findall(rb"blob/\w+", log.read_bytes())))
-        overwrite(log, log.read_bytes().rindex(texts[lost]), b"x")
-    start(cluster, *COORDINATORS)
-    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
-    await_restore(cluster)
-    for note, job in jobs.items():
-        assert_everyone_has(cluster, job)
-        assert note in str(cluster.call(1, f"/jobs/{job['job']}/variant"))
+    late = LateJobs(start_cluster(0), tmp_path, (0, 2))
+    texts = [late.submit(note, *COORDINATORS)[0] for note in ("one text", "another text")]
+    late.stop(*COORDINATORS)
+    for index, text in zip((0, 2), texts):
+        late.damage(index, text)
+    late.assert_a_restore_keeps_them()
 
 
-@pytest.mark.parametrize("key", [b"blob/", b"log/"])
-def test_a_disk_that_lagged_does_not_win_the_rebuild(start_cluster, tmp_path, key):
-    """The first job's text or entry is sound only in the log that lacks the second job."""
+@pytest.mark.parametrize("part", [0, 1], ids=["text", "entry"])
+def test_a_disk_that_lagged_does_not_win_the_rebuild(start_cluster, tmp_path, part):
+    """That part of the first job is sound only in the log that lacks the second job."""
     cluster = start_cluster(0)
-    save_in_the_database(cluster, 0)
-    save_in_the_database(cluster, 2)
-    back_up_all(cluster, tmp_path)
-    cluster.await_ready()
-    jobs = {"one text": cluster.submit(0, litmus_job(note="one text"))[0]}
-    assert_everyone_has(cluster, jobs["one text"])
+    late = LateJobs(cluster, tmp_path, (0, 2))
+    keys = late.submit("one text", *COORDINATORS)
     cluster.kill(0)
     cluster.await_ready(1, 2)
-    jobs["another text"] = cluster.submit(2, litmus_job(note="another text"))[0]
-    cluster.call(2, "/jobs")
-    cluster.kill(1, 2)
-    put_in(cluster, 1)
-    for index in 0, 2:
-        shutil.copy(tmp_path / f"{index}/etcd/member/snap/db", database(cluster, index))
+    late.submit("another text", 2)
+    late.stop(1, 2)
     blank_the_logs_first_sector(folder(cluster, 0) / "etcd")
-    (log,) = folder(cluster, 2).glob("etcd/member/wal/*.wal")
-    entries = log.read_bytes()
-    text = list(dict.fromkeys(re.findall(rb"blob/\w+", entries)))[-2]
-    at = entries.index(key, entries.rindex(text))
-    overwrite(log, entries.rindex(entries[at:at + len(key_of(0))]), b"x")  # The write follows its condition.
+    late.damage(2, keys[part])
+    late.assert_a_restore_keeps_them()
+
+
+def test_nor_does_it_if_the_entries_that_it_lacks_are_sound_only_by_turns(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    late = LateJobs(cluster, tmp_path, COORDINATORS)
+    text, _ = late.submit("on all three", *COORDINATORS)
+    cluster.kill(0)
+    cluster.await_ready(1, 2)
+    entries = [late.submit(f"late text {number}", 1, 2)[1] for number in range(5)]
+    late.stop(1, 2)
+    blank_the_logs_first_sector(folder(cluster, 0) / "etcd")
+    for index in 1, 2:
+        for key in text, *entries[index - 1:4:2]:
+            late.damage(index, key)
+    late.assert_a_restore_keeps_them()
+
+
+def keep_only_disk_1(cluster):
+    cluster.kill(*COORDINATORS)
+    put_in(cluster, 0)
+    put_in(cluster, 2)
+
+
+def restore_from_a_rebuilt_disk(cluster):
+    """Unlike a young store, a rebuilt one has a snapshot."""
+    save_in_the_database(cluster, 1)
+    keep_only_disk_1(cluster)
+    blank_the_logs_first_sector(folder(cluster, 1) / "etcd")
     start(cluster, *COORDINATORS)
     obey(cluster, refusal(cluster, 0, "ringcheck restore"))
     await_restore(cluster)
-    for note, job in jobs.items():
-        assert_everyone_has(cluster, job)
-        assert note in str(cluster.call(1, f"/jobs/{job['job']}/variant"))
 
 
 def leave_only_a_rebuilt_disk(cluster):
-    """Unlike a young store, a rebuilt one has a snapshot. Gives its etcd's folder."""
-    def stop_and_empty_the_others():
-        save_in_the_database(cluster, 1)
-        cluster.kill(*COORDINATORS)
-        put_in(cluster, 0)
-        put_in(cluster, 2)
-
-    data = folder(cluster, 1) / "etcd"
-    stop_and_empty_the_others()
-    blank_the_logs_first_sector(data)
-    start(cluster, *COORDINATORS)
-    obey(cluster, refusal(cluster, 0, "ringcheck restore"))
-    await_restore(cluster)
-    stop_and_empty_the_others()
-    return data
+    """Gives its etcd's folder."""
+    restore_from_a_rebuilt_disk(cluster)
+    save_in_the_database(cluster, 1)
+    keep_only_disk_1(cluster)
+    return folder(cluster, 1) / "etcd"
 
 
 def assert_it_is_restored(cluster):

@@ -54,7 +54,7 @@ class Wal : public testing::Test {
     for (size_t i = 0; i < files_.size(); ++i) {
       std::ofstream(folder_ / "member" / "wal" / (std::to_string(i) + ".wal")) << files_[i];
     }
-    return read_wal(folder_).disk;
+    return read_wal(folder_).log.disk;
   }
 
   const fs::path folder_ = fs::temp_directory_path() / ("ringcheck-wal-" + std::to_string(getpid()));
@@ -63,7 +63,7 @@ class Wal : public testing::Test {
 };
 
 TEST_F(Wal, IsEmptyWithoutEntries) {
-  EXPECT_TRUE(read_wal(folder_).disk.empty());
+  EXPECT_TRUE(read_wal(folder_).log.disk.empty());
   EXPECT_TRUE(read().empty());
 }
 
@@ -153,7 +153,7 @@ TEST_F(Wal, IsNotDamagedByALackOfDescriptors) {
   // now.
   fs::create_directories(folder_ / "other/member");
   std::ofstream(folder_ / "other/member/wal") << "no folder";
-  ASSERT_TRUE(read_wal(folder_ / "other").disk.damaged);
+  ASSERT_TRUE(read_wal(folder_ / "other").log.disk.damaged);
   ASSERT_THROW(throw_if_exhausted(EMFILE), std::system_error);
 
   rlimit limit{};
@@ -196,7 +196,7 @@ TEST_F(Wal, IsDamagedByAFlippedBitInItsOldestFile) {
 }
 
 TEST_F(Wal, HasItsBeginningWithItsLastSnapshotAndTheFileThatFollowsIt) {
-  const auto has_beginning = [&] { return !read().damaged && has_its_beginning(folder_); };
+  const auto has_beginning = [&] { return !read().damaged && read_wal(folder_).reach.has_its_beginning; };
   entry(2, 8);
   EXPECT_FALSE(has_beginning());
   record(5, number_field(1, 0) + number_field(2, 0));
@@ -208,7 +208,18 @@ TEST_F(Wal, HasItsBeginningWithItsLastSnapshotAndTheFileThatFollowsIt) {
   std::ofstream(folder_ / "member/snap/0000000000000002-0000000000000008.snap") << "sound";
   EXPECT_TRUE(has_beginning());
   fs::rename(folder_ / "member/wal/0.wal", folder_ / "member/wal/1-a.wal");
-  EXPECT_FALSE(has_its_beginning(folder_));
+  EXPECT_FALSE(read_wal(folder_).reach.has_its_beginning);
+}
+
+TEST_F(Wal, HasEveryEntryUnlessASnapshotStandsForSome) {
+  const auto has_every_entry = [&] { return !read().damaged && read_wal(folder_).reach.has_every_entry; };
+  for (const uint64_t index : {1, 2, 3, 2}) entry(2, index);
+  EXPECT_TRUE(has_every_entry());
+  record(5, number_field(1, 8) + number_field(2, 2));
+  record(3, number_field(1, 2) + number_field(3, 8));
+  EXPECT_FALSE(has_every_entry());
+  entry(2, 9);
+  EXPECT_FALSE(has_every_entry());
 }
 
 }  // namespace

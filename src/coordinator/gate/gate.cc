@@ -348,13 +348,15 @@ void GateRound::plan_founding(const std::array<int, kCoordinatorCount>& ranking)
   plan_ = {start(first), {kSurvey, first}, start(founder), start(0 + 1 + 2 - first - founder)};
 }
 
-// The mark leads back through the old log's entries, which are saved again (store/gaps.h). Where that chain
-// breaks, some disk must hold the rest.
+// The mark leads back through the entries of all old logs, which are saved again (store/gaps.h). Where that
+// chain breaks, some disk must hold the rest, or all is lost between there and what this one keeps.
 uint64_t GateRound::length_after_rebuild(const GateReport& one) const {
-  const auto holds_the_rest = [&](const GateReport& other) {
-    return other.can_rebuild && !other.lacks(one.gap);
-  };
-  return std::max(one.usable_length, std::ranges::any_of(members_, holds_the_rest) ? one.saved.length : 0);
+  const LogPosition gap = gap_in_all_logs(members_, one);
+  const auto holds_the_rest = [&](const GateReport& other) { return other.can_rebuild && !other.lacks(gap); };
+  const uint64_t lost = std::ranges::any_of(members_, holds_the_rest)
+                            ? 0
+                            : gap.length - std::min(gap.length, one.usable_length);
+  return std::max(one.usable_length, one.saved.length - lost);
 }
 
 int GateRound::best_to_rebuild() const {

@@ -15,7 +15,7 @@
 //            spends the word, since the cluster can go on from then. So no word founds two clusters.
 //   restore  As cold, but two disks are lost or have gone back, or all were outlived (store/bookmarks.h).
 //            The best starts only on the operator's word. From then on, a disk from before it counts as lost.
-//            If no log is sound, the disk that would keep most gets a new one (rebuild.h).
+//            If no disk is sound, the one that would keep most is rebuilt (rebuild.h).
 //
 // Old disks that have served have a history of their own, and Raft's terms say nothing between two of those.
 // So disks that were last started by different rounds first compare their job logs (forks.h). So does a
@@ -112,11 +112,12 @@ struct GateReport {
   LogPosition saved{};
   std::vector<LogPosition> unsettled{};
   std::vector<LogPosition> lacked{};
-  // After kStop: its log is damaged, and its database can get a new one (rebuild.h). Then `lacked` and
-  // `usable_length` go by what that would keep.
+  // After kStop: it is damaged, and its database or its log can replace the other (rebuild.h). Then `lacked`
+  // and `usable_length` go by what that would keep.
   bool can_rebuild = false;
   uint64_t usable_length = 0;  // Up to the last entry that may have saved anything for a user.
   LogPosition gap{};           // As in History, if it can be rebuilt.
+  LogLinks only_logged{};      // As in History, if it is damaged.
 
   bool lacks(LogPosition entry) const { return std::ranges::count(lacked, entry) > 0; }
   bool may_lack_a_job_of(const GateReport& other) const {

@@ -17,7 +17,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateOrder, kind, member, ticket,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GateReport, ticket, running, leader, disk, failing, opening,
                                                 restore_ms, found_ms, asked_ms, new_keys, standing,
                                                 log_length, seen, end, saved, unsettled, lacked, can_rebuild,
-                                                usable_length, gap)
+                                                usable_length, gap, only_logged)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Tether, number, partner, panel, earlier, unproven)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherNotes, tether, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TetherView, takes_part, notes)

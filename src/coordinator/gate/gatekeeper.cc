@@ -10,7 +10,6 @@
 #include "coordinator/gate/barrier.h"
 #include "coordinator/gate/database.h"
 #include "coordinator/gate/gate_json.h"
-#include "coordinator/gate/rebuild.h"
 #include "net/secrets.h"
 
 namespace ringcheck::coordinator {
@@ -261,8 +260,9 @@ void Gatekeeper::keep_proof() {
 // A log that may not be read may be sound. Its mark stands for it, so that the others can go on.
 WalReport Gatekeeper::read_log(const HighWaterMark& mark) {
   try {
-    WalReport log = read_wal(folder_.data());
+    auto [log, reach] = read_wal(folder_.data());
     log.disk.damaged |= may_have_lost_its_end(log.disk, mark, folder_.data());
+    reach_ = log.disk.damaged ? WalReach() : reach;
     unreadable_.clear();
     return log;
   } catch (const std::system_error& error) {
@@ -369,10 +369,10 @@ GateReport Gatekeeper::obey(const GateOrder& order) {
 
   self_.lacked.clear();
   if (order.kind == GateOrder::Kind::kStop) {
-    stop_etcd(order.warm);
+    const WalReport log = stop_etcd(order.warm);
     const bool is_lost = self_.disk.damaged || self_.disk.restored_ms < order.restored_ms;
-    if (order.warm && !self_.disk.empty()) name_last_entries(is_lost);
-    if (order.compares) compare(order.wanted, is_lost);
+    if (order.warm && !self_.disk.empty()) name_last_entries(log, is_lost);
+    if (order.compares) compare(log, order.wanted, is_lost);
     if (order.sets_aside) give_way(order);
   } else if (order.kind == GateOrder::Kind::kBarrier) {
     change_leader_and_write(etcd_, order.partner);
@@ -412,7 +412,7 @@ void Gatekeeper::retry_if_shut_for_long() {
   shut_since_ = Clock::now();
 }
 
-void Gatekeeper::stop_etcd(bool keeps_proof) {
+WalReport Gatekeeper::stop_etcd(bool keeps_proof) {
   process_.stop();
   if (!keeps_proof) {
     retry_if_shut_for_long();
@@ -425,22 +425,23 @@ void Gatekeeper::stop_etcd(bool keeps_proof) {
       if (!unwritable_.exchange(true)) spdlog::error("{}", error.what());
     }
   }
-  self_ = {.ticket = net::random_id(), .disk = read_disk().disk, .failing = status().failing};
+  const WalReport log = read_disk();
+  self_ = {.ticket = net::random_id(), .disk = log.disk, .failing = status().failing};
   self_.log_length = unreadable_.empty() ? self_.disk.index : UINT64_MAX;
   read_words();
   const HighWaterMark mark = high_water_.on_disk();
-  self_.can_rebuild =
-      self_.disk.damaged && can_rebuild(folder_.data(), mark) &&
-      (read_log(mark).disk.damaged || (unreadable_.empty() && !has_its_beginning(folder_.data())));
+  rebuild_ =
+      log.disk.damaged && unreadable_.empty() ? way_to_rebuild(folder_.data(), mark, reach_) : Rebuild::kNone;
+  self_.can_rebuild = rebuild_ != Rebuild::kNone;
   // The others may start without a member whose etcd will not run, once they hold all that it has vouched
   // for.
   if (self_.failing && !disk_lost_ && mark.entries > 0) {
     std::tie(self_.disk.term, self_.disk.index) = std::pair(mark.raft_term, mark.raft_index);
   }
+  return log;
 }
 
-const History& Gatekeeper::read_job_log(bool is_lost) {
-  const WalReport log = read_disk();
+const History& Gatekeeper::read_job_log(const WalReport& log, bool is_lost) {
   if (history_ && history_->first == log) return history_->second;
   rebuilt_history_.reset();
   const HighWaterMark mark = high_water_.on_disk();
@@ -461,25 +462,26 @@ const History& Gatekeeper::read_rebuilt_job_log() {
 }
 
 // The mark spares most returning disks a reading of all their files.
-void Gatekeeper::name_last_entries(bool is_lost) {
+void Gatekeeper::name_last_entries(const WalReport& log, bool is_lost) {
   if (is_lost) {
-    const History& history = read_job_log(is_lost);
+    const History& history = read_job_log(log, is_lost);
     self_.saved = history.saved;
     self_.unsettled = history.unsettled;
   }
   if (benched_) return;
   const HighWaterMark mark = high_water_.on_disk();
-  self_.end = mark.entries > 0 ? LogPosition{mark.entries, mark.last_id} : read_job_log(is_lost).end;
+  self_.end = mark.entries > 0 ? LogPosition{mark.entries, mark.last_id} : read_job_log(log, is_lost).end;
 }
 
-void Gatekeeper::compare(const std::vector<LogPosition>& wanted, bool is_lost) {
+void Gatekeeper::compare(const WalReport& log, const std::vector<LogPosition>& wanted, bool is_lost) {
   if (self_.disk.empty() || !unreadable_.empty()) return;
-  const History& history = read_job_log(is_lost);
+  const History& history = read_job_log(log, is_lost);
   self_.end = history.end;
   self_.saved = history.saved;
   self_.unsettled = history.unsettled;
   if (self_.can_rebuild) self_.gap = history.gap;
-  const History& usable = self_.can_rebuild ? read_rebuilt_job_log() : history;
+  if (self_.disk.damaged) self_.only_logged = history.only_logged;
+  const History& usable = rebuild_ == Rebuild::kFromDatabase ? read_rebuilt_job_log() : history;
   self_.usable_length = (usable.unsettled.empty() ? usable.saved : usable.unsettled[0]).length;
   std::ranges::copy_if(wanted, std::back_inserter(self_.lacked),
                        [&](LogPosition entry) { return usable.lacks(entry); });
@@ -509,12 +511,12 @@ void Gatekeeper::move_data_to(const fs::path& aside) {
 
 void Gatekeeper::rebuild(const GateOrder& order) {
   const fs::path aside = folder_.given_up_data() / std::to_string(order.round_ms);
-  spdlog::warn("this disk's log is damaged, so its database gets a new one; the old files move to {}",
-               aside.string());
+  spdlog::warn("this disk's {} is damaged, so it gets a new one; the old files move to {}",
+               rebuild_ == Rebuild::kFromLog ? "database" : "log", aside.string());
   HighWaterMark mark = high_water_.on_disk();
   mark.restored_ms = order.restored_ms;
   mark.standing = {.round_ms = order.round_ms, .cold_ms = order.cold_ms, .asked_ms = order.asked_ms};
-  rebuild_store(folder_, index_, mark, aside);
+  rebuild_store(rebuild_, folder_, index_, mark, aside);
   process_.forget_failures();
   condemned_ = false;
   self_.disk = read_disk().disk;

@@ -21,6 +21,7 @@
 #include "coordinator/etcd/etcd_process.h"
 #include "coordinator/etcd/high_water.h"
 #include "coordinator/gate/peers.h"
+#include "coordinator/gate/rebuild.h"
 #include "coordinator/gate/tether_keeper.h"
 #include "coordinator/gate/witness.h"
 
@@ -75,11 +76,11 @@ class Gatekeeper {
   GateReport obey(const GateOrder& order);
   void survey_etcd();
   void retry_if_shut_for_long();
-  void stop_etcd(bool keeps_proof);
-  const History& read_job_log(bool is_lost);
+  WalReport stop_etcd(bool keeps_proof);
+  const History& read_job_log(const WalReport& log, bool is_lost);
   const History& read_rebuilt_job_log();
-  void name_last_entries(bool is_lost);
-  void compare(const std::vector<LogPosition>& wanted, bool is_lost);
+  void name_last_entries(const WalReport& log, bool is_lost);
+  void compare(const WalReport& log, const std::vector<LogPosition>& wanted, bool is_lost);
   void give_way(const GateOrder& order);
   void move_data_to(const std::filesystem::path& aside);
   void rebuild(const GateOrder& order);
@@ -116,7 +117,9 @@ class Gatekeeper {
   bool has_given_way_ = false;
   std::optional<std::pair<WalReport, History>> history_;  // A gate that stays shut asks again and again.
   std::optional<History> rebuilt_history_;                // Of the same disk.
-  std::string unreadable_;  // Why the log could not be read the last time, if so.
+  std::string unreadable_;            // Why the log could not be read the last time, if so.
+  WalReach reach_;                    // Of the log when it was last read. A damaged one has none.
+  Rebuild rebuild_ = Rebuild::kNone;  // As of the last stop.
   const Clock::time_point born_at_ = Clock::now();
   Clock::time_point started_at_;
   Clock::time_point shut_since_;

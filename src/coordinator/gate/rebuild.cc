@@ -12,7 +12,6 @@
 #include "base/durable_file.h"
 #include "base/varint.h"
 #include "coordinator/gate/database.h"
-#include "coordinator/gate/wal.h"
 #include "coordinator/gate/wal_record.h"
 #include "coordinator/gate/wal_salvage.h"
 
@@ -113,8 +112,7 @@ std::string wal_file_of(const MemberIds& ids, int member, uint64_t term, uint64_
   return file;
 }
 
-void write_rebuilt_store(const fs::path& data_dir, int member, const HighWaterMark& mark,
-                         const fs::path& draft) {
+void write_new_log(const fs::path& data_dir, int member, const HighWaterMark& mark, const fs::path& draft) {
   const std::optional<MemberIds> ids = read_member_ids(data_dir);
   const std::optional<uint64_t> applied = read_applied_index(data_dir);
   if (!ids || !applied) throw std::runtime_error("the database can no longer be read");
@@ -123,22 +121,37 @@ void write_rebuilt_store(const fs::path& data_dir, int member, const HighWaterMa
   if (*applied + entries.size() < mark.raft_index) entries.resize(mark.raft_index - *applied);
   const uint64_t term = std::max<uint64_t>(mark.raft_term, 2);
 
-  fs::create_directories(database_file(draft).parent_path());
-  fs::create_directories(wal_folder(draft));
-  fs::permissions(draft, fs::perms::owner_all);
   fs::copy_file(database_file(data_dir), database_file(draft));
   sync_path(database_file(draft));
   write_durably(snapshot_file(draft, term, *applied), snapshot_file_of(*ids, term, *applied), 0600);
   write_durably(wal_folder(draft) / fmt::format("{0:016x}-{0:016x}.wal", 0),
                 wal_file_of(*ids, member, term, *applied, entries), 0600);
-  sync_path(draft / "member");
-  HighWater(draft).reset(mark);
+}
+
+// If etcd fails on a log alone, a further try would only leave one more copy. A restore that works moves the
+// mark.
+fs::path note_of_try(const fs::path& data_dir, const HighWaterMark& mark) {
+  return data_dir / fmt::format("rebuilt-at-{}", mark.entries);
+}
+
+void copy_log(const fs::path& data_dir, const HighWaterMark& mark, const fs::path& draft) {
+  for (const fs::path& file : wal_files(data_dir)) {
+    fs::copy_file(file, wal_folder(draft) / file.filename());
+    sync_path(wal_folder(draft) / file.filename());
+  }
+  sync_path(wal_folder(draft));
+  write_durably(note_of_try(draft, mark), "", 0600);
 }
 
 }  // namespace
 
-bool can_rebuild(const fs::path& data_dir, const HighWaterMark& mark) {
-  return mark.entries > 0 && read_applied_index(data_dir).value_or(0) > 0 && read_member_ids(data_dir);
+// Without a mark, nothing would show what the disk lacks.
+Rebuild way_to_rebuild(const fs::path& data_dir, const HighWaterMark& mark, WalReach reach) {
+  if (mark.entries == 0) return Rebuild::kNone;
+  if (!reach.has_its_beginning && read_applied_index(data_dir).value_or(0) > 0 && read_member_ids(data_dir))
+    return Rebuild::kFromDatabase;
+  return reach.has_every_entry && !fs::exists(note_of_try(data_dir, mark)) ? Rebuild::kFromLog
+                                                                           : Rebuild::kNone;
 }
 
 std::string writes_to_carry_over(const fs::path& data_dir) {
@@ -148,12 +161,22 @@ std::string writes_to_carry_over(const fs::path& data_dir) {
   return writes;
 }
 
-void rebuild_store(const Folder& folder, int member, const HighWaterMark& mark, const fs::path& aside) {
+void rebuild_store(Rebuild way, const Folder& folder, int member, const HighWaterMark& mark,
+                   const fs::path& aside) {
   const fs::path data_dir = folder.data();
   const fs::path draft = folder.rebuilt_data();
   fs::remove_all(draft);
   try {
-    write_rebuilt_store(data_dir, member, mark, draft);
+    fs::create_directories(database_file(draft).parent_path());
+    fs::create_directories(wal_folder(draft));
+    fs::permissions(draft, fs::perms::owner_all);
+    if (way == Rebuild::kFromLog) {
+      copy_log(data_dir, mark, draft);
+    } else {
+      write_new_log(data_dir, member, mark, draft);
+    }
+    sync_path(draft / "member");
+    HighWater(draft).reset(mark);
   } catch (const std::runtime_error& error) {
     spdlog::error("cannot rebuild the job store: {}", error.what());
     fs::remove_all(draft);  // It may have filled the disk.

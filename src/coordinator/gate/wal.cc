@@ -53,6 +53,8 @@ class WalReader {
     return {{.cluster = index == 0 ? 0 : cluster_, .term = term, .index = index}, crc_};
   }
 
+  bool has_every_entry() const { return !has_skipped_ && report().disk.index == last_entry_.second; }
+
  private:
   void read_file(const fs::path& path, bool is_last) {
     std::ifstream file(path, std::ios::binary);
@@ -88,6 +90,7 @@ class WalReader {
     const auto [none, first, second, third] = data.number;
     if (!has_shape_of(type, data)) return false;
     if (type == kWalMetadata) return (cluster_ == 0 || cluster_ == second) && (cluster_ = second) != 0;
+    has_skipped_ |= type == kWalEntry && third > last_entry_.second + 1;
     if (type == kWalEntry) last_entry_ = {second, third};
     if (type == kWalState) commit_ = third;
     if (type == kWalSnapshot) snapshots_.emplace_back(second, first);
@@ -98,36 +101,40 @@ class WalReader {
   uint64_t cluster_ = 0;
   uint64_t commit_ = 0;
   Position last_entry_;
+  bool has_skipped_ = false;
   std::vector<Position> snapshots_;
 };
 
+// A log file's name is its number, a dash, and the index with which it begins.
+bool has_its_beginning(const WalReader& reader, const fs::path& first_file, const fs::path& data_dir) {
+  const auto snapshot = reader.last_snapshot();
+  if (!snapshot) return false;
+  const auto [term, index] = *snapshot;
+  const std::string name = first_file.filename();
+  std::error_code unreadable;
+  return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16) <= index &&
+         (index == 0 || fs::exists(snapshot_file(data_dir, term, index), unreadable));
+}
+
 }  // namespace
 
-WalReport read_wal(const fs::path& data_dir) {
+WalReading read_wal(const fs::path& data_dir) {
   try {
-    return WalReader(wal_files(data_dir)).report();
+    const std::vector<fs::path> files = wal_files(data_dir);
+    const WalReader reader(files);
+    if (files.empty()) return {};
+    return {reader.report(), {has_its_beginning(reader, files[0], data_dir), reader.has_every_entry()}};
   } catch (const std::system_error& error) {
     throw_if_exhausted(error.code().value());
     throw_if_forbidden(error.code().value(), wal_folder(data_dir));
-    return {{.damaged = true}};
+    return {.log = {{.damaged = true}}};
   } catch (const std::runtime_error&) {
-    return {{.damaged = true}};
+    return {.log = {{.damaged = true}}};
   }
 }
 
 fs::path snapshot_file(const fs::path& data_dir, uint64_t term, uint64_t index) {
   return database_file(data_dir).replace_filename(fmt::format("{:016x}-{:016x}.snap", term, index));
-}
-
-// A log file's name is its number, a dash, and the index with which it begins.
-bool has_its_beginning(const fs::path& data_dir) {
-  const std::vector<fs::path> files = wal_files(data_dir);
-  const auto snapshot = WalReader(files).last_snapshot();
-  if (!snapshot) return false;
-  const auto [term, index] = *snapshot;
-  const std::string name = files[0].filename();
-  return std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 16) <= index &&
-         (index == 0 || fs::exists(snapshot_file(data_dir, term, index)));
 }
 
 }  // namespace ringcheck::coordinator

@@ -1,33 +1,21 @@
 #include "coordinator/gate/wal_record.h"
 
-#include <cstring>
-#include <utility>
-
 #include "base/varint.h"
 
 namespace ringcheck::coordinator {
 
-// Eight bytes a step: table N gives what a byte adds if N more follow it.
 uint32_t extend_crc32c(uint32_t crc, std::string_view bytes) {
-  static constexpr auto kTables = [] {
-    std::array<std::array<uint32_t, 256>, 8> tables{};
-    for (uint32_t byte = 0; byte < 256; ++byte) {
+  static constexpr auto kTable = [] {
+    std::array<uint32_t, 256> table{};
+    for (uint32_t byte = 0; byte < table.size(); ++byte) {
       uint32_t rest = byte;
-      for (auto& table : tables) {
-        for (int bit = 0; bit < 8; ++bit) rest = (rest >> 1) ^ ((rest & 1) * 0x82f63b78);
-        table[byte] = rest;
-      }
+      for (int bit = 0; bit < 8; ++bit) rest = (rest >> 1) ^ ((rest & 1) * 0x82f63b78);
+      table[byte] = rest;
     }
-    return tables;
+    return table;
   }();
   crc = ~crc;
-  for (; bytes.size() >= 8; bytes.remove_prefix(8)) {
-    uint64_t word = 0;
-    std::memcpy(&word, bytes.data(), 8);
-    word ^= std::exchange(crc, 0);
-    for (size_t i = 0; i < 8; ++i) crc ^= kTables[7 - i][word >> (8 * i) & 0xff];
-  }
-  for (const unsigned char byte : bytes) crc = kTables[0][(crc ^ byte) & 0xff] ^ (crc >> 8);
+  for (const unsigned char byte : bytes) crc = kTable[(crc ^ byte) & 0xff] ^ (crc >> 8);
   return ~crc;
 }
 

@@ -19,6 +19,7 @@ using Visitor = std::function<void(const KeyValue&)>;
 
 History history_of(const KeptDatabases& files, const std::function<void(const Visitor&)>& visit_log,
                    LogPosition vouched) {
+  History history{.end = vouched};
   std::map<LogPosition, FoundEntry> found;
   std::map<LogPosition, LogPosition> applied_after;
   const auto note = [&](const KeyValue& stored, bool is_applied) {
@@ -26,6 +27,7 @@ History history_of(const KeptDatabases& files, const std::function<void(const Vi
     const std::optional<EntryHead> head = head_of_entry(stored.value);
     if (!head || number == 0) return;
     const LogPosition place{number, head->id};
+    if (!is_applied && !found.contains(place)) history.only_logged[place] = head->previous;
     found[place] = {head->previous, head->expanded_bytes <= kLargestRoutineBytes &&
                                         decode_entry(stored.value).change.is_routine()};
     if (is_applied) applied_after[{number - 1, head->previous}] = place;
@@ -33,7 +35,6 @@ History history_of(const KeptDatabases& files, const std::function<void(const Vi
   files.visit_database(std::string(kEntryPrefix), [&](const KeyValue& stored) { note(stored, true); });
   visit_log([&](const KeyValue& stored) { note(stored, false); });
 
-  History history{.end = vouched};
   while (applied_after.contains(history.end)) history.end = applied_after.at(history.end);
   LogPosition place = history.end;
   for (; found.contains(place); place = {place.length - 1, found.at(place).previous}) {
