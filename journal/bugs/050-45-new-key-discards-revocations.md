@@ -1,6 +1,6 @@
 # A restore under a new key erased the revocations of workers
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 Found by a tester of the job store (a model). The void `safe` stood again.
 
@@ -18,6 +18,10 @@ Found by a tester of the job store (a model). The void `safe` stood again.
 The first form saved the names too, and only after a restore. A tester (a model) showed that one path for two clusters then revoked a sound worker of the same name, and that a founding on the word of new keys still lost the list.
 It costs this: whoever could forge a list under the old key, and get it to an administrator, revokes those workers in the new cluster too. Only the first 8,192 revocations of such a list are read. Test: `test_nor_does_a_founding_under_a_new_key`, which was expected to fail. The test of the trouble now shows its list with a user's token.
 
-**Left.** Names must be revoked again by hand. If the first command from an administrator's account has a user's token, the list is replaced, and only the trouble is left. After a founding on the word of new keys there is not even a trouble, since that is no restore. A tester (a model) showed that. `test_a_revoked_name_outlasts_a_founding_under_a_new_key` is expected to fail.
+**Fourth fix.** A tester (a model) showed two ways in which the last copies of a list were erased. If the first command from an administrator's account had a user's token, the list was replaced. A user now gets it back until its ids are revoked here. And a founding on the word of new keys is no restore, so it raised no trouble; now any cluster does.
+It costs this: such a user keeps no copy of the cluster's own list meanwhile, and a worker or user who brings another cluster's list raises a trouble in a cluster of `up` too. Test: `test_nor_does_a_founding_on_the_word_of_new_keys_if_a_users_token_comes_first`.
+
+**Names, with no fix.** They must be revoked again by hand, which matters only if the worker has also lost its folder. A new cluster under a new key has no record of the old one, so it cannot tell its predecessor's list from that of another cluster with the same names. Addresses do not settle that, since a founding may change them, and every cluster of `up` has the same.
+To obey the names was tried in the third fix, and voided a sound worker's `safe`s. `test_a_revoked_name_outlasts_a_founding_under_a_new_key` is expected to fail.
 
 **Left, with no fix.** Only a user or a worker may still have the list, and no administrator. Take a true list under the lost key, and one that a reader has made up under any other. The new cluster has no record of the old key, so it must treat both alike, and to obey them lets any reader void every `safe` and bar the fleet. So that list stays a trouble, which names each id to revoke. A worker that had heard of its own revocation [stays out](050-new-renamed-host.md) all the same.

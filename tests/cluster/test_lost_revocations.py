@@ -131,6 +131,23 @@ def test_nor_does_a_founding_under_a_new_key(start_cluster):
     assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": [worker["id"]]}
 
 
+def test_nor_does_a_founding_on_the_word_of_new_keys_if_a_users_token_comes_first(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    (worker,) = cluster.call(0, "/workers")["workers"]
+    revoke(cluster, "worker-0")
+    lose_all_disks(cluster)
+    assert cluster.run("credentials", "--dir", tmp_path, "--coordinators", "a,b,c").returncode == 0
+    shutil.rmtree(cluster.dir / "credentials")
+    (tmp_path / "credentials").rename(cluster.dir / "credentials")
+    assert cluster.run("credentials", "--dir", cluster.dir).returncode == 0
+    start(cluster, *COORDINATORS)
+    cluster.await_ready()
+    assert cluster.run("status", token=cluster.run("token", "ada").stdout.strip()).returncode == 0
+    assert any(worker["id"] in str(cluster.call(index, "/cluster")["troubles"]) for index in COORDINATORS)
+    assert cluster.run("status").returncode == 0
+    assert cluster.call(0, "/workers")["revoked"]["ids"] == [worker["id"]]
+
+
 def test_a_worker_that_a_strange_list_names_is_a_trouble_until_any_coordinator_revokes_it(start_cluster):
     def accused():
         return [(index, worker) for index in COORDINATORS for worker in

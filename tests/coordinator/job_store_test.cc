@@ -597,7 +597,8 @@ TEST_F(Store, ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers) {
   result.searched_by = {{"w", "1"}};
   store(0).save_results({{submit("k"), result}}, 1);
   const std::vector<WorkerRevocation> bars = {{"w", {"1"}}};
-  EXPECT_EQ(lists.exchange(old.list_of(bars), "ada"), "");  // Nothing was lost, so the old key has no say.
+  EXPECT_TRUE(lists.exchange(old.list_of(bars), "ada"));  // Nothing was lost, so the old key has no say.
+  EXPECT_FALSE(lists.has_doubts());
 
   log.append([](const JobIndex& index) {
     return index.last_restore().at_ms == 0 ? Change{.restores = {{5}}} : Change();

@@ -71,6 +71,7 @@ Response Api::swap_bar_list(const Request& request) {
   bool was_lost = false;
   std::optional<std::string> next;
   for (; !(next = lists.exchange(shown, holder)); was_lost = true) lists.save_missing();
+  if (lists.awaits_endorsing(shown)) next = shown;
   return json_response({{"list", *next}, {"revoked_again", was_lost}});
 }
 

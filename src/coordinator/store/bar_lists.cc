@@ -50,8 +50,8 @@ Bars bars_of_strange(std::string_view list) {
 }
 
 std::string accusation_of(const WorkerIdentity& worker) {
-  return fmt::format("the worker {} ({}) may have been revoked before the last restore",
-                     printable(worker.name), printable(worker.id));
+  return fmt::format("the worker {} ({}) may have been revoked under an earlier key", printable(worker.name),
+                     printable(worker.id));
 }
 
 }  // namespace
@@ -117,6 +117,16 @@ std::string BarLists::endorse(const std::string& list) const {
   return list_of(bars);
 }
 
+bool BarLists::awaits_endorsing(const std::string& list) const {
+  if (is_genuine(list)) return false;
+  const Bars bars = bars_of_strange(list);
+  return log_.read([&](const JobIndex& index) {
+    const auto is_revoked = [&](const std::string& id) { return index.revoked_workers().ids.contains(id); };
+    return std::ranges::any_of(
+        bars, [&](const WorkerRevocation& bar) { return !std::ranges::all_of(bar.ids, is_revoked); });
+  });
+}
+
 // Call it with the mutex locked.
 void BarLists::note_accusation(const WorkerIdentity& worker, const std::string& holder) {
   const std::string& first = accused_.emplace(worker, holder).first->second;
@@ -139,9 +149,8 @@ BarLists::Accusations BarLists::accusations() {
   return accused_;
 }
 
-// Gives whether the list may tell of a revocation that matters, and that a restore has lost.
+// Gives whether the list may tell of a revocation that matters, and that the log has lost.
 bool BarLists::note_strange(std::string_view list, const std::string& holder) {
-  if (log_.read([](const JobIndex& index) { return index.last_restore().at_ms; }) == 0) return false;
   std::map<std::string, std::string> name_of_id;
   for (const WorkerRevocation& bar : bars_of_strange(list)) {
     for (const std::string& id : bar.ids) name_of_id[id] = bar.name.substr(0, 100);

@@ -7,7 +7,7 @@
 //
 // The seal's key comes from coordinator.key, and each tenure records it. So a restored log can check the
 // lists of its past, though coordinator.key has changed. A list that cannot be checked revokes nobody,
-// unless an administrator shows it, but after a restore it is a trouble. Its holder keeps it if it names a
+// unless an administrator shows it, but it is a trouble. Its holder keeps it if it names a
 // worker with results here, or more workers than can be accused at once. Thread-safe.
 #pragma once
 
@@ -36,6 +36,9 @@ class BarLists {
 
   // Seals the ids of a list that cannot be checked. For a holder who may revoke anyway.
   std::string endorse(const std::string& list) const;
+
+  // Whether that would revoke anyone. A user's account may yet show the list with an administrator's token.
+  bool awaits_endorsing(const std::string& list) const;
 
   std::string list_of(std::span<const WorkerRevocation> bars) const;
 
