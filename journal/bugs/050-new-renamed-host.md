@@ -1,6 +1,6 @@
 # A new host name let a worker escape its revocation
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: no fix possible
 
 Found by a tester of the operator's tools (a model).
 
@@ -16,10 +16,22 @@ A worker that is told that its id is revoked also marks its folder, and says so 
 
 The second fix first gave a new id to a copy that came back to the first name and path, and took a symbolic link at the last path for a copy. A tester (a model) showed that both let a revoked worker in.
 
-**Left.** A copy at a moved folder's first path shares its id, as does one that gets the inode of its deleted original. So does a clone with its image's machine id, if its worker starts before the machine has its own name: it looks like a machine that got a new card, and then a new name.
+**Third fix.** A worker that was revoked while it was down never hears of it. If its folder then moved to another file system, or its container was renamed while its machine restarted, it found just what a copy or a clone would find, and those must get other ids.
+I had taken that for a proof that no fix exists. But it can have a new id and still stay out: the note keeps its *former* ids, and the scheduler turns it away if one is revoked. It keeps one only where it cannot tell a move from a copy:
 
-**Cost.** None measured. An image that is made of a revoked worker's folder gives only revoked workers. Two containers from one image could share an id, if the kernel gives one the very device and inode that the image's folder had in the same boot.
+| it finds | the former id counts if |
+|---|---|
+| another path and device | The machine is the same, and the last path no longer has the secret. |
+| another name and boot, and no marks | The inode and its time of birth are the same. |
+| its first path, after a move | The last path still has the secret. Both folders used to share an id. |
 
-**Left, with no fix.** A worker is revoked while it is down, and so never hears of it. Its folder then moves to another file system, or its container is renamed while its machine restarts. It finds just what a copy of its folder, or a clone of its disk, would find, and those must get other ids. The name that it had stays barred.
+So a machine that boots from an image has no former id, if it has a card of its own. An inode now counts together with its time of birth, so a copy that gets the number of its deleted original has another id.
 
-**Test.** The two tests of `own_secret` in log_folder_test.cc, and `test_it_comes_back_only_when_the_operator_says_so`. Two more there, with `KnownIssue` in their names, are expected to fail: for the clone, and for the copy at a first path.
+**Left, with no fix.** A clone with its image's machine id shares its id, if its worker starts before the machine has its own name. Its folder sees another card under the old name, and later a new name. So does that of a machine which was repaired and later renamed, whose id must stay. A new id at the renaming would come too late, since the clone has by then worked under the shared one, and to revoke its name bars that.
+A copy that is started while its original is still in place is a new worker, as is an emptied folder. The revoked name stays barred for both.
+
+**Cost.** None measured. An image that is made of a revoked worker's folder gives only revoked workers.
+
+The third fix shuts out two sound workers, until their folders are emptied: a copy of a revoked worker's deleted folder on another file system of its machine, and a container on a clone of a revoked one's volume. If the former id is revoked later, the worker is turned away only when it next registers, and its results stand.
+
+**Test.** Those of `own_secret` in log_folder_test.cc, `test_it_comes_back_only_when_the_operator_says_so`, and `test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system`. `KnownIssueACloneThatIsNamedLateHasAnotherSecret` is expected to fail.

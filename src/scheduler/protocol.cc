@@ -31,10 +31,12 @@ std::string identity_of(const JobSpec& job) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-WorkerIdentity identity_of(const Hello& hello) {
-  const std::vector<uint8_t> hash = frame_of(net::keyed_hash(hello.secret, "worker id").substr(0, kIdBytes));
-  return {hello.name, fmt::format("{:02x}", fmt::join(hash, ""))};
+std::string id_of_secret(const std::string& secret) {
+  const std::vector<uint8_t> hash = frame_of(net::keyed_hash(secret, "worker id").substr(0, kIdBytes));
+  return fmt::format("{:02x}", fmt::join(hash, ""));
 }
+
+WorkerIdentity identity_of(const Hello& hello) { return {hello.name, id_of_secret(hello.secret)}; }
 
 std::vector<uint8_t> encode(const FromWorker& message) { return frame_of(wire::encode(message)); }
 std::vector<uint8_t> encode(const ToWorker& message) { return frame_of(wire::encode(message)); }

@@ -94,8 +94,10 @@ struct Hello {
   std::string key{};         // By which other workers know that it holds that secret.
   bool is_spot = false;      // It was given a --lifetime.
   bool was_revoked = false;  // Its folder has had a Refusal for good, perhaps under another id or key.
+  std::vector<std::string> former_secrets{};  // As in worker/own_secret.h.
 };
 
+std::string id_of_secret(const std::string& secret);
 WorkerIdentity identity_of(const Hello& hello);
 
 // Sent again after each Hello, until a Forget.

@@ -151,7 +151,11 @@ void Scheduler::plan() {
 void Scheduler::receive(LinkId link, FromWorker message) {
   read_clock();
   if (const auto* hello = std::get_if<Hello>(&message)) {
-    if (hello->was_revoked) return refuse_as_revoked(state_, link, identity_of(*hello));
+    const auto is_revoked = [&](const std::string& secret) {
+      return state_.revoked.ids.contains(id_of_secret(secret));
+    };
+    if (hello->was_revoked || std::ranges::any_of(hello->former_secrets, is_revoked))
+      return refuse_as_revoked(state_, link, identity_of(*hello));
     if (take_hello(state_, link, *hello) != nullptr) names_[link] = hello->name;
     return;
   }

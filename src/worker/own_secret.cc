@@ -1,9 +1,11 @@
 #include "worker/own_secret.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <set>
@@ -35,24 +37,44 @@ void keep_for_id(const std::filesystem::path& path, const std::string& bytes) {
   }
 }
 
-// Where a folder was last used, and the names from which its id follows. Its encoding is a stored format.
+// The names from which an id follows.
+struct Origin {
+  std::string host;
+  std::string path;
+
+  bool operator==(const Origin&) const = default;
+};
+
+// No other folder of a running machine has the same, nor one that is later given its number.
+struct Inode {
+  uint64_t device = 0;
+  std::string birthmark;
+
+  bool operator==(const Inode&) const = default;
+};
+
+// Where a folder was last used. Its encoding is a stored format.
 struct Home {
   HostMachine machine;
   std::string path;
-  std::string inode;  // With its device, so no other folder of a running machine has it.
-  std::string first_host = machine.host;
-  std::string first_path = path;
+  Inode inode;
+  Origin origin;
+  std::vector<Origin> former{};
 };
 
-std::string inode_of(const std::filesystem::path& dir) {
-  struct stat status{};
-  return stat(dir.c_str(), &status) == 0 ? wire::encode(uint64_t{status.st_dev}, uint64_t{status.st_ino})
-                                         : "";
+Inode inode_of(const std::filesystem::path& dir) {
+  struct statx facts{};
+  if (statx(AT_FDCWD, dir.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) return {};
+  const statx_timestamp born = (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime : statx_timestamp{};
+  return {uint64_t{facts.stx_dev_major} << 32 | facts.stx_dev_minor,
+          wire::encode(uint64_t{facts.stx_ino}, static_cast<uint64_t>(born.tv_sec), uint64_t{born.tv_nsec})};
 }
 
-// Clones of a whole disk have the same inodes, so those tell nothing about the machine beyond one boot. A
-// copy that was left at the last path has a claim to the id as well.
-bool is_same_worker(const Home& last, const Home& now) {
+enum class Kinship : uint8_t { kSame, kPerhapsSame, kOther };
+
+// Clones of a whole disk have the same inodes, so those tell nothing sure about the machine beyond one boot.
+// A copy that was left at the last path has a claim to the id as well.
+Kinship kinship(const Home& last, const Home& now) {
   const bool is_same_folder = last.inode == now.inode;
   const bool is_same_machine = last.machine.host == now.machine.host ||
                                (now.machine.marks.empty() ? is_same_folder && !now.machine.boot.empty() &&
@@ -61,17 +83,28 @@ bool is_same_worker(const Home& last, const Home& now) {
   const auto secret_at = [](const Home& home) {
     return start_of(std::filesystem::path(home.path) / kSecretFile);
   };
-  const bool has_left_a_copy = inode_of(last.path) != now.inode && secret_at(last) == secret_at(now);
-  return is_same_machine && (last.path == now.path || (is_same_folder && !has_left_a_copy));
+  if (inode_of(last.path) != now.inode && secret_at(last) == secret_at(now))
+    return last.origin == now.origin ? Kinship::kPerhapsSame : Kinship::kOther;
+  if (is_same_machine && (last.path == now.path || is_same_folder)) return Kinship::kSame;
+  if (last.origin == now.origin) return Kinship::kSame;
+  const bool may_have_moved = is_same_machine && last.inode.device != now.inode.device;
+  const bool may_be_renamed =
+      last.machine.marks.empty() && now.machine.marks.empty() && last.inode.birthmark == now.inode.birthmark;
+  return may_have_moved || may_be_renamed ? Kinship::kPerhapsSame : Kinship::kOther;
 }
 
 Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
-  Home now{machine, std::filesystem::canonical(dir), inode_of(dir)};
+  const std::string path = std::filesystem::canonical(dir);
+  Home now{machine, path, inode_of(dir), {machine.host, path}};
   std::ifstream file(dir / kHomeFile, std::ios::binary);
   const std::string noted(std::istreambuf_iterator<char>(file), {});
-  if (const std::optional<Home> last = wire::decode<Home>(noted); last && is_same_worker(*last, now)) {
-    now.first_host = last->first_host;
-    now.first_path = last->first_path;
+  const std::optional<Home> last = wire::decode<Home>(noted);
+  const Kinship kin = last ? kinship(*last, now) : Kinship::kOther;
+  if (kin != Kinship::kOther) now.former = last->former;
+  if (kin == Kinship::kSame) now.origin = last->origin;
+  if (kin == Kinship::kPerhapsSame) {
+    if (now.origin == last->origin) now.origin.path += now.inode.birthmark;
+    if (std::ranges::count(now.former, last->origin) == 0) now.former.push_back(last->origin);
   }
   if (const std::string note = wire::encode(now); note != noted) keep_for_id(dir / kHomeFile, note);
   return now;
@@ -96,7 +129,7 @@ HostMachine this_machine() {
   return machine;
 }
 
-std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine) {
+OwnSecret own_secret(const std::filesystem::path& dir, const HostMachine& machine) {
   std::string stored = start_of(dir / kSecretFile);
   if (stored.size() < kSecretBytes) {
     stored = net::random_bytes(kSecretBytes);
@@ -104,7 +137,12 @@ std::string own_secret(const std::filesystem::path& dir, const HostMachine& mach
   }
   // An image is often made of a machine on which a worker has run.
   const Home home = settle_in(dir, machine);
-  return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), home.first_host, home.first_path));
+  const auto secret_of = [&](const Origin& origin) {
+    return net::keyed_hash(stored, wire::encode(start_of("/etc/machine-id"), origin.host, origin.path));
+  };
+  OwnSecret secret{secret_of(home.origin), {}};
+  std::ranges::transform(home.former, std::back_inserter(secret.former), secret_of);
+  return secret;
 }
 
 void mark_revoked(const std::filesystem::path& dir) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 namespace ringcheck::fleet {
 
@@ -14,11 +15,18 @@ struct HostMachine {
 };
 HostMachine this_machine();
 
-// The same for each start with this folder on this machine, whatever either is called by then. A copy of the
-// folder at another path, or on a machine with other marks, gives another. A machine that has no marks is
-// known by its name, or within one boot by the folder itself. If the disk refuses the secret, it lasts for
-// this process.
-std::string own_secret(const std::filesystem::path& dir, const HostMachine& machine = this_machine());
+struct OwnSecret {
+  std::string present;
+  std::vector<std::string> former;  // Of each worker that this one may be. It stays out if one is revoked.
+};
+
+// The secret stays while the folder keeps its path or its inode, and the machine its name or its marks. A
+// machine that has no marks is known by its name, or within one boot by the folder itself.
+//
+// Any other folder gets another, unless it has taken the first path of one that is gone. Where a move looks
+// just like a copy or a clone, the last secret becomes a former one. If the disk refuses the secret, it lasts
+// for this process.
+OwnSecret own_secret(const std::filesystem::path& dir, const HostMachine& machine = this_machine());
 
 // The mark lasts as long as the folder's secret, and goes with each copy.
 void mark_revoked(const std::filesystem::path& dir);

@@ -117,7 +117,7 @@ class Process final : public WorkerHost {
         logs_(options.dir, options.disk_bytes),
         self_{std::string(build_id()), net::random_id()},
         secret_(own_secret(options.dir)),
-        peers_(loop_.io(), {.tls = options.tls_to_workers, .self = self_, .own_secret = secret_},
+        peers_(loop_.io(), {.tls = options.tls_to_workers, .self = self_, .own_secret = secret_.present},
                {[this](const std::string& key, const Envelope& to, Message message) {
                   worker_->receive(key, to, std::move(message));
                 },
@@ -135,11 +135,12 @@ class Process final : public WorkerHost {
                         .crashed_in = std::move(crashed_in),
                         .program_bytes = kProgramBytes,
                         .most_memory_bytes = has_default_memory_ ? most_memory_bytes() : 0,
-                        .secret = secret_,
+                        .secret = secret_.present,
                         .domain = options.domain.empty() ? advertised.host : options.domain,
-                        .key = net::public_key_of(secret_),
+                        .key = net::public_key_of(secret_.present),
                         .is_spot = options.lifetime_s > 0,
-                        .was_revoked = is_marked_revoked(dir_)};
+                        .was_revoked = is_marked_revoked(dir_),
+                        .former_secrets = secret_.former};
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);
@@ -258,7 +259,7 @@ class Process final : public WorkerHost {
   net::Loop loop_;
   LogFolder logs_;
   net::Identity self_;
-  const std::string secret_;
+  const OwnSecret secret_;
   PeerLinks peers_;
   HangWatch hang_watch_;
   std::atomic<bool> searching_ = false;

@@ -72,7 +72,7 @@ void Worker::hear(LinkId link, const Beat& beat) {
   host_.send(link_, Hello{config_.id, config_.name, config_.address, config_.memory_bytes, config_.disk_bytes,
                           std::exchange(config_.crashed_in, {}), reported_, host_.scratch() != nullptr,
                           config_.most_memory_bytes, config_.secret, config_.domain, config_.key,
-                          config_.is_spot, config_.was_revoked});
+                          config_.is_spot, config_.was_revoked, config_.former_secrets});
   for (const auto& [job, task] : tasks_) {
     if (task->sighted()) host_.send(link_, *task->sighted());
     if (task->searched() && !task->is_unsound()) host_.send(link_, *task->searched());

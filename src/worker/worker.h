@@ -115,12 +115,13 @@ struct WorkerConfig {
   uint64_t trial_us = 1'000'000;
   SearchTuning tuning;
   uint64_t program_bytes = 0;      // As in MemberConfig.
-  uint64_t most_memory_bytes = 0;  // These six are as in Hello.
+  uint64_t most_memory_bytes = 0;  // These seven are as in Hello.
   std::string secret;
   std::string domain;
   std::string key;
   bool is_spot = false;
   bool was_revoked = false;
+  std::vector<std::string> former_secrets{};
 };
 
 class Task;

@@ -1,8 +1,10 @@
 """Results name their workers, a revoked worker's `safe`s are void, and a void token learns nothing."""
 import json
+import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 
 import pytest
@@ -119,6 +121,26 @@ def test_it_comes_back_only_when_the_operator_says_so(start_cluster):
     shutil.rmtree(cluster.dir / "own")
     assert comes_as("first") == ["idle"]
     assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": [seen[0][1]]}
+
+
+def test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system(start_cluster):
+    cluster = start_cluster(0)
+
+    def state_as(name, folder):
+        flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", folder, "--disk", "1G"]
+        cluster.children.append(subprocess.Popen([RINGCHECK, "worker", *flags]))
+        state = eventually(lambda: workers(cluster).get(name))["state"]
+        cluster.children[-1].kill()
+        cluster.children[-1].wait()
+        return state
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as elsewhere:
+        if os.stat(elsewhere).st_dev == cluster.dir.stat().st_dev:
+            pytest.skip("it needs two file systems")
+        assert state_as("first", cluster.dir / "own") == "idle"
+        revoke(cluster, "first")
+        assert state_as("copy", shutil.copytree(cluster.dir / "own", f"{elsewhere}/copy")) == "idle"
+        assert state_as("moved", shutil.move(cluster.dir / "own", elsewhere)) == "revoked"
 
 
 def test_a_job_under_way_begins_again_without_a_worker_that_has_left_it(start_cluster):

@@ -197,55 +197,87 @@ TEST_F(RealFolder, ClearsAwayWhatAnEarlierWorkerLeft) {
   EXPECT_TRUE(std::filesystem::is_empty(dir / "logs"));
 }
 
+std::string secret_of(const std::filesystem::path& dir, const HostMachine& machine = this_machine()) {
+  return own_secret(dir, machine).present;
+}
+
 TEST_F(RealFolder, AWorkerKeepsItsSecretButACopyOfItsFolderHasAnother) {
   std::filesystem::create_directories(dir / "a");
-  const std::string secret = own_secret(dir / "a");
-  EXPECT_EQ(own_secret(dir / "a" / "."), secret);
+  const std::string secret = secret_of(dir / "a");
+  EXPECT_EQ(secret_of(dir / "a" / "."), secret);
   std::filesystem::copy(dir / "a", dir / "b");
-  EXPECT_NE(own_secret(dir / "b"), secret);
+  EXPECT_NE(secret_of(dir / "b"), secret);
   std::filesystem::resize_file(dir / "a/ringcheck-worker-secret", 3);
-  const std::string next = own_secret(dir / "a");
+  const std::string next = secret_of(dir / "a");
   EXPECT_NE(next, secret);
-  EXPECT_EQ(own_secret(dir / "a"), next);
+  EXPECT_EQ(secret_of(dir / "a"), next);
 
-  const std::string before_renaming = own_secret(dir / "a", {"first", "marks"});
-  EXPECT_EQ(own_secret(dir / "a", {"renamed", "marks"}), before_renaming);
-  EXPECT_NE(own_secret(dir / "a", {"clone", "other marks"}), before_renaming);
-  EXPECT_NE(own_secret(dir / "a", {"one", ""}), own_secret(dir / "a", {"another", ""}));
+  const std::string before_renaming = secret_of(dir / "a", {"first", "marks"});
+  EXPECT_EQ(secret_of(dir / "a", {"renamed", "marks"}), before_renaming);
+  EXPECT_NE(secret_of(dir / "a", {"clone", "other marks"}), before_renaming);
+  EXPECT_NE(secret_of(dir / "a", {"one", ""}), secret_of(dir / "a", {"another", ""}));
 }
 
 TEST_F(RealFolder, AWorkerKeepsItsSecretInAMovedFolderAndInARenamedContainer) {
   std::filesystem::create_directories(dir / "a");
-  const std::string secret = own_secret(dir / "a", {"first", "", "boot"});
+  const std::string secret = secret_of(dir / "a", {"first", "", "boot"});
   std::filesystem::rename(dir / "a", dir / "b");
-  EXPECT_EQ(own_secret(dir / "b", {"first", "", "boot"}), secret);
-  EXPECT_EQ(own_secret(dir / "b", {"second", "", "boot"}), secret);
-  EXPECT_EQ(own_secret(dir / "b", {"second", "", "next boot"}), secret);
+  EXPECT_EQ(secret_of(dir / "b", {"first", "", "boot"}), secret);
+  EXPECT_EQ(secret_of(dir / "b", {"second", "", "boot"}), secret);
+  EXPECT_EQ(secret_of(dir / "b", {"second", "", "next boot"}), secret);
   std::filesystem::rename(dir / "b", dir / "c");
   std::filesystem::create_directory_symlink(dir / "c", dir / "b");
-  EXPECT_EQ(own_secret(dir / "b", {"second", "", "next boot"}), secret);
+  EXPECT_EQ(secret_of(dir / "b", {"second", "", "next boot"}), secret);
   std::filesystem::copy(dir / "c", dir / "a");
-  EXPECT_EQ(own_secret(dir / "a", {"first", "", "next boot"}), secret);  // It is back where it began.
-  EXPECT_NE(own_secret(dir / "b", {"clone", "", "its own boot"}), secret);
+  std::filesystem::rename(dir / "c", dir / "gone");
+  EXPECT_EQ(secret_of(dir / "a", {"first", "", "next boot"}), secret);  // It is back where it began.
+  EXPECT_NE(secret_of(dir / "gone", {"clone", "", "its own boot"}), secret);
 }
 
-// Two expected failures: journal/bugs/050-new-renamed-host.md.
+TEST_F(RealFolder, AContainerThatIsRenamedAcrossABootKeepsItsLastSecretsAsFormerOnes) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string first = secret_of(dir / "a", {"first", "", "one boot"});
+  const std::string second = secret_of(dir / "a", {"second", "", "another"});
+  for (int start = 0; start < 2; ++start)
+    EXPECT_THAT(own_secret(dir / "a", {"third", "", "a third"}).former, ElementsAre(first, second));
+  std::filesystem::copy(dir / "a", dir / "b");
+  EXPECT_THAT(own_secret(dir / "b", {"third", "", "a third"}).former, ElementsAre());
+  EXPECT_THAT(own_secret(dir / "a", {"clone", "marks", "its own boot"}).former, ElementsAre());
+}
+
+TEST_F(RealFolder, ACopyThatGetsTheInodeOfItsDeletedOriginalHasAnotherSecret) {
+  std::filesystem::create_directories(dir / "a");
+  const std::string secret = secret_of(dir / "a");
+  const auto used_at = std::filesystem::last_write_time(dir / "a");
+  std::filesystem::copy(dir / "a", dir / "template");
+  std::error_code ignored;
+  // Times of birth go by the kernel's ticks.
+  while (std::filesystem::last_write_time(dir / "template/tick", ignored) <= used_at)
+    std::ofstream(dir / "template/tick") << 0;
+  std::filesystem::remove_all(dir / "a");
+  std::filesystem::copy(dir / "template", dir / "b");
+  EXPECT_NE(secret_of(dir / "b"), secret);
+}
+
+// An expected failure: journal/bugs/050-new-renamed-host.md.
 TEST_F(RealFolder, KnownIssueACloneThatIsNamedLateHasAnotherSecret) {
   std::filesystem::create_directories(dir);
-  const std::string of_image = own_secret(dir, {"image", "marks", "boot"});
-  own_secret(dir, {"image", "other marks", "its own boot"});
-  const std::string of_clone = own_secret(dir, {"clone", "other marks", "its own boot"});
+  const std::string of_image = secret_of(dir, {"image", "marks", "boot"});
+  secret_of(dir, {"image", "other marks", "its own boot"});
+  const std::string of_clone = secret_of(dir, {"clone", "other marks", "its own boot"});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_clone, of_image), "of_clone");
 }
 
-TEST_F(RealFolder, KnownIssueACopyAtAMovedFoldersFirstPathHasAnotherSecret) {
+TEST_F(RealFolder, ACopyAtAMovedFoldersFirstPathHasAnotherSecret) {
   std::filesystem::create_directories(dir / "a");
-  own_secret(dir / "a");
+  secret_of(dir / "a");
   std::filesystem::rename(dir / "a", dir / "b");
-  const std::string of_moved = own_secret(dir / "b");
+  const std::string of_moved = secret_of(dir / "b");
   std::filesystem::copy(dir / "b", dir / "a");
-  const std::string of_copy = own_secret(dir / "a");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_copy, of_moved), "of_copy");
+  const OwnSecret of_copy = own_secret(dir / "a");
+  EXPECT_NE(of_copy.present, of_moved);
+  EXPECT_THAT(of_copy.former, ElementsAre(of_moved));
+  EXPECT_EQ(secret_of(dir / "a"), of_copy.present);
 }
 
 TEST(DiskFault, IsASyncThatNeverEnds) {
