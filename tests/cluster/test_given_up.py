@@ -222,7 +222,7 @@ def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wreck
 
 
 class LateJobs:
-    """Jobs that the databases of the `disks` lack once they have stopped, so that only their logs have them."""
+    """Jobs that only the logs of the `disks` have, once those have stopped, and not their databases."""
 
     def __init__(self, cluster, backups, disks):
         self.cluster, self.backups, self.disks, self.jobs = cluster, backups, disks, {}
