@@ -22,6 +22,8 @@ All of those looked only at a comment's first word, and only up to a space, so t
 Now any mark may follow the word, or none at all, and tags such as `TODO` are passed over. Each later "expect" in a comment is judged too, if a colon, a define or a verdict follows it.
 A tester of that (a model) had sentences and paths refused, such as `// Do not expect safe here`. So a later one needs the form of an expectation, and counts not behind a quote, a slash or an operator.
 
+Only `TODO`, `FIXME` and `XXX` were tags, so we found `// NOTE expected: violation` and `// TODO ada: expected: violation` skipped. Now any word is one that capitals, an `@`, a colon or brackets set off. Behind such a tag a colon or an exact verdict must follow, so `// Bug: expected to be stuck` stays prose.
+
 **Cost.** A few comments that name a verdict must be reworded, and the message says how.
 
 **Test.** `test_expect_lines`. Twelve of its lines failed before the last fix.

@@ -86,6 +86,7 @@ bool is_link(const std::string& word) {
                   "once only or since so though to under unless until via when where while with without");
 }
 
+constexpr const char* kUsualTags = "fixme todo xxx";
 constexpr const char* kLetters = "abcdefghijklmnopqrstuvwxyz";
 
 // Text that was pasted from a page can have spaces that are not ASCII.
@@ -96,15 +97,18 @@ std::string in_plain_lower_case(std::string comment) {
   return comment;
 }
 
-// From its first word that is no tag, such as "todo".
-std::string_view without_tags(std::string_view comment) {
-  for (;;) {
-    comment.remove_prefix(std::min(comment.find_first_of(kLetters), comment.size()));
-    const std::string word(comment.substr(0, comment.find_first_not_of(kLetters)));
-    if (!is_among(word, "fixme todo xxx")) return comment;
-    const size_t owner_end = comment.substr(word.size()).starts_with('(') ? comment.find(')') : comment.npos;
-    comment.remove_prefix(owner_end == comment.npos ? word.size() : owner_end);
-  }
+// What follows the word at `start`, if that is a tag: "todo", or a word that is set off as in "NOTE", "@ada",
+// "ada:" and "bug(12)". `plain` is `comment` in lower case.
+std::string_view behind_tag(std::string_view plain, std::string_view comment, size_t start) {
+  const std::string word(plain.substr(start, plain.find_first_not_of(kLetters, start) - start));
+  const std::string_view rest = plain.substr(start + word.size());
+  if (rest.starts_with('(') || rest.starts_with('['))
+    return rest.substr(std::min(rest.find_first_of(")]"), rest.size()));
+  const bool is_capitals =
+      word.size() > 2 && comment.substr(start, word.size()).find_first_of(kLetters) == comment.npos;
+  const bool is_tag = is_among(word, kUsualTags) || is_capitals || rest.starts_with(':') ||
+                      plain.substr(0, start).ends_with('@');
+  return is_tag ? rest : std::string_view();
 }
 
 // Of a text that starts with a word, without stops. Any other mark behind that word becomes a colon.
@@ -211,12 +215,25 @@ bool resembles_expectation(const std::vector<std::string>& words, bool opens_com
   return false;
 }
 
-// Whether one starts at the comment's first word, or at any "expect". To skip one would pass a test that
-// never ran.
+// Whether one starts at the comment's first word, behind a tag, or at any "expect". To skip one would pass a
+// test that never ran.
 bool holds_expectation(const std::string& comment) {
   const std::string plain = in_plain_lower_case(comment);
-  const std::string_view text = without_tags(plain);
-  if (resembles_expectation(words_of_comment(text), true)) return true;
+  const auto from_first_word = [](std::string_view rest) {
+    return rest.substr(std::min(rest.find_first_of(kLetters), rest.size()));
+  };
+  const std::string_view text = from_first_word(plain);
+  constexpr int kMostTags = 4;
+  std::string_view rest = text;
+  bool needs_form =
+      false;  // A heading such as "Bug:" can open a sentence, which the usual tags do not excuse.
+  for (int tags = 0; tags <= kMostTags && !rest.empty(); ++tags) {
+    const std::vector<std::string> words = words_of_comment(rest);
+    if (resembles_expectation(words, true) && (!needs_form || words[1] == ":" || has_exact_verdict(words)))
+      return true;
+    needs_form |= words.empty() || !is_among(words[0], kUsualTags);
+    rest = from_first_word(behind_tag(plain, comment, plain.size() - rest.size()));
+  }
   for (size_t start = text.find("expect", 1), next = 0; start != text.npos; start = next) {
     next = text.find("expect", start + 1);
     // Behind a quote, a slash or an operator, it is a name.
