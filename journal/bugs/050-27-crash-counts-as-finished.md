@@ -1,6 +1,6 @@
 # Allowing a crash turned "no run finishes" into a pass
 
-State: partly fixed; the rest: open
+State: fixed
 
 Found by a tester who modelled protocols from the field (a model). An `assume` cut every real run, and a crash at the start counted as a finished one.
 
@@ -17,5 +17,10 @@ The look ends at the first `progress`. Where it found none among 160,000 states,
 
 **Test.** `tests/cli/test_empty_passes.py`.
 
-**Left.** That look gives up at 100,000 states, so a larger variant still passes. The search itself could tell, by a point of its own. But each `progress` would then read the marks of all crashes, which changes what the reductions may assume of it. We did not try that.
-`test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant` is expected to fail.
+**The rest.** That look gave up at 100,000 states, and then counted as one that had found progress. Now the fast engine goes on from there, to the first `progress` without a crash.
+If it lacks the memory, or passes 10 million states and 16 times the job's, the job is `incomplete`. So is a correct variant whose first progress lies that deep, and which all beams miss.
+The test, `test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant`, took about as long with that search as without.
+
+A point of the job's own search could tell too. But each `progress` would then read the marks of all crashes, which changes what the reductions may assume of it. We did not try that.
+
+A reader of the code (a model) missed a guard for a length of `any` in this look. None is needed, since `any` is refused beside a crash. The same reader saw that the look was repeated when sequence numbers were confirmed, which it no longer is.

@@ -267,8 +267,9 @@ PastRefusals Errands::search_past_refusals(const Search& search, uint64_t max_st
 
 SmallOutcome Errands::search(const Search& search) const {
   const SearchRequest request{search.written->variant, recipe_of(search), search.compile, search.limits};
-  return unless_too_large(
-      [&] { return wire::decode<SmallOutcome>(ask("trying larger bounds", bytes_of(request))).value(); });
+  return unless_too_large([&] {
+    return wire::decode<SmallOutcome>(ask("searching it with other settings", bytes_of(request))).value();
+  });
 }
 
 std::optional<UnconfirmedPoints> Errands::find_unconfirmed(const Variant& variant,

@@ -37,7 +37,7 @@ class Errands {
   SearchOutcome search_numbered(const Search& search) const;
   PastRefusals search_past_refusals(const Search& search, uint64_t max_states) const;
 
-  // No verdict rests on these three, so they give nothing if the variant passes a limit of the language, or
+  // No `safe` rests on these three, so they give nothing if the variant passes a limit of the language, or
   // if the machine is too small for them even with no search beside them.
   SmallOutcome search(const Search& search) const;
   std::optional<UnconfirmedPoints> find_unconfirmed(const Variant& variant,

@@ -330,7 +330,7 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
     // What this search left open may hold another kind.
     Progress next = progress_;
     next.room.heed_visible(due_);
-    next.room.raise_or_bear(due_, needs_after(verdict.outcome).waiting, errands);
+    next.room.raise_or_bear(due_, needs.waiting, errands);
     next.room.follow_strays(due_, *due_.program, reached);
     next.room.raised.merge(Bounds(progress_.room.raised));  // An endless bound keeps the room that it had.
     if (next.room.raised != progress_.room.raised)
@@ -673,7 +673,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
   if (!verdict.is(Verdict::kSafe)) return verdict;
   if (chosen_) verdict = *chosen_;
   confirm_coverage(verdict, errands);
-  if (chosen_) return verdict;
+  if (chosen_ || !verdict.is(Verdict::kSafe)) return verdict;
   if (!next.reached.empty()) {
     verdict.outcome.coverage = reached_by_all_mixes(*due_.written, verdict, next.reached);
     std::erase_if(verdict.unconfirmed, [&](uint32_t point) { return next.reached.at(point) != 0; });

@@ -1,6 +1,8 @@
 #include "job/real_coverage.h"
 
+#include "base/error.h"
 #include "job/errands.h"
+#include "language/frontend.h"
 #include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "reference/checker/checker.h"
@@ -11,6 +13,9 @@ namespace {
 
 constexpr uint64_t kStatesToConfirm = 100'000;
 constexpr uint64_t kStatesToConfirmByBeam = 20'000;
+// Runs without a crash are some of the job's own, but that may have been proved in far fewer states.
+constexpr uint64_t kLeastStatesWithoutCrashes = 10'000'000;
+constexpr uint64_t kGrowthWithoutCrashes = 16;
 
 // Those by which a `safe` claims to have tested something.
 std::vector<uint32_t> claimed_points(const Points& points, const std::vector<bool>& reached) {
@@ -27,11 +32,38 @@ Variant without_budgets(Variant variant, std::initializer_list<const char*> budg
   return variant;
 }
 
-bool progress_takes_a_crash(const Program& program, const Errands& errands) {
-  if (program.crashes == 0) return false;
-  const std::optional<UnconfirmedPoints> left =
-      errands.find_unconfirmed(without_budgets(program.variant, {"crashes"}), {Points::kProgress});
-  return left && left->are_unreachable && !left->points.empty();
+// In the fast engine, which goes on to the first `progress`. Throws InputError.
+void search_for_progress(const Variant& variant, JobVerdict& verdict, const Errands& errands) {
+  const auto program = std::make_shared<const Program>(build_program(variant));
+  const uint64_t max_states = kLeastStatesWithoutCrashes + kGrowthWithoutCrashes * verdict.outcome.states;
+  const SmallOutcome found = errands.search({.written = program,
+                                             .program = program,
+                                             .compile = {kHasty},
+                                             .limits = {.max_states = max_states,
+                                                        .max_depth = UINT32_MAX,
+                                                        .traces = false,
+                                                        .stop_points = {Points::kProgress}}});
+  if (found && reached_in(*program, *found)[Points::kProgress]) return;
+  verdict.outcome.coverage[Points::kProgress] = 0;
+  if (found && found->verdict == Verdict::kSafe) return;
+  verdict.withhold(Cause::kNoProof,
+                   "it has no violation, but no run without a crash was seen to make progress; check it with "
+                   "`-D fabric.crashes=0`");
+}
+
+// Gives whether a run that sequence numbers allow makes some. No variant with crashes has a length of `any`.
+bool confirm_progress_without_crashes(JobVerdict& verdict, const Errands& errands) try {
+  const Variant variant = without_budgets(verdict.program->variant, {"crashes"});
+  const std::optional<UnconfirmedPoints> left = errands.find_unconfirmed(variant, {Points::kProgress});
+  if (left && left->points.empty()) return true;
+  if (left && left->are_unreachable) {
+    verdict.outcome.coverage[Points::kProgress] = 0;
+  } else {
+    search_for_progress(variant, verdict, errands);
+  }
+  return false;
+} catch (const InputError&) {
+  return false;  // Without crashes it is no variant.
 }
 
 // A pass rests on a run that finishes or makes progress. Most beams find one once no fault can end a run
@@ -40,6 +72,9 @@ void confirm_by_runs_without_faults(const Program& program, std::vector<uint32_t
                                     const Errands& errands) {
   const uint32_t end = program.has_progress ? Points::kProgress : Points::kDone;
   if (std::ranges::count(points, end) == 0) return;
+  const bool is_searched = program.loss + program.link_failures + program.nic_failures == 0 &&
+                           !has_any_length(program) && (program.crashes == 0 || program.has_progress);
+  if (is_searched) return;
   Variant variant = program.variant;
   if (has_any_length(program)) {
     const std::optional<Program> fixed = program_at_length(program, telling_length(program));
@@ -78,11 +113,12 @@ UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t>
 void confirm_coverage(JobVerdict& verdict, const Errands& errands) {
   const Program& program = *verdict.program;
   if (!verdict.is(Verdict::kSafe)) return;
-  if (verdict.reached()[Points::kProgress] && progress_takes_a_crash(program, errands))
-    verdict.outcome.coverage[Points::kProgress] = 0;
+  const bool has_real_progress = program.crashes > 0 && verdict.reached()[Points::kProgress] &&
+                                 confirm_progress_without_crashes(verdict, errands);
   const std::vector<bool> reached = verdict.reached();
-  if (!reached[Points::kNeededNumbers]) return;
+  if (!verdict.is(Verdict::kSafe) || !reached[Points::kNeededNumbers]) return;
   UnconfirmedPoints left{claimed_points(program.points, reached)};
+  if (has_real_progress) std::erase(left.points, Points::kProgress);
   if (!has_any_length(program)) left = errands.find_unconfirmed(program.variant, left.points).value_or(left);
   if (!left.are_unreachable) {
     confirm_by_runs_without_faults(program, left.points, errands);

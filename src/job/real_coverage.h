@@ -17,7 +17,7 @@ struct UnconfirmedPoints {
 UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t> points);
 
 // Takes from a `safe` what only false runs have reached, and notes what may be such. It also takes
-// progress that only runs with a crash make.
+// progress that only runs with a crash make, and withholds the `safe` if it cannot tell.
 void confirm_coverage(JobVerdict& verdict, const Errands& errands);
 
 }  // namespace ringcheck

@@ -76,12 +76,15 @@ def test_a_process_that_ends_only_by_its_peers_crash_has_not_finished(check, eng
     assert "No run finished" in check(text % "false", *engine, status=3)
 
 
-def test_a_lost_call_counts_in_an_imported_protocol_but_not_in_a_library(check, tmp_path):
-    library, thread = 'host h { } fn audit() { cover("audited"); }', "process p on h { }"
-    (tmp_path / "other.ring").write_text(library + thread)
-    assert "audited" in check('import "other.ring"; fabric { }')
+def test_a_lost_call_counts_in_an_import(check, tmp_path):
+    library = 'host h { } fn audit() { cover("audited"); } fn spare() { mfence; }'
+    main, thread = 'import "other.ring"; fabric { }', "process p on h { %s }"
+    (tmp_path / "other.ring").write_text(library + thread % "")
+    assert all(words in check(main) for words in ("audited", "statements"))
     (tmp_path / "other.ring").write_text(library)
-    assert check('import "other.ring"; fabric { }' + thread) == ""
+    said = check(main + thread % "", "--require-covers", status=3)
+    assert "audited" in said and "statement" not in said
+    assert check(main + thread % "audit();", "--require-covers") == ""
 
 
 @pytest.mark.parametrize("fill, is_reused", [
@@ -144,3 +147,32 @@ def test_progress_that_takes_a_crash_does_not_pass(check, after, engine):
     assert "No run reached" not in check(text % "true", *engine)
     said = check(text % "false", *engine, status=3)
     assert "No run reached" in said and "cut every run without a crash" in said
+
+
+@pytest.mark.parametrize("sum_, status", [(398, 0), (399, 3)])
+def test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant(check, sum_, status):
+    said = check("""fabric { crashes = 1; } host h crashes { } host g { mem y[2]: 0..199; }
+        fn work() { loop { mfence; progress(served); } } recover service on h { work(); }
+        service wide on g { y[0] = any(0, 199); y[1] = any(0, 199); assume(y[0] + y[1] == %d); work(); }
+        invariant g.y[0] + g.y[1] != 399;""" % sum_, status=status)
+    assert ("No run reached" in said) == (status == 3)
+
+
+@pytest.mark.parametrize("slot, fill, free, value", [
+    ("0..4", "= n", "= 4", "copy[%d]"),
+    ("Entry", "= Entry(n = n, state = 1)", ".state = 2", "copy[%d].n")])
+def test_a_slot_whose_mark_a_reader_scans_is_not_reused(check, slot, fill, free, value):
+    first, second = value % 0, value % 1
+    text = f"""param N = 2; struct Entry {{ n: 0..3; state: 0..2; }} fabric {{ }}
+        host tx {{ mem slot[2]: {slot}; }} host rx {{ mem copy[2]: {slot}; }} qp q: tx <-> rx; stream s: N;
+        process p on tx {{
+          for (n in 1..N) {{ slot[n % 2] {fill}; send(q, 0); poll(q); recv(q); slot[n % 2] {free}; }}
+        }}
+        process c on rx {{
+          for (n in 1..N) {{
+            recv(q); read(q, tx.slot[0], copy[0], words = 2); poll(q);
+            deliver(s, {second} == n ? {second} : {first}); send(q, 0); poll(q);
+          }}
+        }}"""
+    assert "was reused" in check(text)
+    assert "was reused" not in check(text, "-DN=3")

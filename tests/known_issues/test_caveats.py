@@ -1,31 +1,5 @@
 """A `safe` that has checked less than it seems to, and does not say so."""
-from known_bugs import check, expect, known_bug, status_of
-
-
-@known_bug("050-27-crash-counts-as-finished")
-def test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant(tmp_path):
-    text = """fabric { crashes = 1; } host h crashes { mem x: bool; } host g { mem y[2]: 0..199; }
-        service wide on g { y[0] = any(0, 199); y[1] = any(0, 199); } invariant g.y[0] + g.y[1] != 399;
-        service s on h { loop { assume(x); progress; } }
-        recover service on h { loop { mfence; progress; } }"""
-    assert status_of(tmp_path, text, "-Dfabric.crashes=0") == 3
-    expect(status_of(tmp_path, text), right=3, known=0)
-
-
-@known_bug("050-30-pulled-ring-has-no-reuse-caveat")
-def test_a_slot_whose_mark_a_reader_scans_is_not_reused(tmp_path):
-    text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy[2]: 0..3; }
-        qp q: tx <-> rx; stream s: 2;
-        process p on tx { for (n in 1..2) { slot[n - 1] = n; send(q, 0); recv(q); slot[n - 1] = %d; } }
-        process c on rx {
-          for (n in 1..2) {
-            recv(q); read(q, tx.slot[0], copy[0], words = 2); poll(q);
-            deliver(s, copy[0] == n ? copy[0] : copy[1]); send(q, 0); poll(q);
-          }
-        }"""
-    cleared, marked = ("was reused" in " ".join(check(tmp_path, text % free)["caveats"]) for free in (0, 3))
-    assert cleared
-    expect(marked, right=True, known=False)
+from known_bugs import check, expect, known_bug
 
 
 @known_bug("050-new-unconfirmed-finish-passes")
@@ -36,15 +10,6 @@ def test_a_cover_that_no_real_run_reaches_is_ruled_out_in_little_memory_too(tmp_
         process filler on rx { for (i in 0..24) { ring[i] = 100000 - i; } }"""
     [cover] = check(tmp_path, text, "--memory=256M")["coverage"]["covers"]
     expect(cover.get("possible", False), right=False, known=True)
-
-
-@known_bug("050-29-cover-in-uncalled-routine")
-def test_a_lost_call_into_a_library_leaves_its_cover_required(tmp_path):
-    library = 'host h { } fn audit() { cover("audited"); }'
-    (tmp_path / "library.ring").write_text(library)
-    lost = " fabric { } process p on h { }"
-    assert status_of(tmp_path, library + lost, "--require-covers") == 3
-    expect(status_of(tmp_path, 'import "library.ring";' + lost, "--require-covers"), right=3, known=0)
 
 
 @known_bug("050-new-advice-on-aborts-misleads")

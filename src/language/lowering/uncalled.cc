@@ -31,9 +31,10 @@ void add_called_names(const Block& block, std::vector<std::string>& names) {
   });
 }
 
-void mark_as_unreached(ProgramBuilder& builder, const Statement& statement) {
+// A library's spare routines are there for other variants, but a cover says that something must happen.
+void mark_as_unreached(ProgramBuilder& builder, const Statement& statement, bool is_of_library) {
   if (statement.kind == Statement::kConst || statement.kind == Statement::kRoutine) return;
-  builder.statement_mark(statement.where);
+  if (!is_of_library) builder.statement_mark(statement.where);
   if (statement.kind != Statement::kCall) return;
   const Node& call = statement.operands[0];
   if (call.name.text == "cover" && !call.children.empty() && call.children[0].kind == Node::kString)
@@ -62,8 +63,9 @@ void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declarati
     while (const auto found = uncalled.extract(called[next])) add_called_names(found.mapped()->body, called);
   }
   for (const auto& [name, routine] : uncalled) {
-    if (!protocols.contains(routine->name.where.file)) continue;
-    for_each_statement(routine->body, [&](const Statement& each) { mark_as_unreached(builder, each); });
+    const bool is_of_library = !protocols.contains(routine->name.where.file);
+    for_each_statement(routine->body,
+                       [&](const Statement& each) { mark_as_unreached(builder, each, is_of_library); });
   }
 }
 

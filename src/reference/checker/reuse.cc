@@ -4,7 +4,8 @@
 // packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
 // one of its fields is filled and taken twice. To fill is to change to a value other than the first. A verb
 // takes a word when it is posted. But a `read` may only be polling, so if a thread that makes progress loads
-// where it lands, it takes the word once that is used.
+// where it lands, it takes the word once that is used. Such a thread may scan slots that are only marked as
+// free, so the readers must also have made progress more often than they have taken slots.
 #include "reference/checker/reuse.h"
 
 #include <array>
@@ -42,6 +43,11 @@ bool is_arrival(Step step) { return step.kind == StepKind::kPlace || step.kind =
 const WordRef* source_of(const Instruction& at) {
   if (at.code != Code::kPost) return nullptr;
   return is_read(at.post.verb) ? &at.post.remote : has_source(at.post.verb) ? &at.post.local : nullptr;
+}
+
+// A row of the array, or what one `read` takes, unless that is all of it.
+uint32_t words_of_slot(const Array& array, const Post& read) {
+  return std::max(array.shape.size() > 1 ? array.shape.back() : 1, read.words < array.size ? read.words : 1);
 }
 
 // A bit for each. A word that is no record is one field.
@@ -97,12 +103,22 @@ class ReuseWitness {
     uint64_t taken = 0;
   };
 
+  // Of a source array whose words are taken by use.
+  struct Readers {
+    uint32_t slot_words = 1;
+    std::set<uint32_t> threads;
+    std::set<uint32_t> slots;
+    uint64_t uses = 0;
+    bool took_twice = false;
+  };
+
   // With `slow_writes`, readers mostly see each value.
   void walk(bool with_faults, bool slow_writes) {
     words_.assign(program_.words, Word::kUnwritten);
     fields_.assign(program_.words, {});
     loaded_.assign(program_.threads.size(), {});
     source_at_.clear();
+    readers_.clear();
     loaded_sources_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
@@ -124,6 +140,8 @@ class ReuseWitness {
   void charge(uint64_t work) { budget_ -= static_cast<int64_t>(work / kWorkOfWitnessStep); }
 
   bool take(State& state, Step step) {
+    const bool delivers =
+        step.kind == StepKind::kThread && fabric_.instruction(state, step.actor).code == Code::kDeliver;
     if (step.kind == StepKind::kThread) {
       note_load(state, step.actor);
       note_post(state, step.actor);
@@ -139,7 +157,10 @@ class ReuseWitness {
         note_store(write.address, old, write.value);
       }
     }
-    if (step.kind == StepKind::kThread && outcome.progress) note_progress(step.actor);
+    if (step.kind == StepKind::kThread && outcome.progress) {
+      note_progress(step.actor);
+      if (delivers || fabric_.instruction(state, step.actor).code != Code::kEnd) count_use(step.actor);
+    }
     return outcome.ok();
   }
 
@@ -156,7 +177,21 @@ class ReuseWitness {
       if (word == Word::kRewritten) note_reuse(address);
       if (word == Word::kWritten && words_[address] == Word::kWritten) words_[address] = Word::kUsed;
     }
-    for (const auto& [landing, source] : std::exchange(loaded_sources_[thread], {})) note_taken(source);
+    for (const auto& [landing, source] : std::exchange(loaded_sources_[thread], {})) {
+      const uint32_t array = fabric_.array_of(source);
+      Readers& readers = readers_[array];
+      readers.threads.insert(thread);
+      if (fields_[source].posted != 0)
+        readers.slots.insert((source - program_.arrays[array].first) / readers.slot_words);
+      readers.took_twice |= takes_again(source);
+    }
+  }
+
+  void count_use(uint32_t thread) {
+    for (auto& [array, readers] : readers_) {
+      readers.uses += readers.threads.count(thread);
+      if (readers.took_twice && readers.uses > readers.slots.size()) note_reuse(program_.arrays[array].first);
+    }
   }
 
   void note_write(uint32_t address, bool changes) {
@@ -178,21 +213,26 @@ class ReuseWitness {
     const uint32_t first = fabric_.address(state, thread, *source);
     const bool awaits_use = is_read(at.post.verb) && at.post.local.array != kNone &&
                             consumed_arrays_.contains(at.post.local.array);
+    if (awaits_use) {
+      uint32_t& slot_words = readers_[source->array].slot_words;
+      slot_words = std::max(slot_words, words_of_slot(program_.arrays[source->array], at.post));
+    }
     for (uint32_t word = 0; word < at.post.words; ++word) {
       Fields& fields = fields_[first + word];
       fields.posted |= std::exchange(fields.filled, 0);
       if (awaits_use) {
         source_at_[fabric_.address(state, thread, at.post.local) + word] = first + word;
-      } else {
-        note_taken(first + word);
+      } else if (takes_again(first + word)) {
+        note_reuse(first + word);
       }
     }
   }
 
-  void note_taken(uint32_t address) {
+  bool takes_again(uint32_t address) {
     Fields& fields = fields_[address];
-    if ((fields.posted & fields.taken) != 0) note_reuse(address);
+    const bool is_again = (fields.posted & fields.taken) != 0;
     fields.taken |= std::exchange(fields.posted, 0);
+    return is_again;
   }
 
   void note_store(uint32_t address, int64_t old, int64_t value) {
@@ -227,6 +267,7 @@ class ReuseWitness {
   std::vector<std::map<uint32_t, Word>> loaded_;  // What each thread has loaded since its last progress.
   std::map<uint32_t, uint32_t> source_at_;        // By the word in which a `read` of it lands.
   std::vector<std::map<uint32_t, uint32_t>> loaded_sources_;  // The same, as each thread has loaded them.
+  std::map<uint32_t, Readers> readers_;
   uint64_t idle_ = 0;
 };
 
