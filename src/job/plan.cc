@@ -653,6 +653,11 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
   }
+  const auto keep_coverage_of_mix = [&] {
+    confirm_coverage(verdict, errands);
+    for (const uint32_t point : verdict.unconfirmed) verdict.outcome.coverage[point] = 0;
+    next.reached = reached_by_all_mixes(*due_.written, verdict, next.reached);
+  };
   const bool is_safe = verdict.is(Verdict::kSafe);
   if (is_safe && next.room.skipped.empty()) next.room.mixes.drop_fixed(open.waiting);
   if (open.empty() ? is_safe && !next.room.mixes.due.empty() : is_safe || cause == Cause::kNoProof) {
@@ -660,25 +665,22 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (next.phase == Phase::kLastResort || !next.room.raise_after_round(due_, is_safe, open, errands))
       return undecided(std::move(verdict), open.waiting);
     if (open.late_receives.empty()) next.waiting = open.waiting;
-    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes) {
-      confirm_coverage(verdict, errands);
-      for (const uint32_t point : verdict.unconfirmed) verdict.outcome.coverage[point] = 0;
-      next.reached = reached_by_all_mixes(*due_.written, verdict, next.reached);
-    }
+    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes) keep_coverage_of_mix();
     return go_on(next);
   }
   if (!is_safe) return verdict;
   if (!next.room.skipped.empty()) return undecided(std::move(verdict), next.room.skipped);
   if (options_.second_search) verdict = after_second_search(std::move(verdict));
   if (!verdict.is(Verdict::kSafe)) return verdict;
+  if (chosen_ && !next.reached.empty()) keep_coverage_of_mix();
   if (chosen_) verdict = *chosen_;
   confirm_coverage(verdict, errands);
-  if (chosen_ || !verdict.is(Verdict::kSafe)) return verdict;
+  if (!verdict.is(Verdict::kSafe)) return verdict;
   if (!next.reached.empty()) {
     verdict.outcome.coverage = reached_by_all_mixes(*due_.written, verdict, next.reached);
     std::erase_if(verdict.unconfirmed, [&](uint32_t point) { return next.reached.at(point) != 0; });
   }
-  if (ends.speaks_for_larger) verdict.larger = try_larger_bounds(*job_, verdict, errands);
+  if (ends.speaks_for_larger && !chosen_) verdict.larger = try_larger_bounds(*job_, verdict, errands);
   for (LargerSearch& larger : verdict.larger) larger.clears &= next.reached.empty();  // It had only one mix.
   return verdict;
 }

@@ -165,11 +165,12 @@ void add_length(json& result, const JobVerdict& verdict, const LengthFacts& leng
                       {"skipped", length.skipped}};
   if (!verdict.program->sequences.empty())
     result["method"] = verdict.outcome.parts > 1 ? "parts+forms" : "forms";
-  for (const uint32_t goal : length.possible_covers)
-    result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
   for (const json phrase : length.assumptions) {
     if (std::ranges::count(result.at("assumptions"), phrase) == 0) result["assumptions"].push_back(phrase);
   }
+  if (!verdict.is_tallied) return;
+  for (const uint32_t goal : length.possible_covers)
+    result["coverage"]["covers"][goal].update({{"reached", false}, {"possible", true}});
   for (const ShortPoint& point : length.short_points)
     add_short_point(result["coverage"], verdict.program->variant, point);
 }

@@ -182,3 +182,38 @@ def test_weakenings_are_searched_for_every_length_too():
     assert {item["verdict"] for item in result["weakenings"]} == {"safe", "violation"}
     text = run("check", EXAMPLES / "fetch-add-tail.ring", "-DMESSAGES=any", "--assumptions", status=0).stdout
     assert re.search(r"It breaks with `cpu = arm`: violation \(\w+\) at depth \d+ with MESSAGES=\d", text)
+
+
+def test_a_lease_of_a_short_length_must_be_let_go(tmp_path):
+    lease = """const SHORT = MESSAGES < 3; param HEEDS = false;
+        host old { mem go: bool; } qp q: old <-> h; timer lease on old; timer grace on h outlasts lease;
+        service leader on old {
+          if (SHORT) { start(lease); send(q, 0); await (go || (HEEDS && expired(lease))); stop(lease); }
+        }
+        service admin on old {
+          while (SHORT) { choose { when (true) { go = true; break; } when (true) { } } }
+        }
+        service heir on h { if (SHORT) { recv(q); start(grace); await (expired(grace)); } }"""
+    file = counting(tmp_path, "", lease)
+    assert check(file, status=1)["violation"]["kind"] == "starved"
+    check(file, "HEEDS=true", status=0)
+
+
+def test_a_default_that_only_a_short_length_fills_gives_no_caveat(tmp_path):
+    file = counting(tmp_path, "", """host rx { mem x: bool; } qp q: h <-> rx;
+        process sender on h {
+          var k: 0..5 = 0;
+          while (MESSAGES == 0 && k < 5 && has_room(q)) { write(q, rx.x, true, signaled = false); k += 1; }
+        }""")
+    assert "made a step wait" not in " ".join(check(file, status=0)["caveats"])
+
+
+def test_code_of_a_short_length_does_not_break_an_undecided_result(tmp_path):
+    file = counting(tmp_path, "if (SHORT) { mfence; }", """const SHORT = MESSAGES < 3;
+        host g { mem x[3]: bool; mem y: bool; mem seen: bool; mem done: bool; }
+        process first on g { x[0] = true; x[1] = true; x[2] = true; seen = y; done = true; }
+        process second on g {
+          y = true; mfence; var early: bool = !x[0]; await (done);
+          if (early && !seen) { var n: 0..50000 = any(0, 50000); await (done); y = n % 2 == 1; }
+        }""")
+    assert "default bounds show no violation" in check(file, status=3, flags=["--max-states=10000"])["reason"]

@@ -176,3 +176,13 @@ def test_a_slot_whose_mark_a_reader_scans_is_not_reused(check, slot, fill, free,
         }}"""
     assert "was reused" in check(text)
     assert "was reused" not in check(text, "-DN=3")
+
+
+@pytest.mark.parametrize("steps", [[], ["--reference"], ["--all-kinds"]])
+def test_a_cover_counts_in_any_mix_of_sizes(check, steps):
+    assert "five" not in check("""fabric { } host tx { } host rx { mem x: bool; } qp q: tx <-> rx;
+        process sender on tx {
+          var k: 0..5;
+          while (k < 5 && has_room(q)) { write(q, rx.x, true, signaled = false); k += 1; }
+          if (k == 5) { cover("five"); }
+        }""", "--require-covers", *steps)

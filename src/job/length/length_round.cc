@@ -12,6 +12,7 @@
 #include "job/own_room.h"
 #include "job/parts/sum.h"
 #include "language/frontend.h"
+#include "language/held_clocks.h"
 #include "language/length/length.h"
 
 namespace ringcheck {
@@ -46,8 +47,8 @@ class LengthRound final : public Round {
 
   Step next(const SearchOutcome& outcome, const Errands& errands) const override {
     JobVerdict own = verdict_of(due_.program, outcome);
-    // Only a short length can have a fair goal, in code that the forms lack.
-    if (own.is(Verdict::kSafe) && has_fair_goal(*due_.written)) {
+    // Only a short length can have a fair goal or a lease, in code that the forms lack.
+    if (own.is(Verdict::kSafe) && needs_cycle_search(*due_.written)) {
       add_cycles(own, errands.judge_cycles({due_.written->variant, due_.raised, due_.compile.reductions,
                                             due_.limits.max_states}));
       for (Violated& starved : own.violations) starved.length = progress_.length;
@@ -62,7 +63,8 @@ class LengthRound final : public Round {
     }
     LengthPlan plan(*written_, *program_, part_count(), next);
     if (outcome.verdict == Verdict::kSafe) {
-      progress_.length ? plan.take_safe_length(*due_.program, outcome) : plan.take_proof(outcome);
+      progress_.length ? plan.take_safe_length(*due_.program, without_default_waits(outcome))
+                       : plan.take_proof(outcome);
     } else if (!progress_.length && is_alarm(outcome)) {
       plan.take_alarm(outcome);
     } else {
@@ -87,6 +89,13 @@ class LengthRound final : public Round {
 
  private:
   uint32_t part_count() const { return std::max<uint32_t>(parts_.programs.size(), 1); }
+
+  // The job follows those up by itself, also where the forms lack the code that waited.
+  SearchOutcome without_default_waits(SearchOutcome outcome) const {
+    for (const DefaultBound& bound : default_bounds(*due_.written, *due_.program))
+      outcome.coverage.at(bound.point) = 0;
+    return outcome;
+  }
 
   bool waits_at(const std::vector<uint8_t>& points) const {
     return !waits_of(*program_, {points.begin(), points.end()}).empty();
