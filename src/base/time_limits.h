@@ -14,6 +14,12 @@ inline constexpr int64_t kLongestMaxTimeMs = int64_t{366} * 86'400'000;
 // A job whose time is up gets this much more, to find out what made it large.
 inline constexpr int64_t kExplainingMs = 60'000;
 
+// What each of so many jobs that share one `max_time` gets, whatever the others spend.
+inline int64_t assured_ms(int64_t max_ms, uint64_t sharers) {
+  constexpr int64_t kAssuredPart = 4;  // Of the limit, for all of them together.
+  return std::max<int64_t>(max_ms / kAssuredPart / static_cast<int64_t>(std::max<uint64_t>(sharers, 1)), 1);
+}
+
 struct TimeLimits {
   int64_t max_ms = 0;        // Of its WorkTime; 0 for no limit.
   int64_t finish_by_ms = 0;  // In Unix time; likewise.

@@ -294,13 +294,14 @@ void explain_cost_until_interrupt(JobVerdict& verdict, const TimeLimits& limits,
 
 // Shows `safe` with the outcome of each weakening. After an interrupt, the rest are not searched.
 ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const CheckOptions& options,
-                             const ShowChecked& show_checked) {
+                             const ShowChecked& show_checked, SpentTime& spent) {
   const std::map<std::string, std::string> weakenings = weakenings_of(program);
   nlohmann::json& items = safe["weakenings"] = nlohmann::json::array();
   for (const auto& [name, value] : weakenings) items.push_back(weakening_json(name, value, nullptr));
   const auto show = [&] { return show_checked(safe, "", {}); };
   auto item = items.begin();
-  int64_t left_ms = options.time.max_ms;
+  const int64_t least_ms = assured_ms(options.time.max_ms, spent.rungs * weakenings.size());
+  auto to_come = static_cast<int64_t>(spent.rungs_left * weakenings.size());
   const auto record = [&](const Result& result) { add_outcome(*item, parse_result(result.json)); };
   for (const auto& [name, value] : weakenings) {
     if (catch_interrupts()) break;
@@ -311,15 +312,16 @@ ExitStatus check_assumptions(const Program& program, nlohmann::json safe, const 
     own.show = with_files_for(weakening_label(*item), options.show);
     own.show.json = true;  // Only its outcome is shown.
     // They share one `max_time`, and a hopeless one must leave some to those after it.
-    if (options.time.max_ms > 0)
-      own.time.max_ms = std::max<int64_t>(item + 1 == items.end() ? left_ms : left_ms / 2, 1);
+    const int64_t free_ms =
+        std::max<int64_t>(options.time.max_ms - spent.weakenings_ms - least_ms * to_come, 0);
+    if (options.time.max_ms > 0) own.time.max_ms = least_ms + (--to_come == 0 ? free_ms : free_ms / 2);
     own.time.spent_ms = 0;
     try {
       const Searched searched = search(build_program(weakened), own, [&](const Result& cut_short) {
         record(cut_short);
         return show();
       });
-      left_ms -= searched.spent_ms;
+      spent.weakenings_ms += searched.spent_ms;
       result = searched.result();
     } catch (const InputError& error) {
       result = make_result(weakened, Stopped{.reason = error.what()});
@@ -424,17 +426,19 @@ JobVerdict verdict_of_check(const Program& program, const CheckOptions& options)
 }
 
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
-                         const ShowChecked& show, int64_t* spent_ms) {
+                         const ShowChecked& show, SpentTime* spent) {
+  SpentTime alone;
+  if (spent == nullptr) spent = &alone;
   const bool has_time = options.time.reached(0, coordinator::unix_time_ms(), false) == Cause::kNone;
   Searched searched = search(program, options, [&](const Result& cut_short) {
     return show(job_of(cut_short, file), cut_short.trace, {});
   });
   if (has_time) explain_cost_until_interrupt(searched.verdict, options.time, searched.spent_ms);
-  if (spent_ms != nullptr) *spent_ms += searched.spent_ms;
+  spent->own_ms += searched.spent_ms;
   nlohmann::json job = result_json(searched.verdict, searched.seconds);
   job["file"] = file;
   if (options.assumptions && searched.verdict.is(Verdict::kSafe))
-    return check_assumptions(program, job, options, show);
+    return check_assumptions(program, job, options, show, *spent);
   return show(job, searched.verdict.trace, searched.traces);
 }
 

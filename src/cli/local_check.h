@@ -77,11 +77,19 @@ ShowOptions with_files_for(std::string_view name, const ShowOptions& options);
 using ShowChecked = std::function<ExitStatus(const nlohmann::json& job, const std::string& trace,
                                              const std::vector<Trace>& kinds)>;
 
+// What a job and the rungs below it have taken of their `max_time`, and their weakenings of theirs.
+struct SpentTime {
+  int64_t own_ms = 0;
+  int64_t weakenings_ms = 0;
+  uint64_t rungs = 1;       // Of its ladder,
+  uint64_t rungs_left = 1;  // and those from this one up.
+};
+
 // Searches it, and its weakenings if they are asked for, and gives what `show` does. If an interrupt has to
-// end the process, `show` is called on another thread, and the process exits with what it gives. What it
-// takes of its `max_time` is added to `spent_ms`.
+// end the process, `show` is called on another thread, and the process exits with what it gives. It adds
+// to `spent`.
 ExitStatus check_variant(const Program& program, const std::string& file, const CheckOptions& options,
-                         const ShowChecked& show, int64_t* spent_ms = nullptr);
+                         const ShowChecked& show, SpentTime* spent = nullptr);
 
 // Only searches it.
 JobVerdict verdict_of_check(const Program& program, const CheckOptions& options);

@@ -71,7 +71,7 @@ class LocalRun {
 
  private:
   struct Climb {
-    int64_t spent_ms = 0;
+    SpentTime spent;
     bool has_ended = false;
   };
 
@@ -101,8 +101,15 @@ class LocalRun {
     if (is_out_of_reach()) return add_unsearched(reason_at(Cause::kNotReached, {}), false);
     if (!entry.error.empty()) return add_unsearched(entry.error, true);
     CheckOptions own = attempt.options;
-    int64_t* const spent_ms = entry.rung ? &climbs_[entry.listed->sweep].spent_ms : nullptr;
-    if (spent_ms != nullptr) own.time.spent_ms = *spent_ms;
+    SpentTime* const spent = entry.rung ? &climbs_[entry.listed->sweep].spent : nullptr;
+    if (spent != nullptr) {
+      const auto is_rung = [&](const LoadedEntry& other) {
+        return other.listed->sweep == entry.listed->sweep;
+      };
+      own.time.spent_ms = spent->own_ms;
+      spent->rungs = std::ranges::count_if(loaded_, is_rung);
+      spent->rungs_left = std::ranges::count_if(loaded_ | std::views::drop(night_.rows.size()), is_rung);
+    }
     const auto keep = [&](const json& job, const std::string& trace) {
       add(job);
       if (!trace.empty()) save_trace(trace, own.show);
@@ -114,7 +121,7 @@ class LocalRun {
     };
     const size_t done = night_.rows.size();
     try {
-      check_variant(build_program(entry.variant), entry.listed->file, own, show, spent_ms);
+      check_variant(build_program(entry.variant), entry.listed->file, own, show, spent);
     } catch (const InputError& error) {
       if (night_.rows.size() > done) throw;  // It is an output that failed.
       print_note(error.what());

@@ -5,7 +5,10 @@
 //
 // A job spends its `max_time` by the processor time that its members report, on average over the group, in
 // which absent workers count as idle. So whatever keeps them from working costs it nothing. Nor does work
-// that a loss takes away. The weakenings of a job share one `max_time`: what each spends is charged to all.
+// that a loss takes away. For a job that passes at its limit, so do drained workers, and all that it states.
+//
+// Jobs that share a limit end once they have spent it together, but each is assured of a little. On a ladder
+// each leaves as much as it takes, for the rungs to come.
 #pragma once
 
 #include "scheduler/state.h"
@@ -13,6 +16,9 @@
 namespace ringcheck::fleet {
 
 void check_deadlines(State& state, JobEntry& job);
+
+// What counts against its `max_time`.
+int64_t counted_ms(const JobEntry& job);
 
 // For two successive reports of a member.
 void charge_time(State& state, JobEntry& job, const TaskReport& before, const TaskReport& now);

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/reach.h"
@@ -15,6 +16,14 @@ namespace ringcheck {
 
 // Unique in a cluster, and ascending in the order of submission.
 using JobId = uint64_t;
+
+// The weakenings of a job share one `max_time`, and so do those of all rungs of a ladder.
+struct SharedLimit {
+  JobId owner = 0;  // That job, or the lowest rung. 0 if the limit is not shared.
+  uint64_t sharers = 0;
+  bool is_of_ladder = false;
+  std::vector<std::pair<JobId, int64_t>> spent_ms;  // By those that have ended.
+};
 
 struct JobSpec {
   JobId id = 0;
@@ -30,6 +39,8 @@ struct JobSpec {
   bool has_trace = false;    // The store had an early one when it handed the job over.
   bool not_reached = false;  // As Cause::kNotReached.
   JobId weakens = 0;         // The job whose submission asked for this one, if any.
+  SharedLimit shared{};
+  bool passes_at_limit = false;  // Its night expects `incomplete`, so less search could hide a violation.
 };
 
 // How a job ended.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -227,6 +228,12 @@ struct SearchEntry {
   std::vector<Neighbour> in_the_way;  // It ran out of room beside these, and has no group until they leave.
 };
 
+// Of a SharedLimit.
+struct TimeAccount {
+  std::map<JobId, int64_t> spent_ms;
+  int64_t total_ms = 0;
+};
+
 struct JobEntry : SearchEntry {
   std::shared_ptr<const JobSpec> spec;
   JobNote note;
@@ -257,9 +264,10 @@ struct JobEntry : SearchEntry {
   bool has_untried = false;  // There are workers that have not charged it, so it keeps off those that have.
 
   int64_t arrived_ms = 0;
-  int64_t waits_since_ms = 0;         // When it arrived, or last had workers of its own.
-  int64_t noted_spent_ms = 0;         // What it had spent when `max_time` last had its note saved.
-  std::optional<int64_t> time_up_ms;  // Since when it has been past a limit on time.
+  int64_t waits_since_ms = 0;            // When it arrived, or last had workers of its own.
+  int64_t noted_spent_ms = 0;            // What it had spent when `max_time` last had its note saved.
+  std::shared_ptr<TimeAccount> account;  // Null unless it shares its `max_time`.
+  std::optional<int64_t> time_up_ms;     // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;
@@ -321,6 +329,13 @@ struct PastLoss {
   int64_t at_ms = 0;
 };
 
+struct Headcount {
+  int64_t until_ms = 0;  // It is then taken again.
+  int64_t whole = 0;     // The workers that are meant to serve, whether or not they are here.
+  int64_t drained = 0;   // The others that are here.
+  int64_t ready = 0;
+};
+
 struct State {
   State(SchedulerHost& host, const SchedulerOptions& options, uint32_t token);
 
@@ -358,6 +373,8 @@ struct State {
   uint64_t recoveries_total = 0;
   std::deque<PastLoss> losses;  // The processes that were lately lost and have not come back, oldest first.
   std::deque<int64_t> small_ends_ms;  // When the last few jobs ended that never were large.
+  Headcount headcount;                // These two are for deadlines.h.
+  std::map<JobId, std::weak_ptr<TimeAccount>> accounts;
 
   JobEntry* find(JobId job);
   // Whether its reports are overdue.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "report/words.h"
+#include "scheduler/deadlines.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -56,7 +57,7 @@ std::string outlook_of(const State& state, const JobEntry& job) {
   std::string text =
       job.note.finding.empty() ? "This search has no estimate yet" : "It is tracing a violation";
   if (job.found) {
-    text = "This search has ended";
+    text = "It is making this search's result, which can take a search on the reference checker";
   } else if (const auto& range = job.progress.expected_states;
              range && rate_of(job) > 0 && job.note.finding.empty()) {
     const auto time_to = [&](uint64_t states) {
@@ -66,7 +67,7 @@ std::string outlook_of(const State& state, const JobEntry& job) {
     text = fmt::format("At this rate all its states would take {} to {} more", time_to(range->least),
                        time_to(range->most));
   }
-  const std::optional<int64_t> left_ms = job.spec->time.left_ms(job.note.spent_ms, state.unix_ms);
+  const std::optional<int64_t> left_ms = job.spec->time.left_ms(counted_ms(job), state.unix_ms);
   if (!left_ms) return text + ", and the job has no limit on time.";
   return fmt::format("{}, and the job has {} left.", text, duration_text(in_seconds(*left_ms)));
 }

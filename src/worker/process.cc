@@ -178,8 +178,7 @@ class Process final : public WorkerHost {
   }
 
   uint64_t cpu_us() override { return clock_us(CLOCK_PROCESS_CPUTIME_ID); }
-  uint64_t work_us() override { return clock_us(CLOCK_THREAD_CPUTIME_ID); }
-  std::optional<uint64_t> thread_us() override { return work_us(); }
+  std::optional<uint64_t> thread_us() override { return clock_us(CLOCK_THREAD_CPUTIME_ID); }
 
   void send(LinkId link, FromWorker message) override { uplink_->send(link, message); }
   void send(const Peer& peer, const Envelope& envelope, Message message) override {

@@ -75,7 +75,7 @@ class WorkerHost : public MemberClock {
   // The processor time of this process, without its children.
   virtual uint64_t cpu_us() { return now_us(); }
   // The clock by which a slice of a search spends its job's `max_time`.
-  virtual uint64_t work_us() = 0;
+  virtual uint64_t work_us() { return thread_us().value_or(0); }
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 

@@ -1,7 +1,9 @@
 """Runs the ringcheck executable as a user would."""
+import contextlib
 import json
 import os
 import subprocess
+import threading
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -11,6 +13,7 @@ BLIND_RETRY = LITMUS / "blind-retry-ring.ring"
 LANES = ROOT / "examples/lanes.ring"
 WEAK_SAFE = ROOT / "tests/cli/weak-safe.ring"
 LONG_TRACE = ROOT / "tests/cli/long-trace.ring"
+LIMIT_S = 120  # For one command.
 
 RESULT_KEYS = {
     "job", "user", "file", "params", "state", "verdict", "reason", "states", "depth", "digest", "transitions",
@@ -37,9 +40,23 @@ def environment():
     return {**inherited, "RINGCHECK_NO_SECOND_SEARCH": "1"}
 
 
+@contextlib.contextmanager
+def started(*arguments):
+    """A running command, which is killed if it takes too long."""
+    command = [BINARY, *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment()) as process:
+        limit = threading.Timer(LIMIT_S, process.kill)
+        limit.start()
+        try:
+            yield process
+        finally:
+            limit.cancel()
+            process.kill()
+
+
 def run(*arguments, status, cwd=None):
     """Runs a command, and checks its exit status."""
-    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120,
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=LIMIT_S,
                           cwd=cwd, env=environment())
     assert done.returncode == status, done.stdout + done.stderr
     return done

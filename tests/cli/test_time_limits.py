@@ -10,9 +10,11 @@ import time
 from pathlib import Path
 
 import pytest
-from cli_support import BINARY, ROOT, WEAK_SAFE, run, run_json
+from cli_support import ROOT, WEAK_SAFE, run, run_json, started
+from harness.processes import children
 
 RING = ROOT / "bench/failover-ring.ring"
+HOPELESS_IF_WEAKER = ROOT / "tests/cli/hopeless-if-weaker.ring"
 HOPELESS = [RING, "-DSLOTS=64", "-DDEPTH=64", "-DMESSAGES=200"]
 
 
@@ -52,8 +54,7 @@ def test_a_search_has_the_processor_for_all_of_its_time(hinder, tmp_path):
         process busy[i in 3] on h { while (n[i] < 9999) { n[i] += 1; } }
         invariant h.n[0] + h.n[1] + h.n[2] < 30000;""")
     before = used()
-    command = [BINARY, "check", tmp_path / "a.ring", "--reference", "--max-time=1s", "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+    with started("check", tmp_path / "a.ring", "--reference", "--max-time=1s", "--json") as process:
         others = hinder(process) or []
         assert json.loads(process.communicate()[0])["cause"] == "max_time"
     seconds = used() - before
@@ -66,10 +67,10 @@ def test_a_search_has_the_processor_for_all_of_its_time(hinder, tmp_path):
 def test_the_time_of_a_killed_child_is_given_back(tmp_path):
     def kill_a_long_child(parent):
         with contextlib.suppress(OSError):
-            for child in Path(f"/proc/{parent}/task/{parent}/children").read_text().split():
+            for child in children(parent):
                 ticks = Path(f"/proc/{child}/stat").read_text().rpartition(")")[2].split()[11:13]
                 if sum(map(int, ticks)) >= 1.5 * os.sysconf("SC_CLK_TCK"):
-                    os.kill(int(child), signal.SIGKILL)
+                    os.kill(child, signal.SIGKILL)
                     return 1.5
         return 0
 
@@ -84,8 +85,7 @@ def test_the_time_of_a_killed_child_is_given_back(tmp_path):
         service listener on b { await (dead); abort(data); }
         process logger on a { for (i in 0..190) { write(log, b.ring[i], i); poll(log); } }""")
     before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-    command = [BINARY, "check", tmp_path / "a.ring", "--max-time=3s", "--json"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+    with started("check", tmp_path / "a.ring", "--max-time=3s", "--json") as process:
         lost = 0
         while process.poll() is None and not (lost := kill_a_long_child(process.pid)):
             time.sleep(0.02)
@@ -93,13 +93,10 @@ def test_the_time_of_a_killed_child_is_given_back(tmp_path):
     assert sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - before >= 3 + lost
 
 
-def test_the_weakenings_of_a_job_share_one_limit(tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { } host a { mem n[3]: 0..9999; } host b { } qp q: a <-> b;
-        process p on a { flush(q); }
-        service busy[i in 3] on a { await (failed(q)); while (n[i] < 9999) { n[i] += 1; } }
-        invariant a.n[0] + a.n[1] + a.n[2] < 30000;""")
-    [result] = run_json("check", tmp_path / "a.ring", "--assumptions", "--max-time=3s", status=0)
-    limits = re.findall(r"time limit of ([0-9.]+) s", json.dumps(result["weakenings"]))
+@pytest.mark.parametrize("ladder", [[], ["--grow=N=1..2"]])
+def test_the_weakenings_of_a_job_or_ladder_share_one_limit(ladder):
+    result = run_json("check", HOPELESS_IF_WEAKER, *ladder, "--assumptions", "--max-time=3s", status=0)
+    limits = re.findall(r"time limit of ([0-9.]+) s", json.dumps(result))
     assert len(limits) > 1 and sum(map(float, limits)) < 3.05
 
 

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from harness.processes import children
 from local_cluster import COORDINATORS, RINGCHECK, ROOT, eventually
 
 PORT = 27300
@@ -68,12 +69,11 @@ def hold_replay(parents, is_too_late):
     """Stops the first child that replays, which its request's first byte tells."""
     def stop_one():
         for parent in parents:
-            with contextlib.suppress(OSError):
-                for listing in Path(f"/proc/{parent}/task").glob("*/children"):
-                    for child in listing.read_text().split():
-                        if Path(f"/proc/{child}/fd/0").read_bytes().startswith(b"%d\n\1" % parent):
-                            os.kill(int(child), signal.SIGSTOP)
-                            return int(child)
+            for child in children(parent):
+                with contextlib.suppress(OSError):
+                    if Path(f"/proc/{child}/fd/0").read_bytes().startswith(b"%d\n\1" % parent):
+                        os.kill(child, signal.SIGSTOP)
+                        return child
         return None
 
     eventually(lambda: any(stop_one() for _ in range(200)) or is_too_late())

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness.processes import children
 from local_cluster import RINGCHECK, ROOT, eventually, is_alive, lanes
 
 PORT = 25900
@@ -30,11 +31,6 @@ def long_program(folder, statement):
                     f"process p on h {{ var a: mod 251 = any(0, 3); var b: mod 251 = 1;\n{body}\nx = a; }}\n"
                     "process q on h { var b: mod 251 = 0; b = x; y = b; }\n")
     return path
-
-
-def children(pid):
-    tasks = Path(f"/proc/{pid}/task")
-    return [child for listing in tasks.glob("*/children") for child in listing.read_text().split()]
 
 
 def resident_mib(pid):
@@ -124,7 +120,7 @@ def test_nodes_stop_on_a_signal_in_the_middle_of_a_step(cluster, tmp_path, numbe
     jobs = [job["job"] for path in slow for job in cluster.jobs("submit", path, "--no-reuse")]
     time.sleep(1)
     pids = [node["pid"] for node in cluster.nodes().values()]
-    offspring = [int(child) for pid in pids for child in children(pid)]
+    offspring = [child for pid in pids for child in children(pid)]
     for pid in pids:
         os.kill(pid, number)
     eventually(lambda: not any(map(is_alive, pids + offspring)), SOON_S)

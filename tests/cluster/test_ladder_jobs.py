@@ -1,5 +1,7 @@
 """Ladders on a cluster, which climbs them with no client."""
 import json
+import re
+import time
 
 import pytest
 from dashboard_page import Dashboard
@@ -103,6 +105,25 @@ def test_its_rungs_share_its_time(cluster, tmp_path):
     jobs = cluster.jobs("submit", tmp_path / "steep.ring", "--grow", "N=1..2", "--max-time", "4s", "--wait",
                         "--no-reuse")
     assert jobs[1]["reason"].startswith("its ladder" if jobs[0]["verdict"] == "safe" else "it was not")
+
+
+def test_the_weakenings_of_its_rungs_share_a_second_limit(cluster):
+    file = ROOT / "tests/cli/hopeless-if-weaker.ring"
+    rungs = cluster.jobs("submit", file, "--grow=N=1..2", "--assumptions", "--max-time=3s", "--wait")
+    weakened = [cluster.call(0, f"/jobs/{each['job']}") for rung in rungs for each in rung["weakenings"]]
+    reasons = " ".join(job["reason"] or "" for job in weakened)
+    limits = re.findall(r"time limit of ([0-9.]+) s", reasons)
+    assert len(limits) > 1 and sum(map(float, limits)) < 1.25 * 3.05
+    assert "before it had a worker" not in reasons
+
+
+def test_a_job_that_passes_at_its_limit_has_the_time_of_the_workers_that_it_states(cluster, tmp_path):
+    (tmp_path / "steep.ring").write_text(STEEP)
+    job = {"file": "steep.ring", "params": {"N": 2}, "workers": 12, "max_time": "1s", "expect": "incomplete"}
+    (tmp_path / "m.json").write_text(json.dumps({"jobs": [job]}))
+    began = time.monotonic()
+    [row] = cluster.jobs("nightly", tmp_path / "m.json", "--wait", "--user=stated")
+    assert row["standing"] == "as_expected" and time.monotonic() - began > 12 / 2 - 1
 
 
 def test_rungs_that_fall_short_of_the_size_that_was_asked_for_do_not_pass(cluster, tmp_path):

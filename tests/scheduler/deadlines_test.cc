@@ -16,6 +16,16 @@ class Deadlines : public Scripted {
  protected:
   // The cause that a worker has been asked to explain.
   Cause explained() const { return placed.back().start.found.value_or(SearchOutcome()).cause; }
+  void add_weakening(SharedLimit shared) {
+    scheduler->add({.id = ++job,
+                    .variant = {{{"a.ring", ""}}},
+                    .time = {.max_ms = 20'000},
+                    .weakens = shared.owner,
+                    .shared = shared});
+  }
+  int64_t stopped() const {
+    return std::ranges::count_if(placed, [](const Placed& one) { return one.start.found.has_value(); });
+  }
   void sight() { scheduler->receive(placed.back().worker, Sighted{job, task().identity, {"", "a trace"}}); }
 };
 
@@ -124,8 +134,11 @@ TEST_F(Deadlines, AGroupSpendsTheMeanOfItsMembersUntilOneMakesTheResult) {
 
 TEST_F(Deadlines, WorkersThatAreAwayCountAsIdleMembers) {
   add_workers({4, 4, 4});
-  scheduler->drain("2", true);
-  scheduler->drain("3", true);
+  for (const LinkId link : {2, 3}) {
+    scheduler->closed(link);
+    reports.erase(link);
+  }
+  run_for(10'000);
   for (const uint32_t stated : {3, 0}) {
     submit({.max_ms = 10'000}, stated);
     task().outgrown = true;
@@ -150,6 +163,28 @@ TEST_F(Deadlines, WorkersThatHaveRetiredDoNot) {
   task().outgrown = true;
   reach({.phase = MemberPhase::kSearching, .level_work_s = 100, .useful_members = 50});
   run_for(12'000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, NorDoThoseThatAreDrainedAndStillRun) {
+  add_workers({4, 4, 4});
+  scheduler->drain("2", true);
+  scheduler->drain("3", true);
+  submit({.max_ms = 10'000}, 3);
+  run_for(12'000);
+  EXPECT_EQ(explained(), Cause::kMaxTime);
+}
+
+TEST_F(Deadlines, AJobThatPassesAtItsLimitHasTheTimeOfAllWorkersThatItStates) {
+  add_workers({4});
+  scheduler->add({.id = ++job,
+                  .variant = {{{"a.ring", ""}}},
+                  .workers = 3,
+                  .time = {.max_ms = 10'000},
+                  .passes_at_limit = true});
+  run_for(29'000);
+  EXPECT_EQ(explained(), Cause::kNone);
+  run_for(2000);
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
@@ -197,16 +232,43 @@ TEST_F(Deadlines, AJobThatARevocationBeginsAgainHasAllItsTime) {
 TEST_F(Deadlines, TheWeakeningsOfAJobShareOneLimit) {
   add_workers({4, 4, 4});
   job = 10;
-  for (const JobId weakens : {1, 1, 2}) {
-    scheduler->add(
-        {.id = ++job, .variant = {{{"a.ring", ""}}}, .time = {.max_ms = 20'000}, .weakens = weakens});
-  }
-  const auto stopped = [&] {
-    return std::ranges::count_if(placed, [](const Placed& one) { return one.start.found.has_value(); });
-  };
+  for (const JobId owner : {1, 1, 2}) add_weakening({.owner = owner, .sharers = 2});
   run_for(9000);
   EXPECT_EQ(stopped(), 0);
   run_for(9000);
+  EXPECT_EQ(stopped(), 2);
+}
+
+TEST_F(Deadlines, AWeakeningGetsALittleThoughOthersHaveSpentAll) {
+  add_workers({4});
+  job = 10;
+  add_weakening({.owner = 1, .sharers = 2, .spent_ms = {{2, 20'000}}});
+  run_for(2400);
+  EXPECT_EQ(stopped(), 0);
+  EXPECT_TRUE(saved.empty());
+  run_for(600);
+  EXPECT_EQ(stopped(), 1);
+}
+
+TEST_F(Deadlines, OneOnALadderLeavesHalfOfWhatIsLeft) {
+  add_workers({4});
+  job = 10;
+  add_weakening({.owner = 1, .sharers = 8, .is_of_ladder = true, .spent_ms = {{2, 10'000}}});
+  run_for(4900);
+  EXPECT_EQ(stopped(), 0);
+  run_for(600);
+  EXPECT_EQ(stopped(), 1);
+}
+
+TEST_F(Deadlines, WorkThatOneWeakeningLosesIsGivenBackToAll) {
+  add_workers({4, 4, 4});
+  job = 10;
+  for (int added = 0; added < 2; ++added) add_weakening({.owner = 1, .sharers = 2});
+  run_for(8000);
+  fail(Failed::kSickWorker);
+  run_for(4500);
+  EXPECT_EQ(stopped(), 0);
+  run_for(3000);
   EXPECT_EQ(stopped(), 2);
 }
 

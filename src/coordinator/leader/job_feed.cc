@@ -67,8 +67,9 @@ std::vector<JobId> JobFeed::next(const JobIndex& index, int64_t now_ms) {
 void JobFeed::take_late_followers(const JobIndex& index, int64_t now_ms) {
   if (std::abs(now_ms - followers_seen_ms_) < kFollowersGapMs) return;
   followers_seen_ms_ = now_ms;
-  for (const JobId id : index.unfinished()) {
-    if (!index.follows_another(id)) continue;
+  std::erase_if(late_followers_, [&](JobId id) { return !index.unfinished().contains(id); });
+  for (const JobId id : index.following()) {
+    if (!index.unfinished().contains(id)) continue;
     const Job& job = *index.find(id);
     const bool is_late = job.time().reached(0, now_ms, false) == Cause::kFinishBy;
     if (is_late && late_followers_.insert(id).second) hold_back(job.submission);

@@ -85,6 +85,11 @@ void JobIndex::add(Submission submission) {
   jobs_.push_back({.submission = std::move(submission), .below = below});
 }
 
+size_t JobIndex::rungs_of(const Submission& job) const {
+  const auto ladder = ladders_.find(paired(job.user, job.rung.ladder));
+  return ladder == ladders_.end() ? 1 : ladder->second.size();
+}
+
 void JobIndex::end(SavedResult ending) {
   if (unfinished_.erase(ending.job) == 0) return;
   Job& job = jobs_[place_of(ending.job)];

@@ -122,6 +122,9 @@ class JobIndex {
   const std::set<WorkerIdentity>& known_workers() const { return known_workers_; }
   // A job that had reused a `safe` which is now void does not run. It gets the new verdict of that job.
   bool follows_another(JobId job) const { return follows_.contains(job); }
+  const std::set<JobId>& following() const { return follows_; }
+  // How many sizes of its ladder have had a job; 1 if it is on none.
+  size_t rungs_of(const Submission& job) const;
   // The jobs that have had to run again, in the order in which that came about. It only grows.
   const std::vector<JobId>& reopened() const { return reopened_; }
 

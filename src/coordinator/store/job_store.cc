@@ -14,6 +14,7 @@
 #include "coordinator/store/results.h"
 #include "language/frontend.h"
 #include "net/secrets.h"
+#include "report/night.h"
 #include "report/result.h"
 #include "report/weakenings.h"
 
@@ -100,6 +101,20 @@ void add_lower_rungs(const JobIndex& index, JobSpec& spec) {
     spec.not_reached |= !lower->was_safe();
     spec.time.spent_ms += lower->ending->elapsed_ms;
   }
+}
+
+// Of the jobs that weaken this one.
+SharedLimit limit_of_weakenings(const JobIndex& index, const Job& safe) {
+  const size_t rungs = index.rungs_of(safe.submission);
+  SharedLimit shared{.sharers = rungs * safe.weakened().size(), .is_of_ladder = rungs > 1};
+  for (const Job* rung = &safe; rung != nullptr; rung = index.find(rung->below)) {
+    shared.owner = rung->submission.job;
+    for (const JobId id : rung->weakened()) {
+      if (const Job* other = index.find(id); other != nullptr && other->ending)
+        shared.spent_ms.emplace_back(id, other->ending->elapsed_ms);
+    }
+  }
+  return shared;
 }
 
 bool has_same_content(const Submission& earlier, const Submission& job) {
@@ -629,6 +644,11 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.back().time = index.find(id)->time();
       specs.back().has_trace = index.find(id)->early.has_value();
       specs.back().weakens = job.weakens;
+      if (const Job* safe = index.find(job.weakens); safe != nullptr && job.time.max_ms > 0)
+        specs.back().shared = limit_of_weakenings(index, *safe);
+      const auto expected = job.tags.find(kExpectTag);
+      specs.back().passes_at_limit =
+          expected != job.tags.end() && expected->second == verdict_name(Verdict::kIncomplete);
       add_lower_rungs(index, specs.back());
     }
   });
