@@ -32,5 +32,9 @@ The counting in `check` runs only under a `max_time`; its cost was not measured.
 The last tester also killed a child process once, whose lost time stayed charged. It is now given back, which `test_the_time_of_a_killed_child_is_given_back` shows.
 
 **A later tester** (a model) found that retired workers, which are drained and gone, counted as idle members for good, and so multiplied every limit. They no longer count (`Deadlines.WorkersThatHaveRetiredDoNot`).
-The same tester saw once that a night with `workers: 3` still passes over its violation if only one worker has ever registered.
-A further tester (a model) showed that drained workers which still run do count: five of them took a limit of 2 s to 12. That is left, since a drain in the night would otherwise let a job pass with less search.
+
+**Two more finds** (by testers, both models) pulled in opposite ways. A night with `workers: 3` passed over its violation if only one worker had ever registered. And five drained workers that still ran took a limit of 2 s to 12.
+Less search can only pass a job that expects `incomplete`, so the store now marks those. Such a job is charged over all the `workers` that it states, and drained workers that still run count for it, since a drain may come in the night. For any other job neither counts.
+Charging every job over its stated workers was dropped, since `--workers 100` on a small cluster would then multiply its limit. Calling such a night undecided was dropped too, since it loses a violation that more time finds.
+The cost is that a marked job runs for longer in a fleet that is smaller than it states: 12 workers and 1 s took 8 s on two.
+The tests are `test_a_job_that_passes_at_its_limit_has_the_time_of_the_workers_that_it_states` and `Deadlines.NorDoThoseThatAreDrainedAndStillRun`.

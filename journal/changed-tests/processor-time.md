@@ -15,3 +15,9 @@ Three more changed with other fixes to jobs:
 The simulator also charges half a step for each slice now, and the test of a voided follower waits for its `finish_by` directly.
 
 **A second reader** (a model) ran the replacements of the first list, and found them at least as strict. Another read the three further changes and accepts them, but for a note: the test of the weakenings' time no longer runs on a real cluster.
+
+Three changed with the last fixes to limits on time:
+
+- `Deadlines.WorkersThatAreAwayCountAsIdleMembers` sent its workers away by a drain, which no longer counts for an ordinary job. Their links now close. Its times and assertions are the same.
+- `Deadlines.TheWeakeningsOfAJobShareOneLimit` names the shared limit in each job, as the store now does. Its times and assertions are the same.
+- `test_the_weakenings_of_a_job_share_one_limit` has its variant in a file, and also runs on a ladder, under a longer name.

@@ -216,7 +216,7 @@ std::string JobPlan::purpose() const {
   }
   std::string text = due_.name.empty() ? "the whole variant" : due_.name;
   if (!whys.empty()) text += ", " + listed(whys);
-  if (due_.limits.max_states < options_.limits.max_states / 2)
+  if (!progress_.doubted && due_.limits.max_states < options_.limits.max_states / 2)
     text += ", for up to " + counted(due_.limits.max_states, "state");
   return text;
 }

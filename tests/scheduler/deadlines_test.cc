@@ -288,6 +288,14 @@ TEST_F(Deadlines, AnExplanationIsNotAwaitedForLong) {
   EXPECT_THAT(saved[job], HasSubstr(R"("cause":"max_time")"));
 }
 
+TEST_F(Deadlines, AJobWhoseResultIsBeingMadeIsNotSaidToHaveEnded) {
+  add_workers({4});
+  submit();
+  find_violation();
+  EXPECT_THAT(scheduler->status().jobs.at(0).outlook,
+              HasSubstr("can take a search on the reference checker"));
+}
+
 TEST_F(Deadlines, TheClockEndsAJobThatNeverRan) {
   submit({.finish_by_ms = clock_ms + 10'000});
   run_for(9000);
