@@ -12,7 +12,7 @@ A promise that is not named here has its old words, or stronger ones. *Restored*
 | J10, J11 | Damage that leaves one sound copy is repaired, and other damage costs only its item. | Restored | [Damage to etcd's own files](bugs/050-new-damaged-logs-lose-the-store.md) |
 | J13 | A command that has seen more than the disks stops them from serving. | Restored | [Not once its `cluster.json` has moved](bugs/050-43-new-hosts-orphan-bookmarks.md) |
 | J15 | `restore` does nothing to a cluster that works. | **Changed**, for a stopped one | Three sound disks after a power cut are the same as [three old images](bugs/050-new-restore-on-three-images.md), on which `restore` must void the tokens. Only the operator's word tells them apart. No job is lost. |
-| J18 | A worker's revocation outlasts a founding, if any copy is left. | Restored | [Not under a new key](bugs/050-45-new-key-discards-revocations.md). That entry shows that a part of it cannot be kept. |
+| J18 | A worker's revocation outlasts a founding, if any copy is left. | Restored | [Not under a new key](bugs/050-45-new-key-discards-revocations.md). That entry shows that what is left cannot be kept. |
 | A6 | `method` depends only on the variant. | **Changed**: and on its limits | See X2. |
 | A7 | An unstated bound decides no `safe` and no `stuck`. | Kept | The manual only adds a caveat, for [a hang that more receives end](bugs/050-new-silent-lack-of-receives.md). To call that `stuck` would break this very promise. |
 | A7 | It is raised as far as needed. | Restored | [Two stop at 255](bugs/050-new-two-bounds-stop-at-255.md) |
@@ -36,7 +36,7 @@ A promise that is not named here has its old words, or stronger ones. *Restored*
 | S3 | A read-only token allows only `GET` and `/wait`. | **Changed**: also `/revoked` | See X13. |
 | O4 | An upgrade goes on without the last old coordinator only if it is away. | **Changed**: or not ready | Otherwise [one hung etcd stops all jobs](bugs/050-new-hung-older-coordinator-stops-jobs.md), which breaks the main promise of an upgrade. |
 | O5 | The known issues list what is still wrong. | Restored | The 255 places, traces that are not minimal, and searches that do not end had moved to the guide. The README has them again. |
-| O6 | A copy of a worker's folder gets another id. | Kept in words | [Some copies keep it](bugs/050-new-renamed-host.md). This is worse than 0.5.0. |
+| O6 | A copy of a worker's folder gets another id. | Kept in words | [A clone that is named late keeps it](bugs/050-new-renamed-host.md). That is worse than 0.5.0, and the price of keeping a renamed machine revoked. |
 
 ## Contradictions with the brief
 
@@ -51,7 +51,7 @@ The brief stands in each.
 | W3 | A finished search can give `minimal` false. | Open | [Its entry](bugs/050-new-finished-search-is-not-minimal.md) |
 | W4 | A plain `abort` excuses a broken standby. | Narrower, and open | [Five exceptions](bugs/050-01-plain-abort-excuses-dead-standby.md), and [standbys that pass for lanes](bugs/050-new-exceptions-hide-four-standbys.md). |
 | W4 | A lane without its own goal is not judged. | Fixed, where an `abort` excused it | See X8. One goal for several lanes still asks only that one of them lives, since that is what the variant says. |
-| W5 | Two running coordinators can refuse jobs. | Open | [Bug 51](bugs/050-51-two-running-coordinators.md) |
+| W5 | Two running coordinators can refuse jobs. | Cannot be kept, by the argument of [bug 51](bugs/050-51-two-running-coordinators.md) | A design only chooses which pair waits, or else it loses an acknowledged job. The README has it. |
 | W6 | Disks that went back in time serve without acknowledged jobs. | Cannot be kept, with no witness | [The proof](bugs/store-new-images-that-no-disk-has-outlived.md) |
 | W7 | Some variants take hours, or do not end. | Open, and the README says so | [Compiling](bugs/core-15-compiling-has-no-limit.md), [searching](bugs/core-16-searches-that-do-not-end.md) |
 | W8 | Some searches are not partitioned by hash. | Open, and the README now says so | [Its entry](bugs/050-new-searches-without-partitions.md) |

@@ -1,6 +1,6 @@
 # A one-line invariant compiled for minutes
 
-State: fixed; the rest: open
+State: fixed
 
 Found by a tester of large and odd inputs (a model). It said that no two of 64 slots are equal.
 

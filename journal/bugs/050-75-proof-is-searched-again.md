@@ -23,3 +23,4 @@ The other choice was to begin the levels at the exits of the last final stretch.
 
 **Left.** A proof still starts again if a value in its first half has over 16,777,216 states, if a value's exits fill the memory or its states the disk, and at `--max-states`.
 The first is by choice: one member would search billions of states alone, with no checkpoint, while the rest of its group waited.
+`KnownIssue.AProofKeepsItsWorkWhenAValueOutgrowsAMemberWithNoDisk` is expected to fail.

@@ -1,6 +1,6 @@
 # Each weakening has its own `max_time`
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a reader of the lists of promises and known issues (a model). A job or ladder with `assumptions` takes many times its limit.
 

@@ -44,7 +44,7 @@ Test: `test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wr
 
 **Left, and not tried.** Each takes more damage than the above, and the old files are kept.
 
-- A wrecked database whose log is damaged too, or begins at a snapshot, is of no use. Its entries could be found by their bytes, but the search for one reads all files. So is a backup that has lost both its log and its mark.
+- A wrecked database whose log is damaged too, or begins at a snapshot, is of no use. Its entries could be found by their bytes, but the search for one reads all files. So is a backup that has lost both its log and its mark. `test_the_only_backup_is_restored_though_its_database_is_wrecked_and_its_log_damaged` is expected to fail.
 - An entry that is damaged in every log is lost, and with it the only link to those before. If only a lagging disk has those, the restore keeps either them or the ones after the hole, whichever are more.
 - An entry that neither the restored disk's mark nor its rebuilt log names is not taken from another disk, since it may have lost its place to a rival. The refusal names that disk, also where the search will get everything back.
 

@@ -14,8 +14,8 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 219 | 155 | 54 (33) | 7 (5) | 3 (2) |
-| earlier entries | 392 | 350 | 38 (27) | 1 (1) | 3 (3) |
+| of 0.5.0 or later | 222 | 163 | 46 (28) | 7 (5) | 6 (4) |
+| earlier entries | 392 | 350 | 37 (27) | 1 (1) | 4 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
 
@@ -24,8 +24,8 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [a line of `status`](050-new-status-calls-a-search-ended.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
-| Only a clock or the timing of faults shows it. | [a hint at a start](050-new-refusal-hides-an-absent-coordinator.md), [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
+| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
@@ -60,16 +60,16 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | partly fixed; the rest: open | yes, and found a gap |
+| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | not its last fix |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | partly fixed; the rest: open | yes |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | not its last fix |
 | [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | yes, and found a gap |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
-| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed; the rest: open | yes, and found a gap |
+| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | fixed | not its last fix |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
 | [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | yes |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
@@ -83,13 +83,13 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed; the rest: open | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed; the rest: open | by its case |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: open | yes, and found a gap |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: no fix possible | yes, and found a gap |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | yes |
 | [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | yes |
-| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
+| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
 | [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | by its case |
 | [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | by its case |
 | [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | yes |
@@ -118,7 +118,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
 | [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | by its case and by reading |
 | [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
-| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | open | one fix was undone |
+| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | partly fixed; the rest: open | not its last fix |
 | [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
 | [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | by its case |
 | [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
@@ -176,7 +176,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed; the rest: open | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed; the rest: open | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
-| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
+| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | no fix possible |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed; the rest: open | not yet |
@@ -226,7 +226,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | yes, and its gap was mended |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: no fix possible | yes, and its gap was mended |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
@@ -284,13 +284,16 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
 | [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | open |  |
-| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | partly fixed; the rest: open | not yet |
+| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | fixed | not yet |
 | [new](050-new-faults-end-a-job-before-24-hours.md) | Faults can end a job before 24 hours | open |  |
 | [new](050-new-finished-search-is-not-minimal.md) | A finished search can give a trace that is not `minimal` | tried and failed |  |
 | [new](050-new-only-60-threads-may-revoke.md) | At most 60 threads of a host may `revoke` | open |  |
 | [new](050-new-searches-without-partitions.md) | Some searches are not partitioned by hash | open |  |
-| [new](050-new-status-calls-a-search-ended.md) | `status` says that a search has ended while the job searches past refusals | open |  |
 | [new](050-new-two-bounds-stop-at-255.md) | An unstated `stores` or send queue is raised only to 255 | open |  |
+| [new](050-new-coverage-of-lengths-and-mixes.md) | Coverage of short lengths and of mixes broke a result | fixed | not yet |
+| [new](050-new-short-lengths-skip-held-timers.md) | A proof for every length passed a lease that only short lengths have | fixed | not yet |
+| [new](050-new-status-says-a-search-has-ended.md) | `status` said that a running search had ended | fixed | not yet |
+| [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | not yet |
 
 # Earlier entries
 
@@ -453,7 +456,7 @@ Those that 0.5.0 left open are also rows above, unless they are only slow, hones
 | [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
 | [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed; the rest: no fix possible | yes, and found a gap |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
-| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | open |  |
+| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed; the rest: open | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |
