@@ -61,7 +61,6 @@ The same tester hid a false assumption behind an unrelated `any`. An assumption 
 
 **Its cost.** Each `safe` with an awaited `outlasts` also needs the search for cycles, which has one core and literal states.
 A holder whose way to its `stop` can lose a race for ever, as in a retried `compare_swap`, is `starved`. So is `await (has_notice(q) || expired(lease))` in a loop that serves for as long as notices come.
-An `assume` that compares a pick with a word of memory counts as an end of the run, so a holder that waits behind it is `stuck`.
 
 **Its tests.** `timer-holder-counts-on-no-optional-arm.ring`, whose rows expected `stuck` under the first fix, `timer-holder-gets-its-turn.ring`, and the row `PICKS_IDLY` of `end-of-a-run-hides-no-held-timer.ring`.
 
@@ -79,16 +78,16 @@ The test is `test_a_lease_with_too_many_cycles_is_safe_with_a_caveat`.
 
 The tester also hid a false assumption behind an `if` on a pick, whose sides had joined again. Now just one side of that test may lead to the assumption. A first version still passed one that follows an assumption on the pick. The tests are the rows `CLAMPS` and `NARROWS` of `end-of-a-run-hides-no-held-timer.ring`.
 
-**What is left.** Each has an expected failure in `tests/known_issues`.
+**What is left.** It has an expected failure in `tests/known_issues`.
 
-- `assume(n == 1 && ok)` counts as narrowing the pick `n`, even where `ok` is false. That is a false `safe`.
 - Five plausible holders are `starved`. Four need an arm of their own for `expired(lease)`: one with an arm for a watchdog's flag, one whose time-out is `when (true)`, one that tests its lease on a periodic timer, and one with `await (work || expired(lease))`.
   The fifth waits after its expiry for a worker that is busy again and again. That arm breaks it, and what mends it is that the worker waits while it is barred. No one step serves all five, so the message names none.
+  We weighed making more arms a debt, and built nothing. `when (true)` as a time-out has the text of the optional release above. A debt for each arm that reads a flag or another timer would pass a leader that never looks at its lease, and may serve its work for ever.
 
-**A tester of the budget** (a model) found two flaws in that change. A correct variant is `stuck` if its `assume` tests a pick by way of a routine or a flag, since only copies of the value count. That is left, with an expected failure.
-We counted each assignment that a test of the pick decides on too (606ca0e3), and undid that: the set of picked variables is one for the whole thread, so a further tester (a model) got nine broken variants to pass. A fix must know it by place.
+**A tester of the budget** (a model) found two flaws in that change. A correct variant is `stuck` if its `assume` tests a pick by way of a routine or a flag, since only copies of the value count.
+We counted each assignment that a test of the pick decides on too (606ca0e3), and undid that: the set of picked variables is one for the whole thread, so a further tester (a model) got nine broken variants to pass.
 And `replay` passed a `starved` trace on a size past the budget, and a `stuck` one. Both went with the budget.
-It also showed one more false `safe` of the kind that is left: `if (n == 1) { n = any(0, 1); } assume(ok);`.
+It also showed two false `safe`s, `assume(n == 1 && ok)` and `if (n == 1) { n = any(0, 1); } assume(ok);`. [The state now decides](050-new-assumption-with-a-load-holds-a-lease.md) all of these.
 
 **The budget is gone** wherever it decided anything. Beyond it, a holder that a fair run kept from its `stop` was a false `safe` with a caveat, and `replay` passed that holder's traces.
 A reader of the code (a model) also saw that a cycle from before a raise of a default bound was forgotten if the next round passed the budget. We reproduced that in `judge_cycles`, but not by a command, since a job has mostly raised such a bound before.

@@ -262,7 +262,9 @@ class Awaited {
     std::set<std::pair<Pc, bool>> waits;
     for (uint32_t point = 0; point < flow.points().size(); ++point) {
       const Instruction& at = flow.instruction(point);
-      if (!recurring.recurs(point) && !(can_block(program_, at) && cycle_.can_be_at(id, point))) continue;
+      // A thread may stay at an `any` for as long as what it would find behind that leaves it no pick.
+      const bool can_keep_it = can_block(program_, at) || at.follows_pick;
+      if (!recurring.recurs(point) && !(can_keep_it && cycle_.can_be_at(id, point))) continue;
       const bool has_its_notice =
           at.code == Code::kRecv && std::ranges::all_of(flow.picked(point), [&](EndId end) -> bool {
             if (!notices.contains(end)) notices[end] = has_notice_on(id, end);

@@ -90,6 +90,7 @@ Program analysed(const Variant& variant) {
 
 Program build_loose_program(const Variant& variant) {
   Program program = analysed(variant);
+  set_picks_apart(program);
   add_ends_for_crashes(program);
   find_left_timers(program);
   return program;
@@ -109,6 +110,7 @@ Program build_program(const Variant& variant) {
     language::simplify_flow(program, thread);
   }
   language::find_private_stores(program);
+  language::set_picks_apart(program);
   language::add_ends_for_crashes(program);
   language::find_left_timers(program);
   try {

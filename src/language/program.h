@@ -330,10 +330,11 @@ struct Instruction {
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
   bool is_fair = false;             // A kProgress whose goal must recur, or a kAbort that no fair run shuns.
-  bool reuses = false;       // A post on an end that its thread may have closed. See passes/excuses.cc.
-  bool lingers = false;      // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
-  bool is_late = false;      // A later store of its thread has passed it. See passes/late_loads.cc.
-  uint32_t left_timers = 0;  // A bit for each that its thread has left here. See passes/left_timers.cc.
+  bool reuses = false;        // A post on an end that its thread may have closed. See passes/excuses.cc.
+  bool lingers = false;       // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
+  bool is_late = false;       // A later store of its thread has passed it. See passes/late_loads.cc.
+  bool follows_pick = false;  // It is in a copy of the code behind an `any`. See passes/picks.cc.
+  uint32_t left_timers = 0;   // A bit for each that its thread has left here. See passes/left_timers.cc.
   uint32_t variable = kNone;
   uint32_t id_variable = kNone;
   uint32_t which_variable = kNone;

@@ -29,16 +29,3 @@ def test_a_dead_adapter_can_place_one_write_and_lose_the_next(expect_both_broken
         process p on a { write(q, b.x, 1, signaled = false); write(q, b.y, true); done = poll(q) == OK; }
         process r on b { if (failed(q)) { saw = true; x = 2; } }
         final !(a.done && b.saw && b.x == 1 && %s);""", caught="b.y", missed="!b.y")
-
-
-LEASE = """host old { mem retire: bool; } host new { } qp q: old <-> new { reliable = true; }
-    timer lease on old; timer grace on new outlasts lease;
-    process heir on new { recv(q); start(grace); await (expired(grace)); }
-    service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }"""
-
-
-@known_bug("050-16-lease-stops-time")
-def test_an_assumption_that_also_tests_a_pick_rescues_no_holder(expect_both_broken):
-    expect_both_broken("fabric { }" + LEASE + """
-        process operator on old { var ok: bool = retire; var n: 0..1 = any(0, 1); assume(%s); retire = true; }
-        """, caught="ok", missed="n == 1 && ok")

@@ -114,17 +114,6 @@ def test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless(
     expect(check(tmp_path, text % "")["verdict"], right="violation", known="safe")
 
 
-@known_bug("050-new-assumption-with-a-load-holds-a-lease")
-def test_an_assumption_that_narrows_a_pick_by_a_word_holds_no_lease(tmp_path):
-    text = """fabric { cpu = sc; } host old { mem retire: bool; mem credit: 0..1; } host new { }
-        qp q: old <-> new { reliable = true; } timer lease on old; timer grace on new outlasts lease;
-        process heir on new { recv(q); start(grace); await (expired(grace)); }
-        service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
-        process operator on old { var n: 0..1 = any(0, 1); assume(n <= %s); retire = true; }"""
-    assert check(tmp_path, text % "0")["verdict"] == "safe"
-    expect(check(tmp_path, text % "credit")["verdict"], right="safe", known="violation")
-
-
 @known_bug("050-16-lease-stops-time")
 def test_a_holder_that_heeds_its_watchdog_lets_go(tmp_path):
     text = """fabric { cpu = sc; } host old { mem gone: bool; } host new { } qp q: old <-> new;
@@ -135,16 +124,3 @@ def test_a_holder_that_heeds_its_watchdog_lets_go(tmp_path):
           loop { choose { when (true) { } when (%s) { break; } } } stop(lease); }"""
     assert check(tmp_path, text % "gone || expired(lease)")["verdict"] == "safe"
     expect(check(tmp_path, text % "gone")["verdict"], right="safe", known="violation")
-
-
-@known_bug("050-16-lease-stops-time")
-def test_an_assumption_that_narrows_a_pick_by_a_flag_holds_no_lease(tmp_path):
-    text = """fabric { } host old { mem retire: bool; } host new { } qp q: old <-> new;
-        timer lease on old; timer grace on new outlasts lease;
-        process heir on new { recv(q); start(grace); await (expired(grace)); }
-        service leader on old { start(lease); send(q, 0); await (retire); stop(lease); }
-        process operator on old {
-          var n: 0..1 = any(0, 1); var fits: bool; if (n == 1) { fits = true; } assume(%s); retire = true;
-        }"""
-    assert check(tmp_path, text % "n == 1")["verdict"] == "safe"
-    expect(check(tmp_path, text % "fits")["verdict"], right="safe", known="violation")

@@ -8,7 +8,6 @@
 #include "compiler/code/memory_code.h"
 #include "compiler/code/signal_code.h"
 #include "compiler/code/thread_writer.h"
-#include "language/held_clocks.h"
 #include "language/rounds.h"
 #include "language/signals.h"
 #include "merge/counters.h"
@@ -279,7 +278,7 @@ void ThreadWriter::write_instruction(Pc pc) {
       for (const DirectionCode& direction : directions_) { wait_if(direction.has_awaited_words(at.number, thread_.revoke_bit), pc); } break;
     case Code::kDeliver: for_picked(pc, [&](uint32_t stream) { write_delivery(at, stream); }); break;
     case Code::kAbort: return write_abort(at);
-    case Code::kCut: code_.leave_if(has_clock(codegen_.program) && !narrows_a_pick(codegen_.program, thread_, at) ? must_wait_for_clock(codegen_) : 0, kNotEnabled); return code_.leave(at.is_avoidable ? kCutShort : kAborted);
+    case Code::kCut: code_.leave_if(has_clock(codegen_.program) && !at.follows_pick ? must_wait_for_clock(codegen_) : 0, kNotEnabled); return code_.leave(at.is_avoidable ? kCutShort : kAborted);
     case Code::kFence: case Code::kAwaitStores: wait_if(state_.stores.size(code_), pc); break;
     case Code::kLoadFence: break;
     case Code::kStoreFence: buffer_.fence(); break;

@@ -262,6 +262,7 @@ void ThreadWriter::write_any(const Instruction& at) const {
                         codegen_.given_up(kTooManyValues | int64_t{at.where.line} << kStatusBits)));
   code_.leave_if(below(last_choice, choice_), kNoMoreChoices);
   set(at.variable, value(at.value) + choice_);
+  if (at.which_variable != kNone) set(at.which_variable, codegen_.layout.paths_are_cut.get(code_));
 }
 
 Value ThreadWriter::has_enough_faults(const Instruction& abort) const {

@@ -7,7 +7,7 @@
 // The longer timer may be due before any other thread ends the run by an `abort` or an assumption. So in the
 // runs that judge `stuck`, such an end waits while a clock is held up, unless one of the holders is at such
 // an end. That makes no other hang: if the holders can let go, the clock can end, which is progress. An
-// assumption that only narrows an `any` does not wait.
+// assumption that only narrows an `any` does not wait: see picks.cc.
 //
 // Nor can a holder count on what a fair run may put off for ever. That is `starved`: see
 // reference/starved/held_time.h.

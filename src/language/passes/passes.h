@@ -86,6 +86,10 @@ void drop_needless_counters(Thread& thread);
 // For OldRules::signals_fence_as_written: turns the waits of which no other thread can tell into jumps.
 void drop_needless_waits(Program& program);
 
+// Beside a clock: copies the code from an `any` to its assumptions, and sets Instruction::follows_pick there.
+// It must follow the passes that drop or move code.
+void set_picks_apart(Program& program);
+
 // Sets DeclaredTimer::holders and Instruction::left_timers. The code must be final.
 void find_left_timers(Program& program);
 

@@ -69,7 +69,7 @@ enum class Code : uint8_t {
   kArm,
   kHasEvent,
   kGetEvent,
-  kAny,     // variable = any of `value`..`last`, which is not empty.
+  kAny,     // variable = any of `value`..`last`, which is not empty. which_variable = the run judges `stuck`.
   kChoose,  // To any one of `arms`, each the start of a guard.
 };
 

@@ -6,7 +6,6 @@
 
 #include "base/error.h"
 #include "language/frontend.h"
-#include "language/held_clocks.h"
 #include "language/locks.h"
 #include "merge/usage.h"
 #include "reference/fabric/blame.h"
@@ -171,7 +170,7 @@ class ThreadRun {
       case Code::kGetEvent: take_event(move_.program, state_, at, id); break;
       case Code::kDate: date(at); break;
       case Code::kOutdated: case Code::kRenew: set(at.variable, check_old_answer(move_, index_, value(at.index))); break;
-      case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); break;
+      case Code::kAny: move_.outcome.lingers = at.lingers && which != 0; give(at, value(at.value) + which); set(at.which_variable, state_.seeks_way_out ? 1 : 0); break;
       case Code::kChoose: return at.arms[which];
       case Code::kJump: case Code::kAwait: case Code::kRetry: case Code::kEnd:
       case Code::kFence: case Code::kAwaitStores: case Code::kLoadFence: case Code::kFinishSettle: case Code::kFinishRevoke: break;  // These only lead on, or wait.
@@ -509,8 +508,7 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
     return Wait::kForOthers;
   }
   if ((code == Code::kCut || code == Code::kAbort) && must_wait_for_clock(fabric.program(), state) &&
-      (code == Code::kCut ? !narrows_a_pick(fabric.program(), fabric.program().threads[thread],
-                                            fabric.instruction(state, thread))
+      (code == Code::kCut ? !fabric.instruction(state, thread).follows_pick
                           : !lack_of_excuse(fabric, state, thread))) {
     return Wait::kForOthers;
   }

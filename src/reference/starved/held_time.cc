@@ -1,9 +1,11 @@
 #include "reference/starved/held_time.h"
 
 #include <algorithm>
+#include <set>
 
-#include "language/held_clocks.h"
 #include "language/locks.h"
+#include "language/signals.h"
+#include "language/traverse.h"
 #include "reference/fabric/signal_rules.h"
 
 namespace ringcheck {
@@ -25,6 +27,28 @@ void add_turns(const Fabric& fabric, const State& before, Step step, const std::
       if (arm_heeds(program.threads[id], at.arms[arm], holding)) owe(at.arms[arm], step.which == arm);
     }
   }
+}
+
+// Whether the thread, which is at an `any`, can get past the assumptions behind it. See
+// language/passes/picks.cc.
+bool can_pass_by_a_pick(const Fabric& fabric, const State& start, uint32_t thread) {
+  std::set<std::pair<Pc, std::vector<int64_t>>> seen;
+  for (std::vector<State> open = {start}; !open.empty();) {
+    const State state = std::move(open.back());
+    open.pop_back();
+    std::vector<Step> steps;
+    fabric.list(state, StepKind::kThread, thread, steps);
+    for (const Step step : steps) {
+      State next = state;
+      if (!fabric.apply(next, step).ok()) continue;
+      const Instruction& at = fabric.instruction(next, thread);
+      if (!at.follows_pick) return true;
+      if (at.code != Code::kCut &&
+          seen.emplace(next.threads[thread].pc, next.threads[thread].variables).second)
+        open.push_back(std::move(next));
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -70,8 +94,12 @@ void add_held_time(const Fabric& fabric, const State& before, Step step, Conduct
   const auto can_wait = [&](Duty duty) {
     if (duty.kind != Duty::kThread) return false;
     const Instruction& at = fabric.instruction(before, duty.actor);
-    return at.code == Code::kAbort ||
-           (at.code == Code::kCut && !narrows_a_pick(program, program.threads[duty.actor], at));
+    if (at.code != Code::kAny) return is_early_end(at) && !at.follows_pick;
+    const auto is_its = [&](uint32_t timer) {
+      return std::ranges::count(program.timers[timer].holders, duty.actor) != 0;
+    };
+    return at.which_variable != kNone && std::ranges::none_of(holding, is_its) &&
+           !can_pass_by_a_pick(fabric, before, duty.actor);
   };
   // Only a timer may starve behind an end that waits.
   if (std::erase_if(conduct.neglects, can_wait) != 0) conduct.lacks.clear();
