@@ -335,7 +335,7 @@ def calm_costs_no_search(evidence, answers):
 
 
 def outgrowing_proofs_keep_their_work(evidence, answers):
-    """The same promise. It is apart so that journal/bugs/050-75, which breaks it, hides no other bug."""
+    """The same promise, for a proof that must overflow to disk."""
     for job_id in calm_setbacks(evidence, True):
         yield f"job {job_id} ({OUTGROWING}) went back, with no fault"
 

@@ -1,5 +1,4 @@
 """A small campaign on real processes."""
-import re
 import subprocess
 
 from . import ROOT
@@ -12,16 +11,15 @@ FAULTS = 24
 SMALL_KINDS = "^(?!store:|fleet:|last stretch:)"
 
 
-def campaign(folder, *flags, may_break=()):
-    """Its evidence, if it broke no check but those."""
+def campaign(folder, *flags):
+    """Its evidence, if it broke no check."""
     load = "--gap-s 0 --scale 0.3 --workers 4 --large-users 2 --small-users 1"
     load += " --wide-users 0 --calm-s 0 --prompt-s 20"  # Beside other tests. See test_time.py.
     load += " --hand-over-users 0 --ladder-users 0 --walk-users 0 --hurried-users 0"
     words = [*load.split(), *map(str, flags), *([] if can_isolate() else ["--loopback"])]
     done = subprocess.run([ROOT / "scripts" / "campaign", "run", "--dir", folder, *words],
                           capture_output=True, text=True)
-    broken = set(re.findall(r"^BROKEN (\w+)", done.stdout, re.MULTILINE))
-    assert done.returncode == bool(broken) and broken <= set(may_break), done.stdout + done.stderr
+    assert done.returncode == 0, done.stdout + done.stderr
     return Evidence(read_history(folder / "history.jsonl"))
 
 
