@@ -15,5 +15,6 @@ State: partly fixed; the rest: open
 **Test.** `tests/litmus/variable-that-nothing-moves-excuses-no-hang.ring`.
 
 A count that starts at a parameter or a `const` was still endless, until [each `var` became state](050-22-switched-off-lane-is-a-goal.md) (the row `A_COUNT_FROM_A_CONST`).
+That made a new false `safe`, which `test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end` caught: a loop that a `var` switches off seemed to be on, and so made its process endless. A process must now be endless both with each `var` as state and with its true value.
 
 **Left.** One of the tester's dead processes stays `safe`: it has a shared goal, and is in a loop that an argument closes. The manual calls that endless. `test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless` is expected to fail.

@@ -30,9 +30,9 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     add_clock(builder, duties);
     number_points(program, builder.marks);
     find_progress_goals(program, duties);
-    exempt_endless_processes(program, duties);
     find_excused_streams(program, duties);
     if (!program.old.code_counts_as_written) settle_constants(program);
+    exempt_endless_processes(program, duties);
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
     buffer_receives(program);

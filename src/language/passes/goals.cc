@@ -148,7 +148,9 @@ void find_progress_goals(Program& program, const Program& duties) {
 void exempt_endless_processes(Program& program, const Program& duties) {
   for (uint32_t id = 0; id < duties.threads.size() && program.has_progress; ++id) {
     Thread& thread = program.threads[id];
-    thread.is_service = thread.is_service || is_endless(duties, duties.threads[id]);
+    // A `var` must neither close its way to the end, nor seem to open one to a loop.
+    thread.is_service =
+        thread.is_service || (is_endless(duties, duties.threads[id]) && is_endless(program, thread));
   }
 }
 
