@@ -83,7 +83,8 @@ class Night:
         self.blobs = {name: self.zstd.expand(frame) for name, frame in frames.items()}
 
     def entry(self, **lists: list[Json]) -> dict[str, bytes]:
-        change = {name: lists.get(name, []) for name in self.last["change"]}
+        change = {name: lists.get(name, []) if isinstance(last, list) else last
+                  for name, last in self.last["change"].items()}
         self.last = {**self.last, "change": change, "id": random.getrandbits(63), "previous": self.last["id"]}
         self.length += 1
         text = json.dumps(self.last, separators=(",", ":"), sort_keys=True)
