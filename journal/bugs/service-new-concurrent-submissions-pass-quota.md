@@ -15,7 +15,7 @@ The memory of the requests that wait is bounded by [another fix](service-new-lar
 **Measured.** With a quota of 1,024 MiB and 10 connections a coordinator, the store stopped at 713 MiB. It had reached 1,665. One run of the load with large reads stopped at 6,120 MiB, and a coordinator peaked at 2,972 MiB.
 
 **Left.** The database's size is still read before the write, so the texts of the requests under way can go past three quarters: on each coordinator at most four large requests, and 64 of 256 KiB.
-The jobs that weaken a searched `safe` are saved with its result, however full the store is. Both come out of the last quarter.
+That comes out of the last quarter. The room for the jobs that weaken a `safe` is [set aside](service-new-full-store-leaves-no-memory.md).
 
 **Cost.** A request whose own records do not fit is now refused, though the store is just under its limit.
 

@@ -20,10 +20,19 @@ The budget now counts the records, the scheduler's texts, etcd, the requests and
 **Measured.** One run, with the store filled until 507 by 99,000 jobs with long tags, and the queue until 429 by 544 texts of 1 MB. Then 24 clients of four users asked for 50 s for checks of 30 MB,
 the page of a long trace, reports, lists and a job with 100,000 parameters. The scheduler's coordinator, its etcd and its helpers peaked at 3,453 MiB of anonymous memory, and the scheduler stayed.
 
-**Left.** The budget does not count these, and none was tried beside a full store:
+**Second fix.** The records that `assumptions` adds were saved however full the store was, and nothing had set their room aside. An unfinished job's weakenings now count among the records from its submission on.
+One run each, at the default quota: 867 MiB of records, then jobs of 5,000 parameters with `assumptions` until a refusal, then others until 507, and then two workers.
+
+| | such jobs taken | records at the end, of 1,024 MiB | the largest coordinator with its etcd and helpers, with no requests |
+|---|---|---|---|
+| before | 156 | 1,443 MiB | 1,497 MiB |
+| after | 44 | 1,018 MiB | 1,116 MiB |
+
+It costs this: a nearly full store refuses such jobs sooner, also if they would not have been `safe`. Test: `Store.RoomIsSetAsideForTheRecordsOfAJobsWeakeningsUntilItEnds`.
+
+**Left.** The budget does not count these, and neither was tried beside a full store:
 
 - An unread trace that passes the limit on unread answers.
-- The records that `assumptions` adds once the store is full. The allowance shrinks for them, but only to its floor.
 - etcd's keys past 150 MiB. That figure is an estimate.
 
 Nor does it count readers' copies of a job whose parameters have many megabytes. [One run](service-new-concurrent-submissions-pass-quota.md) with those stayed under 3 GiB.

@@ -170,6 +170,28 @@ TEST_F(Store, RecordsTakeAnEighthOfTheQuotaHoweverWellTheyCompress) {
   EXPECT_THROW(add_a_mebibyte(7), Refusal);
 }
 
+TEST_F(Store, RoomIsSetAsideForTheRecordsOfAJobsWeakeningsUntilItEnds) {
+  Replica& own = *replicas_[0];
+  JobStore small(own.etcd, own.replicas, own.log, {}, 64 << 20);
+  const auto add_three_mebibytes = [&](const std::string& key) {
+    const Submission job{.user = "ada",
+                         .key = key,
+                         .params = R"({"p":")" + std::string(1 << 20, ' ') + R"("})",
+                         .assumptions = true,
+                         .weakenings = {{"fabric.losses", "1"}, {"fabric.crashes", "1"}}};
+    return small.submit({{job, {{{"a.ring", key}}, {}}}}).at(0);
+  };
+  const JobId safe = add_three_mebibytes("a");
+  const JobId incomplete = add_three_mebibytes("b");
+  EXPECT_THROW(add_three_mebibytes("c"), Refusal);
+  ASSERT_TRUE(small.claim({1, 0, 11}));
+  small.save_results({{safe, kSafeResult}}, 1);
+  EXPECT_THROW(add_three_mebibytes("c"), Refusal);
+  const JobResult result = {R"({"verdict": "incomplete", "states": 1})", "", {Verdict::kIncomplete, 1}};
+  small.save_results({{incomplete, result}}, 1);
+  EXPECT_NO_THROW(add_three_mebibytes("c"));
+}
+
 TEST_F(Store, SubmissionsThatAreUnderWayTogetherShareTheRoomForRecords) {
   constexpr uint64_t kSmallQuotaBytes = 64 << 20;
   std::deque<JobStore> stores;

@@ -220,9 +220,11 @@ Refusal store_is_full(uint64_t used_bytes, uint64_t quota_bytes) {
 }
 
 // An entry is saved only right after the log that it was planned on, so no other writer can take this room.
+// A `safe` and its weakenings must be saved however full the store is, so theirs is set aside beforehand.
 void check_records(const JobIndex& index, uint64_t more_bytes, uint64_t quota_bytes) {
-  if (index.memory_bytes() + more_bytes > most_record_bytes(quota_bytes))
-    throw store_is_full(kRecordWeight * index.memory_bytes(), quota_bytes);
+  const uint64_t taken_bytes = index.memory_bytes() + index.queue().owed_bytes;
+  if (taken_bytes + more_bytes > most_record_bytes(quota_bytes))
+    throw store_is_full(kRecordWeight * taken_bytes, quota_bytes);
 }
 
 }  // namespace
@@ -237,7 +239,7 @@ struct JobStore::Pending {
       if (change.submissions.size() > submissions) {
         check_queue(index, change, change.submissions.back().user);
         uint64_t bytes = 0;
-        for (const Submission& job : change.submissions) bytes += memory_of(job);
+        for (const Submission& job : change.submissions) bytes += memory_of(job) + load_of(job).owed_bytes;
         check_records(index, bytes, store.quota_bytes());
       }
     } catch (const Refusal&) {

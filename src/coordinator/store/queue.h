@@ -10,13 +10,14 @@ namespace ringcheck::coordinator {
 struct QueueLoad {
   uint64_t jobs = 0;
   uint64_t bytes = 0;
-  uint64_t weakened = 0;  // These are not among `jobs`.
+  uint64_t weakened = 0;    // These are not among `jobs`.
+  uint64_t owed_bytes = 0;  // Of the records that their weakenings would add. The store's quota limits those.
 
   void operator+=(const QueueLoad& more) {
-    *this = {jobs + more.jobs, bytes + more.bytes, weakened + more.weakened};
+    *this = {jobs + more.jobs, bytes + more.bytes, weakened + more.weakened, owed_bytes + more.owed_bytes};
   }
   void operator-=(const QueueLoad& less) {
-    *this = {jobs - less.jobs, bytes - less.bytes, weakened - less.weakened};
+    *this = {jobs - less.jobs, bytes - less.bytes, weakened - less.weakened, owed_bytes - less.owed_bytes};
   }
   bool fits(const QueueLoad& limit) const {
     return jobs <= limit.jobs && bytes <= limit.bytes && weakened <= limit.weakened;
