@@ -1,6 +1,6 @@
 # The look for a reused slot passed every limit
 
-State: partly fixed; the rest: open
+State: fixed; the rest: open
 
 **Found by** a tester of stress (a model).
 
@@ -14,4 +14,4 @@ State: partly fixed; the rest: open
 
 **Test.** `test_what_explains_a_result_keeps_to_the_memory`.
 
-**Left.** The runs heed no stop token, so a cancel can wait for those seconds.
+**A second fix.** The runs heeded no stop token, so a cancel on a worker could wait for those seconds. Each step now does. `Caveats.AStopEndsTheLookForAReusedSlot` tests the runs alone, since only a clock shows the rest.

@@ -10,6 +10,7 @@
 
 #include "base/build_id.h"
 #include "base/error.h"
+#include "base/interruption.h"
 #include "base/machine_memory.h"
 #include "base/memory_limit.h"
 #include "base/printable.h"
@@ -85,6 +86,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
   const Cause cause = verdict.outcome.cause;
   seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   explain_cost(verdict, errands);
+  const Interruptible caveats(control.stop);
   JobResult result = job_result(std::move(verdict), seconds);
   if (cause == Cause::kRejected) throw Unsound("its trace did not replay", result);
   if (outcome.cause == Cause::kUnsound) throw Unsound(outcome.reason, result);

@@ -4,10 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/interruption.h"
 #include "compiler/compile.h"
 #include "job/plan.h"
 #include "job/threads.h"
 #include "language/frontend.h"
+#include "reference/checker/reuse.h"
 #include "report/result.h"
 
 namespace ringcheck {
@@ -215,6 +217,14 @@ TEST(Compiling, AStopEndsTheAnalysisThatPrecedesTheChild) {
   stop.request_stop();
   EXPECT_THAT([&] { compile_search({.program = frozen("standby-replay", {})}, {.stop = stop.get_token()}); },
               testing::ThrowsMessage<ChildFailed>(testing::StrEq("analysing the variant was stopped")));
+}
+
+TEST(Caveats, AStopEndsTheLookForAReusedSlot) {
+  const std::shared_ptr<const Program> program = frozen("standby-replay", {});
+  std::stop_source stop;
+  stop.request_stop();
+  const Interruptible scope(stop.get_token());
+  EXPECT_THROW(reused_arrays(*program, {0}), Interrupted);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include <random>
 #include <utility>
 
+#include "base/interruption.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
 #include "reference/fabric/fabric.h"
@@ -125,6 +126,7 @@ class ReuseWitness {
     bool running = fabric_.start(state).ok();
     memory_.assign(state.memory.begin(), state.memory.end());
     for (; running && !open_.empty() && budget_ > 0 && idle_ < kWitnessSteps; --budget_, ++idle_) {
+      Interruptible::end_if_stopped();
       std::vector<Step> steps = sample_steps(fabric_, state, random_);
       charge(steps.size() + program_.threads.size() + program_.queue_pairs.size() +
              (program_.invariants.empty() ? 0 : program_.exprs.size() / kWorkOfWitnessStep));
