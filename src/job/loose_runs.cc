@@ -105,7 +105,7 @@ class LooseRuns {
       case kFail: return;
       case kProgress: case kEnd: return serve_goals(at);
       case kDeliver: may_come_to(Outlook::kProgress); break;
-      case kAbort: case kCut: return end_run();
+      case kAbort: case kCut: case kLeave: return end_run();
       case kLoad: case kCpuFetchAdd: case kCpuCompareSwap: case kAcquire: return load(at);
       case kPost: return post(at);
       case kPoll: return poll(at);

@@ -63,7 +63,8 @@ struct OldRules {
   bool code_counts_as_written = false;    // No constant is followed through a variable.
   bool one_fault_excuses = false;         // Of an `abort`, however many queue pairs it gives up for.
   bool processes_never_idle = false;      // A process puts off its `abort` only by serving its goals.
-  bool records_mix = false;               // One can stand where another belongs.
+  bool ends_are_sure = false;  // The end of a service is a way out for its goals, however optional.
+  bool records_mix = false;    // One can stand where another belongs.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -85,7 +86,7 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
   old.code_counts_as_written = old.one_fault_excuses = old.records_mix = version <= 5;
   old.processes_never_idle = old.half_resets_help = old.loans_ignore_buffers = version <= 5;
-  old.death_stops_requests = old.resets_start_low = version <= 5;
+  old.death_stops_requests = old.resets_start_low = old.ends_are_sure = version <= 5;
   return old;
 }
 

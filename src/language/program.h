@@ -324,8 +324,8 @@ struct Instruction {
   Pc other = kNone;
   std::vector<Pc> arms;
   bool in_guard = false;  // Part of an await's condition or a `when` guard, kRetry included.
-  // A kCut or kAbort that a run may put off for ever, so that it is no way out of a hang by itself. See
-  // merge/hang_graph.h.
+  // A kCut, kAbort, kLeave or kEnd that a run may put off for ever, so that it is no way out of a hang by
+  // itself. See merge/hang_graph.h.
   bool is_avoidable = false;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
   std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
@@ -652,8 +652,9 @@ inline bool has_step(const Program& program, Code code) {
 inline std::vector<uint32_t> goals_served(const Program& program, uint32_t thread, const Instruction& at) {
   std::vector<uint32_t> served;
   for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
-    if (at.code == Code::kEnd ? std::ranges::count(program.goals[goal].threads, thread) != 0
-                              : at.code == Code::kProgress && at.number == goal) {
+    if (at.code == Code::kEnd
+            ? !at.is_avoidable && std::ranges::count(program.goals[goal].threads, thread) != 0
+            : at.code == Code::kProgress && at.number == goal) {
       served.push_back(goal);
     }
   }
@@ -710,7 +711,8 @@ inline bool has_avoidable(const Program& program, Code end) {
 }
 
 inline bool has_avoidable_end(const Program& program) {
-  return has_avoidable(program, Code::kCut) || has_avoidable(program, Code::kAbort);
+  return has_avoidable(program, Code::kCut) || has_avoidable(program, Code::kAbort) ||
+         has_avoidable(program, Code::kLeave);
 }
 
 inline bool is_on_lock(const Program& program, const Instruction& at) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "base/interruption.h"
 #include "language/program.h"
@@ -51,6 +52,13 @@ void for_each_target(AnInstruction& instruction, Visit visit) {
   for (auto& arm : instruction.arms) {
     visit(arm);
   }
+}
+
+// What led to `pc` now leads to `added`.
+inline void put_before(Thread& thread, Pc pc, Instruction added) {
+  added.where = thread.code[pc].where;
+  added.next = static_cast<Pc>(thread.code.size());
+  thread.code.push_back(std::exchange(thread.code[pc], std::move(added)));
 }
 
 // Visits `start` once, and likewise what follows each instruction for which `goes_on(pc)` is true. The

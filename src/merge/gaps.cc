@@ -7,7 +7,7 @@
 namespace ringcheck::gaps {
 namespace {
 
-constexpr const char* kAvoidableEnd = "a run can put off an `abort` or a false `assume`";
+constexpr const char* kAvoidableEnd = "a run can put off an `abort`, a false `assume` or a service's end";
 constexpr const char* kArmsAQueue = "a thread arms a queue";
 constexpr const char* kAnyLength = "the length is `any`";
 

@@ -16,8 +16,8 @@ Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
   if ((needs_of(program, asked) & ~row.preserves) == Preserved::kFairRuns) {
     return {{has_avoidable(program, Code::kCut)
                  ? "a run can put off a false `assume`, so the search must keep every fair run"
-                 : "a run can put off an `abort`, and only a search of every fair run could tell if that is "
-                   "a hang"}};
+                 : "a run can put off an `abort` or a service's end, and only a search of every fair run "
+                   "could tell if that is a hang"}};
   }
   return row.why_not != nullptr ? row.why_not(plan) : Gaps();
 }
@@ -26,7 +26,7 @@ Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
 
 uint8_t needs_of(const Program& program, Reductions reductions) {
   const uint8_t wanted = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth |
-                         (has_avoidable(program, Code::kAbort) ? Preserved::kFairRuns : 0);
+                         (has_avoidable_end(program) ? Preserved::kFairRuns : 0);
   return (wanted & ~reductions.waived) | (has_avoidable(program, Code::kCut) ? Preserved::kFairRuns : 0);
 }
 

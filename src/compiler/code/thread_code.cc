@@ -246,7 +246,7 @@ void ThreadWriter::write_instruction(Pc pc) {
     case Code::kAssign: write_assignment(at); break;
     case Code::kEvaluate: value(at.value); break;
     case Code::kBranch: return code_.branch(value(at.value), arrive_[at.next], arrive_[at.other]);
-    case Code::kJump: break;
+    case Code::kJump: case Code::kLeave: break;
     case Code::kAssert: code_.leave_if(!value(at.value), status_of(ViolationKind::kAssertion)); break;
     case Code::kFail: return code_.leave(status_of(ViolationKind::kRange));
     case Code::kReach: code_.reach(at.number); break;

@@ -185,12 +185,13 @@ Way WaySearch::take_next_step() {
   }
   const uint32_t action = order_[frame.action];
   const uint32_t choice = actions_[action].choice + frame.choice;
-  const int64_t status = stepper_.take(action, choice, state_at(frame.state).data(), next_.data());
+  int64_t status = stepper_.take(action, choice, state_at(frame.state).data(), next_.data());
   frame.choice = stepper_.has_next_choice(action, status) ? frame.choice + 1 : 0;
   frame.action += frame.choice == 0 ? 1 : 0;
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
+  if (status == kTaken && first_step_of(actions_[action]).code == Code::kLeave) status = kCutShort;
   Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_ || avoids_cuts_);
   if (status == kCutShort && doubts_cuts_) {
     return Way::kUndecided;

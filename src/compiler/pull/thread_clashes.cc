@@ -160,6 +160,7 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
     case Code::kPostRecv:
     case Code::kDeliver:
     case Code::kCut:
+    case Code::kLeave:
     case Code::kLoadFence:
     case Code::kStoreFence:
       return Pull::kNothing;

@@ -166,6 +166,7 @@ class Marking {
       case Code::kStoreFence:
       case Code::kChoose:
       case Code::kAbort:
+      case Code::kLeave:
         return;
       default:
         shapes_.refuse(at.where, "a proof has no rule for this statement");

@@ -56,6 +56,28 @@ void find_avoidable_aborts(Program& program, uint32_t id) {
   });
 }
 
+// Its end frees a service's goals, but other goals go on, so a dead lane could pass by a shutdown that never
+// comes. An end that only follows the `progress` of its thread's one goal hides nothing.
+void find_avoidable_leave(Program& program, uint32_t id) {
+  Thread& thread = program.threads[id];
+  const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
+  if (!thread.is_service || goals.empty()) return;
+  std::vector<bool> reached(thread.code.size());
+  for (Pc source = 0; source < thread.code.size(); ++source) {
+    if (reached[source] || !may_stay(thread.code[source])) continue;
+    walk(thread, source, [&](Pc pc) {
+      const bool is_new = !reached[pc];
+      reached[pc] = true;
+      return is_new && (thread.code[pc].code != Code::kProgress || goals.size() > 1);
+    });
+  }
+  for (Pc pc = 0; pc < reached.size(); ++pc) {
+    if (!reached[pc] || thread.code[pc].code != Code::kEnd) continue;
+    thread.code[pc].is_avoidable = true;
+    put_before(thread, pc, {.code = Code::kLeave, .is_avoidable = true});
+  }
+}
+
 }  // namespace
 
 void find_avoidable_ends(Program& program) {
@@ -64,6 +86,7 @@ void find_avoidable_ends(Program& program) {
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     find_avoidable_assumptions(program.threads[id]);
     if (excuses_aborts) find_avoidable_aborts(program, id);
+    if (separate_goals(program) != 0 && !program.old.ends_are_sure) find_avoidable_leave(program, id);
   }
 }
 

@@ -17,12 +17,6 @@ namespace {
 // A job raises the default to at least this, and its traces must replay on the same code there.
 constexpr uint32_t kAmpleStores = 8;
 
-void put_before(Thread& thread, Pc pc, Instruction added) {
-  added.where = thread.code[pc].where;
-  added.next = static_cast<Pc>(thread.code.size());
-  thread.code.push_back(std::exchange(thread.code[pc], std::move(added)));
-}
-
 // By pc: the store buffer can hold a store there whose pc passes the test.
 std::vector<bool> behind_stores(const Program& program, const Thread& thread, const auto& counts) {
   std::vector<bool> follows(thread.code.size());
