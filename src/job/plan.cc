@@ -113,7 +113,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   due_.name = with_values_of(due_.name, progress_.room.raised);
   due_.numbered = progress_.numbered;
   if (may_prove()) progress_.proofs.shape(due_, options_.proofs);
-  limits.stops_at_doubt = is_hopeful();
+  limits.stops_at_doubt = is_hopeful() && phase != Phase::kShorten;
   limits.traces = due_.aim != Search::Aim::kProve;
   if (phase == Phase::kUsual || phase == Phase::kShorten)
     limits.stop_points = progress_.room.stop_points(due_, phase == Phase::kShorten);
@@ -290,14 +290,16 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
   next.proofs.take(due_, outcome, options_.proofs);
   if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
-  if (is_hopeful() && (outcome.undecided_depth || outcome.cause == Cause::kMaybeStuck))
+  // The depth that bounds such a search is counted in its steps, so with_kept() settles what it leaves open.
+  const bool shortens = next.phase == Phase::kShorten;
+  if (!shortens && is_hopeful() && (outcome.undecided_depth || outcome.cause == Cause::kMaybeStuck))
     return after_lost_hope(std::move(next));
   if (next.room.endless_raises == 0)
     next.room.first_states = std::max(next.room.first_states, outcome.states);
   if (outcome.violation && due_.aim != Search::Aim::kProve)
     return after_violation(outcome, std::move(next), errands);
   // After a search of forms, the round first goes on with fixed lengths and further refinements.
-  if (outcome.cause == Cause::kMaybeStuck && !has_any_length(*due_.program) &&
+  if (!shortens && outcome.cause == Cause::kMaybeStuck && !has_any_length(*due_.program) &&
       may_hide_hangs(*due_.program, due_.compile.reductions)) {
     next.every_step = true;
     return go_on(next);
@@ -415,7 +417,6 @@ void JobPlan::heed_pilot(Progress& next, const SearchOutcome& given_up, const Er
 
 NextSearch JobPlan::after_lost_hope(Progress next) const {
   next.pauses = true;
-  if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
   if (next.kept) next.kept->outcome.violation.value().minimal = false;
   // A proof by finite runs would raise the same alarm again.
   if (!due_.is_proof() && progress_.proofs.due == Proofs::kLevels &&
@@ -427,9 +428,11 @@ NextSearch JobPlan::after_lost_hope(Progress next) const {
 JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress next,
                                        const Errands& errands) const {
   const FoundViolation& found = outcome.violation.value();
-  // Pauses and numbers make more steps of the same run.
-  if (next.kept && next.kept->pauses == next.pauses && next.kept->numbered == next.numbered &&
-      !is_shorter(found, next.kept->outcome.violation.value()))
+  // Pauses and numbers make more steps of the same run. A search by levels that has the kept run among its
+  // own has thus found none that is longer.
+  const bool recounts = next.kept && next.phase != Phase::kShorten && !left_open_by(outcome).levels &&
+                        (next.kept->pauses != next.pauses || next.kept->numbered != next.numbered);
+  if (next.kept && !recounts && !is_shorter(found, next.kept->outcome.violation.value()))
     return with_kept(outcome, std::move(next), {}, errands);
   Replayed replayed = errands.replay(due_, found);
   if (replayed.violation) {
@@ -463,10 +466,11 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
-  const bool skips_a_size = !next.kept && std::ranges::any_of(replayed.needs.waiting, [&](const auto& bound) {
-    return next.room.visible.contains(bound.first);
-  });
-  if (next.phase != Phase::kLastResort && !skips_a_size && next.room.raise(due_, replayed.needs, errands)) {
+  const bool skips_a_size = std::ranges::any_of(
+      replayed.needs.waiting, [&](const auto& bound) { return next.room.visible.contains(bound.first); });
+  if (skips_a_size) next.room.skipped = replayed.needs.waiting;
+  if (next.phase != Phase::kLastResort && (next.kept || !skips_a_size) &&
+      next.room.raise(due_, replayed.needs, errands)) {
     // Late receives make another program, of which the round's proofs say nothing.
     if (!replayed.needs.late_receives.empty() && !next.kept) next.round.clear();
     if (!replayed.needs.waiting.empty() && next.room.endless_raises > 0)
@@ -486,8 +490,12 @@ NextSearch JobPlan::after_misnumbered(Progress next) const {
     return go_on(next);
   }
   next.take_numbers();
-  if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
-  if (next.kept) next.kept->outcome.violation.value().minimal = false;
+  // Another mix of sizes may lack the kept run, so there only a violation of a lesser depth is shorter.
+  if (next.phase == Phase::kShorten && !next.room.states_for_mixes) next.phase = Phase::kUsual;
+  if (next.kept) {
+    next.kept->outcome.violation.value().minimal = false;
+    next.kept->outcome.undecided_depth.reset();
+  }
   next.proofs.due = Proofs::kLevels;
   return go_on(next);
 }
@@ -553,10 +561,12 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
     next.phase = Phase::kShorten;
     if (next.room.raise(due_, needs, errands)) return go_on(next, std::move(kept));
   }
+  const bool lost_hope = is_hopeful() && outcome.undecided_depth.value_or(depth) < depth;
   if (may_raise && has_seen_all && needs.empty() && (shortens || outcome.violation) &&
-      could_show_hang_sooner(due_, outcome, depth)) {
+      (lost_hope || could_show_hang_sooner(due_, outcome, depth))) {
     next.phase = Phase::kShorten;
-    next.states_for_hangs = std::max(kStatesForHangs, outcome.states);
+    next.pauses |= lost_hope;
+    if (!lost_hope) next.states_for_hangs = std::max(kStatesForHangs, outcome.states);
     // That search settles what this one left undecided.
     if (SearchOutcome& found = next.kept->outcome; std::exchange(found.undecided_depth, {}))
       found.violation.value().minimal = true;
@@ -584,6 +594,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   if (may_raise && (shortens || outcome.violation) && doubt_of(depth, open) == Violated::kNoDoubt &&
       next.room.try_next_mix(due_, outcome.states, errands)) {
     next.phase = Phase::kShorten;
+    next.pauses = next.kept->pauses;
     next.states_for_hangs = 0;
     return go_on(next, std::move(kept));
   }

@@ -30,6 +30,15 @@ std::optional<Bounds> with_visible_at(const Search& search, const Room& room, ui
   return can_be_searched(*search.written, raised) ? std::optional(raised) : std::nullopt;
 }
 
+// Strays and late receives take smaller steps, which would make a violation of the next mix seem deeper.
+void start_with_first_round(Room& room) {
+  std::erase_if(room.raised, [](const auto& bound) {
+    return kind_of(bound.first) == kCopiesOfPair.name || kind_of(bound.first) == kLateReceivesOfPair.name;
+  });
+  room.anticipates = false;
+  room.states_for_strays = 0;
+}
+
 }  // namespace
 
 bool Room::heed_visible(const Search& search) {
@@ -143,6 +152,7 @@ bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, 
     if (!is_seen(bound) || is_endless(search, bound.first)) skipped.insert(bound);
   }
   if (skipped.empty() && (!was_safe || !mixes.follow(needs.waiting))) skipped = needs.waiting;
+  start_with_first_round(*this);
   if (!skipped.empty()) {
     mixes.due.clear();
     return raise(search, needs, errands);

@@ -172,6 +172,76 @@ def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(fil
     assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
 
 
+# The first assertion fails only with the default `depth`. With more, the sender goes on as a test says.
+BY_SIZE = """fabric { loss = 1; } host tx { } host rx { mem x: bool; mem y: 0..2; mem w[12]: bool; }
+    qp q: tx <-> rx { reliable = true; failover = false; } qp p: tx <-> rx { failover = false; }
+    qp c: tx <-> rx { reliable = true; failover = false; depth = 8; unplaced = 8; }
+    process sender on tx {
+      %s
+      for (i in 1..4) { write(q, rx.x, 1, signaled = false); }
+      if (!has_room(q)) { for (i in 1..12) { choose { when (true) { } } } assert(false, "full"); }
+      %s
+    }
+    service owner on rx { %s }"""
+LATE = 'for (i in 1..40) { choose { when (true) { } } } assert(false, "roomy");'
+ABORT = "send(p, 0); if (poll(p) != OK) { abort(p); }"
+FALSE_TRACE = "write(p, rx.y, 1); reset(p); write(p, rx.y, 2);"
+
+
+@pytest.mark.parametrize(("roomy", "owner", "minimal"), [
+    (ABORT + LATE, "", True), (ABORT, "", True),
+    (FALSE_TRACE + LATE, "await (y == 2); assert(y == 2);", False),
+], ids=["abort", "abort and no violation", "sequence numbers"])
+def test_a_violation_stands_if_another_size_needs_smaller_steps(file_of, roomy, owner, minimal):
+    result = check(file_of(BY_SIZE % ("", roomy, owner)), status=1)
+    assert "full" in result["violation"]["message"]
+    assert (result["violation"]["minimal"], result["cause"]) == (minimal, None)
+
+
+SHORTER_WITH_ROOM = {
+    "strays": (BY_SIZE % ("write(p, rx.y, 1); poll(p); send(c, 0);",
+                          "write(c, rx.w[0], {1 for i in 0..11}); flush(c);"
+                          "poll(c); poll(c); poll(c); assert(false);",
+                          "recv(c); reset(p); await (w[0] && w[11]);"), "posts.q=5"),
+    "late receives": ("""fabric { } host tx { } host rx { mem x: bool; mem z: bool; }
+        qp q: tx <-> rx { rnr = fail; } qp c: tx <-> rx;
+        process sender on tx { for (i in 1..5) { send(q, 0); poll(q); } write(c, rx.z, 1); send(c, 0); }
+        service owner on rx {
+          var got: 0..5;
+          await (z); while (has_notice(q)) { recv(q); got += 1; }
+          if (got == 4) { x = true; }
+          recv(c); reset(c);
+        }
+        invariant !rx.x;""", "notices.q=5"),
+    "notices outnumber receives": ("""fabric { } host tx { } host rx { mem w[12]: bool; }
+        qp q: tx <-> rx { rnr = fail; unplaced = 16; } stream s: 20;
+        process sender on tx {
+          send(q, 0, signaled = false); send(q, 0); poll(q);
+          write(q, rx.w[0], {1 for i in 0..11}); send(q, 0); send(q, 0); send(q, 0);
+        }
+        service owner on rx { await (w[11]); await (has_notice(q)); assert(!w[0]); }
+        process other on rx {
+          for (i in 1..8) { choose { when (true) { deliver(s, i); } } } assert(false);
+        }""", "notices.q=5"),
+    "a way out finds the queue full": ("""fabric { } host tx { mem never: bool; } host rx { mem x: bool; }
+        qp q: tx <-> rx;
+        process sender on tx {
+          var sent: 0..7;
+          while (sent < 7 && has_room(q)) { write(q, rx.x, 1, signaled = false); sent += 1; }
+          assert(sent != 4);
+          if (sent == 7) { await (never); }
+        }""", "depth=7"),
+}
+
+
+@pytest.mark.parametrize("case", SHORTER_WITH_ROOM)
+def test_each_size_is_searched_in_its_own_steps(file_of, case):
+    text, room = SHORTER_WITH_ROOM[case]
+    found = check(file_of(text), status=1)["violation"]
+    roomy = check(file_of(text), f"-Dfabric.{room}", status=1)["violation"]
+    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+
+
 def test_the_search_for_a_late_hang_forgets_no_full_bound(file_of):
     file = file_of("""fabric { } host tx { mem credit: bool; } host rx { }
         qp q: tx <-> rx { rnr = fail; } qp side: tx <-> rx { rnr = fail; notices = 4; }

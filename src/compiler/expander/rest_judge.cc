@@ -33,6 +33,21 @@ bool is_delivered_eagerly(const Plan& plan, uint32_t stream) {
   return true;
 }
 
+// None where ways need not be real runs. Such a search says nothing of depth.
+std::vector<uint32_t> points_of_visible_bounds(const Plan& plan) {
+  const Program& program = plan.program;
+  std::vector<uint32_t> points;
+  if (!program.sequences.empty() || plan.reductions.applies(Reduction::kMarks)) return points;
+  for (EndId end = 0; end < program.ends(); ++end) {
+    const QueuePair& pair = program.queue_pair_of(end);
+    if (!pair.states_depth && !plan.usage.ends[end].threads(&EndUse::tests, of(Condition::kRoom)).empty())
+      points.push_back(program.points.full(end / 2, Points::kSendQueue));
+    if (!pair.states_notices && (pair.rnr_fails || pair.is_ud()))
+      points.push_back(program.points.full(end / 2, Points::kNoticeQueue));
+  }
+  return points;
+}
+
 }  // namespace
 
 RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
@@ -55,6 +70,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       steps_left_(layout.words, kWaymarkBytes),
       named_bits_((plan.program.words + 63) / 64),
       scouted_(layout.words, kWaymarkBytes, named_bits_.size()),
+      visible_bounds_(points_of_visible_bounds(plan)),
       rest_(layout.words),
       here_(layout.words),
       next_(layout.words) {
@@ -429,7 +445,10 @@ bool RestJudge::walks_out(Stepper& caller, const uint64_t* state, std::vector<ui
 
 bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
   const uint64_t own_stop_work = counted_work_ + (stop_work - std::min(stop_work, caller.work()));
-  while (phase_ != Phase::kJudged && take_phase(own_stop_work)) {
+  for (bool goes_on = true; goes_on;) {
+    goes_on = phase_ != Phase::kJudged && take_phase(own_stop_work);
+    // A later search may clear them.
+    for (const uint32_t point : visible_bounds_) caller.coverage()[point] |= stepper_.coverage()[point];
   }
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();

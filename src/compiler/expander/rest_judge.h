@@ -122,6 +122,8 @@ class RestJudge {
   AnswerCache
       scouted_;  // As `steps_left_`, for walks_out(), with the bits of the words that those steps name.
   uint64_t counted_work_ = 0;
+  // More room can take away a way out on which a thread finds a queue full. So the caller gets these points.
+  std::vector<uint32_t> visible_bounds_;
 
   bool undecided_ = false;
   std::optional<Suspect> suspect_;

@@ -192,11 +192,20 @@ void Backlog::find_short_pools() {
   }
 }
 
+void Backlog::note_outnumbered(EndId end, const Shape& shape) {
+  const Program& program = table_.program;
+  const QueuePair& pair = program.queue_pair_of(end);
+  if (shape.notices > table_.layout.directions[end].notices.capacity() && program.sequences.empty() &&
+      table_.plan.directions[end].pool == kNone && !pair.states_notices && (pair.rnr_fails || pair.is_ud()))
+    outnumbered_.push_back(program.points.full(end / 2, Points::kNoticeQueue));
+}
+
 // A piece's notice needs a place too, which without a pool is its receive.
 void Backlog::show_pieces(EndId end) {
   const Shape& own = shape(end);
   const auto show = [&](EventId id) { make_visible(id); };
   std::ranges::for_each(own.options, show);
+  note_outnumbered(end, own);
   const int64_t unsure = table_.plan.directions[end].pool == kNone ? unseen(end) : 0;
   if (own.is_contested || own.notices + unsure > table_.layout.directions[end].notices.capacity() ||
       std::ranges::count(contested_, end) != 0) {
@@ -239,6 +248,7 @@ inline void Backlog::find_shapes() {
       use(end, shape);
       notices_due += shape.notices_due;
       if (shape.is_explicit || lacks_buffered_receive(end, shape)) {
+        note_outnumbered(end, shape);
         note_explicit(end / 2);
       }
     }
@@ -357,6 +367,7 @@ inline void Backlog::forget_last_state() {
   explicit_actions_.clear();
   visible_.clear();
   contested_.clear();
+  outnumbered_.clear();
 }
 
 void Backlog::read(const Kernel& kernel, const uint64_t* state, std::span<const uint64_t> candidates,

@@ -61,6 +61,8 @@ class Backlog {
   // The actions that are no events, other than those of threads. They may not be enabled.
   std::span<const uint32_t> explicit_actions() const { return explicit_actions_; }
   const std::vector<uint32_t>& explicit_queue_pairs() const { return explicit_queue_pairs_; }
+  // The points of the default receives that notices outnumber. With more, the same run has fewer steps.
+  std::span<const uint32_t> outnumbered() const { return outnumbered_; }
   // Whether one of those actions, or a visible event, stays enabled whatever events happen.
   bool is_busy() const { return busy_; }
 
@@ -104,6 +106,7 @@ class Backlog {
   int64_t unseen(EndId end) const;
   int64_t late_receives(uint32_t pool) const;
   void find_short_pools();
+  void note_outnumbered(EndId end, const Shape& shape);
   void show_pieces(EndId end);
   bool lacks_buffered_receive(EndId end, const Shape& shape) const;
   bool can_commit_show_call(uint32_t thread) const;
@@ -146,6 +149,7 @@ class Backlog {
   std::vector<EventId> visible_;
   std::vector<EndId> contested_;  // They have pieces, and their pool is short.
   std::vector<uint32_t> explicit_actions_;
+  std::vector<uint32_t> outnumbered_;
   bool busy_ = false;
 
   // What an explicit step could touch next, so that the events which touch it too must be visible.

@@ -73,6 +73,7 @@ bool DirectionReader::needs_explicit_steps() {
       return true;
     }
   }
+  shape_.notices = notices;
   return plan_.can_be_refused && plan_.pool == kNone && notices > layout_.notices.capacity();
 }
 

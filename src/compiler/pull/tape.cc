@@ -78,6 +78,7 @@ int64_t Tape::open(const uint64_t* state, bool lazily) {
   const int64_t scanned = stepper_.scan(state);
   const size_t known_events = backlog_.shapes.events.size();
   backlog_.read(*stepper_.kernel, state, stepper_.candidates, lazily);
+  for (const uint32_t point : backlog_.outnumbered()) stepper_.coverage()[point] = 1;
   has_new_long_shape_ = backlog_.shapes.events.size() > known_events + kEventsOfALongShape;
   stepper_.count_work(kOpenWork + 2 * uint64_t{backlog_.size()});
   if (backlog_.size() > most_events_) [[unlikely]] {
