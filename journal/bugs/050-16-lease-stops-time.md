@@ -113,5 +113,6 @@ It succeeded for 5,272 of 9,000 random variants with leases. A search of 8,000 s
 
 **Its cost.** A correct variant that the proof misses needs the whole search, on one core, and can be `incomplete` where it was `safe` with the caveat.
 The proof misses a holder that waits for an endless thread or shares a send queue with one, an endless holder whose lease itself outlasts a timer, and two leases under one grace if a holder can `abort`. Of 300 random variants that it missed, 101 were `safe` by the search, many of them in odd shapes.
+Of 164 missed variants that the budget had passed within 3 s, 2 are now `starved`, 158 still `safe`, and 4 had no verdict after 20 s.
 
 **Its tests.** `tests/job/letting_go_test.cc`, `test_a_lease_with_too_many_cycles_is_safe_by_its_code` and `test_a_held_lease_is_found_in_a_large_variant_and_fails_its_replay`. The last two [replace older ones](../changed-tests/leases-past-the-budget.md).

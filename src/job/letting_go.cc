@@ -85,8 +85,9 @@ std::vector<bool> points_from(const ThreadFlow& flow, const auto& starts, const 
   for (uint32_t point = 0; point < reached.size(); ++point) {
     if (starts(point)) reach(point);
   }
-  for (size_t done = 0; done < work.size(); ++done) {
-    const uint32_t point = work[done];
+  while (!work.empty()) {
+    const uint32_t point = work.back();
+    work.pop_back();
     for (const uint32_t next : flow.next(point)) {
       if (passes(point, next)) reach(next);
     }
