@@ -1,6 +1,6 @@
 # A lease that nobody stops held a longer timer back for ever
 
-State: partly fixed; the rest: tried and failed
+State: partly fixed; the rest: open
 
 Found by a tester with protocols from the field (a model). A leader that forgot to step down was `safe`, since its standby could never take over.
 

@@ -1,6 +1,6 @@
 # The look for a reused slot passed every limit
 
-State: fixed; the rest: open
+State: fixed
 
 **Found by** a tester of stress (a model).
 

@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 222 | 163 | 46 (28) | 7 (5) | 6 (4) |
+| of 0.5.0 or later | 225 | 167 | 46 (28) | 6 (4) | 6 (4) |
 | earlier entries | 392 | 350 | 37 (27) | 1 (1) | 4 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
@@ -25,8 +25,8 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
-| Only a clock or the timing of faults shows it. | [69](050-69-reuse-witness-outlasts-limits.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
-| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md) |
+| Only a clock or the timing of faults shows it. | [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
 
@@ -49,7 +49,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed; the rest: tried and failed | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed; the rest: open | not its last fix |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
@@ -112,7 +112,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | by its case |
 | [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
 | [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
-| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | partly fixed; the rest: open | by its case and by reading |
+| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | fixed | not its last fix |
 | [70](050-70-explaining-passes-memory.md) | Explaining a result passed `--memory` | fixed | by its case and by reading |
 | [71](050-71-lost-worker-restarts-a-proof.md) | One pause started a long proof again | fixed | by its case and by reading |
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
@@ -283,7 +283,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not its last fix |
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
-| [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | open |  |
+| [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | fixed | not yet |
 | [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | fixed | not yet |
 | [new](050-new-faults-end-a-job-before-24-hours.md) | Faults can end a job before 24 hours | open |  |
 | [new](050-new-finished-search-is-not-minimal.md) | A finished search can give a trace that is not `minimal` | tried and failed |  |
@@ -294,6 +294,9 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-short-lengths-skip-held-timers.md) | A proof for every length passed a lease that only short lengths have | fixed | not yet |
 | [new](050-new-status-says-a-search-has-ended.md) | `status` said that a running search had ended | fixed | not yet |
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | not yet |
+| [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
+| [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | not yet |
+| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | fixed | not yet |
 
 # Earlier entries
 
