@@ -193,8 +193,7 @@ constexpr InstructionRow instruction_row(Code code) {
         .enables = of(kAccept, kOvertake, kSample), .disables = of(kRevoked, kAccept, kOvertake, kSample), .commutes = kOffItsQueuePair, .told = "revokes the key of"};
     case kFinishRevoke: return {.name = "finish_revoke", .waits_for = of(kRevoked), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kOffItsQueuePair, .told = "has revoked", .orders_loads = true};
-    case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords,
-        .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
+    case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords, .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
     case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.
     case kCut: return own("assume", kNothing, "has found an assumption false");  // Nor this.
     case kLeave: return own("leave", kNothing, "ends");
