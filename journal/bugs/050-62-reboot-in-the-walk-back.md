@@ -14,5 +14,11 @@ State: partly fixed; the rest: open
 
 **Test.** `Room.AJobThatHasFoundItsViolationWaitsForItsWorkerThoughASmallerHasReplacedIt`.
 
-**Left.** Waypoints still go with their worker, so the search is repeated. If that worker never returns and no other has the room, there is no trace. `Tracing.KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain` is expected to fail.
-No fix was tried for that. The path to a violation is known only through the waypoints or a search up to them, so they would have to be copied while the search runs, and a job on one worker has no keeper for them.
+**A second fix**, for a worker that never returns while no other has the room. The job's note has the state that the walk had reached, and its level. So the worker that ends the job runs the walk's own beam search from the initial state to that state, as one hop.
+I had taken waypoints to be the only way back. But one such hop found the path in nine variants of nine, of 6 to 345 steps, with beams of 16 to 256 states. The reference checker replays it as any other.
+It comes only where the job would have ended with no trace, since it may give another of the shortest traces. So the job still waits for its worker first.
+On real processes, a worker of 2 GiB was killed in a walk and came back with 256 MiB. The job had ended with no trace, and now had a `minimal` one that replays.
+Its cost is a compilation and beams of at most four million states, which a cancel waits for; that was not measured.
+Its tests are `Tracing.ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain` and `Room.TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk`. The simulator takes no leaps, since its judge knows one trace.
+
+**Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good.

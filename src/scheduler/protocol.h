@@ -179,6 +179,7 @@ struct Start {
   MemberId member = 0;
   std::optional<SearchOutcome> found;  // From a Searched. The worker only makes the result.
   bool recruit = false;  // The Assign waits until it reports that it has compiled, and so it optimises first.
+  std::vector<uint8_t> walk{};  // As in MemberStatus, if `found` says that no group had room to finish it.
 };
 
 struct Group {

@@ -382,7 +382,10 @@ void State::publish(JobEntry& job) {
   job.unsent->saved_names = job.saved_names;
   for (MemberEntry& member : job.members) {
     if (!member.started) {
-      order(*member.worker, Start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt});
+      Start start{job.spec, member.id, job.only_describes() ? job.found : std::nullopt};
+      if (start.found && start.found->cause == Cause::kNoRoom && !start.found->violation)
+        start.walk = job.note.walk;
+      order(*member.worker, start);
       member.started = true;
     }
     if (!waits) order(*member.worker, Assign{job.id(), job.unsent, member.guest});

@@ -36,6 +36,7 @@ Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
       fail_(std::move(fail)),
       tell_(std::move(tell)),
       found_(start.found),
+      walk_(start.walk),
       started_us_(host.now_us()) {}
 
 Task::~Task() {
@@ -125,8 +126,12 @@ void Task::assign(const Assign& assign) {
   peers_.clear();
   for (const Peer& peer : group_->peers) peers_.emplace(peer.member, peer);
   if (found_.has_value() && !std::exchange(describing_, true)) {
-    attempt([&host = host_, job = job_, found = found_, seconds = elapsed_s(), stop = stop_.get_token()] {
-      return host.replay(*job, *found, seconds, stop);
+    attempt([&host = host_, job = job_, found = found_, walk = walk_, seconds = elapsed_s(),
+             stop = stop_.get_token()] {
+      SearchOutcome outcome = (walk.empty() ? std::nullopt : host.leap(*job, walk, stop)).value_or(*found);
+      outcome.recoveries = found->recoveries;
+      outcome.workers = found->workers;
+      return host.replay(*job, outcome, seconds, stop);
     });
     searched_ = {job_->id, identity_, *found_};
   }

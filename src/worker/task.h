@@ -94,6 +94,7 @@ class Task final : public MemberNetwork {
   std::function<void(const Failed&)> fail_;
   std::function<void(FromWorker)> tell_;
   const std::optional<SearchOutcome> found_;  // As in Start.
+  std::vector<uint8_t> walk_;                 // As in Start.
   std::optional<Failed> failure_;
   std::stop_source stop_;
 

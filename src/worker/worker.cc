@@ -5,6 +5,9 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/memory_limit.h"
+#include "job/child_process.h"
+#include "search/trace/leap.h"
 #include "worker/task.h"
 
 namespace ringcheck::fleet {
@@ -37,6 +40,19 @@ bool is_news(const TaskReport& now, const TaskReport& before) {
 }
 
 }  // namespace
+
+std::optional<SearchOutcome> WorkerHost::leap(const JobSpec& job, std::span<const uint8_t> walk,
+                                              const std::stop_token& stop) {
+  try {
+    const Compiled compiled = compile(job, stop);
+    const Refusable refusable;
+    return search::leap(*compiled.model, identity_of(job), walk, stop);
+  } catch (const ChildTooLarge&) {
+    return std::nullopt;
+  } catch (const std::bad_alloc&) {
+    return std::nullopt;
+  }
+}
 
 Worker::Worker(WorkerConfig config, WorkerHost& host)
     : config_(std::move(config)), host_(host), logs_(host.list_logs()) {}

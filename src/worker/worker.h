@@ -76,6 +76,9 @@ class WorkerHost : public MemberClock {
   virtual uint64_t cpu_us() { return now_us(); }
   // The clock by which a slice of a search spends its job's `max_time`.
   virtual uint64_t work_us() { return thread_us().value_or(0); }
+  // As search::leap(), on any thread. Nothing if it lacks the memory.
+  virtual std::optional<SearchOutcome> leap(const JobSpec& job, std::span<const uint8_t> walk,
+                                            const std::stop_token& stop);
   // Where all jobs overflow to, if anywhere.
   virtual Scratch* scratch() { return nullptr; }
 

@@ -16,7 +16,7 @@ class Deadlines : public Scripted {
  protected:
   // The cause that a worker has been asked to explain.
   Cause explained() const { return placed.back().start.found.value_or(SearchOutcome()).cause; }
-  void add_weakening(SharedLimit shared) {
+  void add_weakening(const SharedLimit& shared) {
     scheduler->add({.id = ++job,
                     .variant = {{{"a.ring", ""}}},
                     .time = {.max_ms = 20'000},

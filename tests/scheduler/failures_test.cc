@@ -252,6 +252,16 @@ TEST_F(Room, AJobThatHasFoundItsViolationWaitsForItsWorkerThoughASmallerHasRepla
   EXPECT_THAT(worker(1).jobs, testing::ElementsAre(job));
 }
 
+TEST_F(Room, TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk) {
+  add_workers({16});
+  submit();
+  const std::vector<uint8_t> walk = {1, 2, 3};
+  reach({.phase = MemberPhase::kTracing, .finding = "a violation was found", .walk = walk});
+  for (int tries = 0; tries < 400 && !placed.back().start.found; ++tries) run_out_of_room();
+  ASSERT_TRUE(placed.back().start.found);
+  EXPECT_EQ(placed.back().start.walk, walk);
+}
+
 TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
   add_workers({4, 2});
   submit();

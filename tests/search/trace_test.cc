@@ -1,10 +1,10 @@
 // A trace is the same however the job was searched, and whatever is lost while it is walked.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
 #include "search/test_group.h"
+#include "search/trace/leap.h"
 
 namespace ringcheck {
 namespace {
@@ -133,7 +133,8 @@ TEST(Tracing, TheWalkGoesOnWhenEveryWaypointIsLost) {
 
 // Every member is lost with its disk as the walk begins, and the next has so many percent of the memory that
 // the search took.
-std::optional<SearchOutcome> walk_after_total_loss(const LanesOptions& lanes, uint64_t percent, bool noted) {
+std::optional<SearchOutcome> walk_after_total_loss(const LanesOptions& lanes, uint64_t percent, bool noted,
+                                                   std::vector<uint8_t>* walk = nullptr) {
   TestGroup group(lanes_model(lanes), calm_config());
   group.add_members(1);
   group.assign();
@@ -144,6 +145,7 @@ std::optional<SearchOutcome> walk_after_total_loss(const LanesOptions& lanes, ui
     return !status.finding.empty();
   });
   if (noted) group.assignment.walk = group.leader().status().walk;
+  if (walk != nullptr) *walk = group.assignment.walk;
   group.kill(group.assignment.leader);
   group.config.memory_bytes = peak_bytes * percent / 100;
   group.add_members(1);
@@ -160,10 +162,17 @@ TEST(Tracing, ANotedWalkSparesANewGroupTheLevelsBeyondItsWaypoint) {
   expect_same_answer(walk_after_total_loss(late_peak(), 30, true).value(), on_one_thread(late_peak()));
 }
 
-// An expected failure: journal/bugs/jobs-new-fault-in-the-walk-costs-a-job-at-the-edge-its-trace.md.
-TEST(Tracing, KnownIssueAFoundViolationNeedsRoomToSearchUpToItsWaypointAgain) {
-  const std::optional<SearchOutcome> outcome = walk_after_total_loss(late_peak(), 4, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outcome) << "no trace", "no trace");
+TEST(Tracing, ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain) {
+  std::vector<uint8_t> walk;
+  ASSERT_FALSE(walk_after_total_loss(late_peak(), 4, true, &walk));
+  const std::shared_ptr<const Model> model = lanes_model(late_peak());
+  SearchOutcome got = search::leap(*model, calm_config().identity, walk).value();
+  const SearchOutcome wanted = on_one_thread(late_peak());
+  // Its steps commute, so any order of them is a shortest path.
+  EXPECT_TRUE(std::ranges::is_permutation(got.violation.value().path, wanted.violation.value().path));
+  got.violation.value().path = wanted.violation.value().path;
+  expect_same_answer(got, wanted);
+  EXPECT_FALSE(search::leap(*model, "another job", walk));
 }
 
 TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {

@@ -72,6 +72,11 @@ class Machine final : fleet::WorkerHost {
 
   uint64_t now_us() override;
   uint64_t work_us() override;
+  // The judge knows only the trace of the ordinary walk.
+  std::optional<SearchOutcome> leap(const JobSpec&, std::span<const uint8_t>,
+                                    const std::stop_token&) override {
+    return {};
+  }
   void send(fleet::LinkId link, fleet::FromWorker message) override;
   void send(const fleet::Peer& peer, const fleet::Envelope& envelope, Message message) override;
   std::vector<JobId> list_logs() override { return disk.list(); }

@@ -6,6 +6,7 @@
 // depends on nothing but the arguments.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -17,6 +18,18 @@
 #include "search/trace/guide.h"
 
 namespace ringcheck::search {
+
+// A try's beam is so many times wider than the last, up to the widest. Changing either changes traces.
+inline constexpr uint32_t kWidening = 4;
+
+inline uint32_t widest_beam(size_t state_words) {
+  constexpr size_t kWidestBytes = size_t{32} << 20;       // Counting what a state costs to hold.
+  constexpr size_t kWidestStatesBytes = size_t{8} << 20;  // The states alone, of which there are more copies.
+  constexpr size_t kCandidateBytes = 128;
+  const size_t state_bytes = 8 * state_words;
+  return static_cast<uint32_t>(
+      std::min(kWidestBytes / (state_bytes + kCandidateBytes), kWidestStatesBytes / state_bytes));
+}
 
 // The least of the states that it has been offered, in whatever order, each with the least way to it.
 class Nearest {

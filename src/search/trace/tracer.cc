@@ -7,12 +7,6 @@
 namespace ringcheck::search {
 namespace {
 
-// A try's beam is so many times wider than the last, up to so many bytes, counting what a state costs to
-// hold. Changing any of these changes traces.
-constexpr uint32_t kWidening = 4;
-constexpr size_t kWidestBytes = size_t{32} << 20;
-constexpr size_t kWidestStatesBytes = size_t{8} << 20;  // The states alone, of which there are more copies.
-constexpr size_t kCandidateBytes = 128;
 constexpr uint32_t kRuns = 1024;  // The most that a guide learns from after a try.
 // Every member gets all that is gathered, so that may pass a beam only by so much. This changes no trace.
 constexpr size_t kMostSurplusBytes = 256 << 10;
@@ -231,9 +225,7 @@ void Tracer::close_gather(const RoundReport& all) {
 }
 
 void Tracer::close_hop(const RoundReport& all) {
-  const size_t state_bytes = 8 * trail_.state.size();
-  const auto widest = static_cast<uint32_t>(
-      std::min(kWidestBytes / (state_bytes + kCandidateBytes), kWidestStatesBytes / state_bytes));
+  const uint32_t widest = widest_beam(trail_.state.size());
   if (!all.hop) {
     if (width_ < widest) {
       guide_->begin_runs(run_starts_);
