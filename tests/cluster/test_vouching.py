@@ -11,7 +11,7 @@ from known_bugs import expect, known_bug
 from local_cluster import COORDINATORS, RINGCHECK, eventually, is_alive
 from test_bookmarks import start_worker
 from test_gate import assert_everyone_has, obey, refusal, save_job
-from test_operator import back_up, folder, notes_in, put_in, serves_unless, start
+from test_operator import await_restore, back_up, folder, notes_in, put_in, serves_unless, start
 
 PORT = 24450
 
@@ -233,3 +233,15 @@ def test_a_worker_that_was_out_of_everyones_reach_deposes_nobody(cluster, tmp_pa
     let_it_reach(*COORDINATORS)
     eventually(lambda: cluster.call(leader, "/cluster")["workers"] == 1)
     assert cluster.call(leader, "/cluster")["token"] == token
+
+
+def test_a_restore_on_a_stopped_cluster_takes_effect_though_the_other_two_start_first(cluster):
+    cluster.kill(0)
+    job = go_on_with(cluster, 1, 2)
+    cluster.kill(1, 2)
+    assert cluster.run("restore", "--dir", folder(cluster, 0)).returncode == 0
+    start(cluster, 1, 2)
+    cluster.await_ready(1, 2)
+    start(cluster, 0)
+    await_restore(cluster)
+    assert_everyone_has(cluster, job)

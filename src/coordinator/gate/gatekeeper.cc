@@ -572,12 +572,20 @@ void Gatekeeper::start_on_order(const GateOrder& order) {
     throw std::runtime_error("this coordinator is starting afresh");
   }
   const bool refilled = discard || self_.disk.empty();
-  const Standing standing{.round_ms = order.round_ms,
-                          .cold_ms = order.cold_ms,
-                          .asked_ms = order.asked_ms,
-                          .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
-                                    (refilled || order.went_back || status().standing.is_in_doubt()),
-                          .moved_ms = order.moved_ms};
+  Standing standing{.round_ms = order.round_ms,
+                    .cold_ms = order.cold_ms,
+                    .asked_ms = order.asked_ms,
+                    .behind = order.kind != kStartFirst && order.kind != kStartRestore &&
+                              (refilled || order.went_back || status().standing.is_in_doubt()),
+                    .moved_ms = order.moved_ms};
+  // The word was given on a stopped cluster, whose other two have since started without a round. The job log
+  // then records a restore, as after a cold one.
+  const int64_t word_ms = time_of_word_ms(folder_.path() / kRestoreFile).value_or(0);
+  if (order.kind == kStartWarm && std::max(order.restored_ms, order.asked_ms) < word_ms &&
+      word_ms < order.cold_ms) {
+    standing.asked_ms = std::max(word_ms, self_.asked_ms);
+    standing.cold_ms = std::max(order.cold_ms, standing.asked_ms);
+  }
   if (discard) {
     process_.make_folder();
     high_water_.reset({.restored_ms = order.restored_ms, .standing = standing});
