@@ -1,6 +1,6 @@
 # One user's large submissions made another's commands fail
 
-State: partly fixed; the rest: open
+State: partly fixed; the rest: tried and failed
 
 Found by a tester of the tools (a model). 0.3.0 was not tried. Nothing was lost.
 
@@ -19,7 +19,17 @@ so the scheduler left office and clients got no sign of life. Another user's sub
 **Left.** Such a load still slows the others. The heavier load of [the other bug](service-new-concurrent-submissions-pass-quota.md) failed no command either, but had one election in 260 s.
 There a `cancel` took up to 4.1 s, a `submit` 9 s and a `status` 49 s. With 1,000 ordinary jobs a request there was no election, and a `cancel` took up to 4.7 s.
 [Since then](../slowest-answers.md) a `status` takes under 2 s there, but a `cancel` still up to 4.9 s.
-It still shows in 0.6.0: in one flood of 40 s, with three coordinators on two crowded cores, five cancels took up to 3.4 s. No fix was tried.
+It still shows in 0.6.0: in one flood of 40 s, with three coordinators on two crowded cores, five cancels took up to 3.4 s.
+
+**What failed.** With that flood for 30 to 35 s, each coordinator on one core, and the flood's client on the same three:
+
+| one run each | cancels | over 2 s | the slowest |
+|---|---|---|---|
+| as it is, twice | 38 and 23 | 4 and 5 | 3.7 and 4.7 s |
+| with the helper processes at the lowest priority, set from outside | 64 | 1 | 3.1 s |
+
+Every slow cancel came while the flood's entries were being saved, and none once the store was full. A cancel takes two entries, and each waits for those before it, which every coordinator must decode: 300,000 parameters each. A profile is flat, with no function above 5%.
+The priority was not adopted. It does not reach 2 s, and where workers share a coordinator's cores, it would starve every submission's check. Smaller entries would end the rule that a request is saved whole or not at all, and fewer parameters would refuse what is allowed now.
 
 **Cost.** A tester (a model) measured about 30% less throughput for large requests. One user's large submissions share entries two at a time. While the store stalls, three users' large ones can hold all four turns, and others wait to be checked.
 

@@ -20,6 +20,16 @@ Both stores were written straight into etcd, in the stored format. Each coordina
 
 In both, a list of 1,000 jobs took about half a second. The full store refused a job with 507. Three quarters of the default quota, 6 GiB, was not tried.
 
+**Timed again** with the year's store, all three killed and started, one core each. Other programs shared those cores, at a load of 45 to 67 on 32. The promise is that the API serves within 20 s, which takes two coordinators.
+
+| seconds | the first two list the jobs | the third does |
+|---|---|---|
+| with the log's checksum by eight bytes, two runs | 14.6 and 16.4 | 23.4 and 24.4 |
+| with the plain loop, and one reading for each stop, five runs | 13.5 to 24.9; median 17.5 | 20.5 to 34.4; median 27.1 |
+
+So the two passed 20 s in one run of seven, in which the busiest also took 32 s of its core against 18 in the quickest. The third was always late. It starts only once the others have committed a write, since it could otherwise vote with an old disk, and then opens its own database.
+No change was made: a command turns to a coordinator that serves, and what is left to shorten is etcd's own start and the reading of the log. The benchmark had to be mended first, since it wrote entries that no coordinator could read.
+
 **Cost.** 16 more trips through Raft for each MiB that is saved at once. Ordinary jobs and results make none.
 
 **Test.** `Store.LargeWritesAreSpacedOutSinceEtcdKeepsThousandsInMemory`. The time has no test, since it needs a store that takes minutes to write.
