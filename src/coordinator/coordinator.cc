@@ -16,6 +16,7 @@
 #include "coordinator/gate/gatekeeper.h"
 #include "coordinator/gate/rebuild.h"
 #include "coordinator/gate/stall_watch.h"
+#include "coordinator/gate/store_owner.h"
 #include "coordinator/store/bookmarks.h"
 #include "coordinator/store/scrubber.h"
 #include "coordinator/store/stored_history.h"
@@ -66,6 +67,7 @@ void run_coordinator(const CoordinatorOptions& options) {
 
   const Folder folder(options.dir, options.index);
   settle_rebuild(folder);
+  require_own_store(folder.data(), options.index);
   EtcdProcess process(options.etcd, folder, options.index);
   const EtcdClient etcd(folder.socket_path(Folder::client_socket()));
   PeerPort port(options.cluster_file, options.index, options.listen_host, folder);

@@ -221,6 +221,16 @@ def test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wreck
     assert_everyone_has(cluster, job)
 
 
+def test_a_bare_store_is_refused_under_another_index(start_cluster):
+    cluster = start_cluster(0)
+    save_in_the_database(cluster, 1)
+    keep_only_disk_1(cluster)
+    folder(cluster, 0).mkdir()
+    (folder(cluster, 1) / "etcd").rename(folder(cluster, 0) / "etcd")
+    done = cluster.run("coordinator", "--index", 0, "--dir", folder(cluster, 0))
+    assert done.returncode == 2 and "is the job store of coordinator 1" in done.stderr
+
+
 class LateJobs:
     """Jobs that only the logs of the `disks` have, once those have stopped, and not their databases."""
 
