@@ -175,9 +175,8 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     outcome.reason = reason_of_alarm(outcome.cause, options);
     return call_off(plan, std::move(outcome), hunt, children);
   }
-  const bool may_search_on = plan.defers() || (outcome.violation ? due.numbered
-                                                                 : outcome.verdict == Verdict::kSafe &&
-                                                                       needs_cycle_search(*due.program));
+  const bool may_search_on =
+      plan.defers() || (outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe);
   try {
     return plan.next(outcome,
                      Errands(may_search_on ? ChildControl{alarm.token(), children.alone} : children));

@@ -152,7 +152,7 @@ SmallOutcome reply_to(const SearchRequest& request) {
   } catch (const InputError&) {
     return {};
   } catch (const std::bad_alloc&) {
-    return {};
+    return SearchOutcome{.cause = Cause::kNoRoom};
   }
 }
 
@@ -222,6 +222,14 @@ auto Errands::unless_too_large(const Ask& ask) const -> decltype(ask()) {
     return ask();
   } catch (const ChildTooLarge&) {
     if (!control_.value().alone) throw;  // It is tried again once the search has given back its memory.
+  }
+  return {};
+}
+
+template <typename Ask>
+auto Errands::unless_cut_short(const Ask& ask) const -> decltype(ask()) {
+  try {
+    return unless_too_large(ask);
   } catch (const ChildFailed&) {
     if (!control_.value().stop.stop_requested()) throw;  // A failing machine must not shape the result.
   }
@@ -265,11 +273,13 @@ PastRefusals Errands::search_past_refusals(const Search& search, uint64_t max_st
   return wire::decode<PastRefusals>(ask("judging the refusals behind a time-out", bytes_of(request))).value();
 }
 
-SmallOutcome Errands::search(const Search& search) const {
+SmallOutcome Errands::search_or_fail(const Search& search) const {
   const SearchRequest request{search.written->variant, recipe_of(search), search.compile, search.limits};
-  return unless_too_large([&] {
-    return wire::decode<SmallOutcome>(ask("searching it with other settings", bytes_of(request))).value();
-  });
+  return wire::decode<SmallOutcome>(ask("searching it with other settings", bytes_of(request))).value();
+}
+
+SmallOutcome Errands::search(const Search& search) const {
+  return unless_cut_short([&] { return search_or_fail(search); });
 }
 
 std::optional<UnconfirmedPoints> Errands::find_unconfirmed(const Variant& variant,
@@ -289,7 +299,7 @@ Profile Errands::profile_or_fail(const Variant& variant) const {
 
 std::optional<Profile> Errands::profile(const Variant& variant) const {
   try {
-    return unless_too_large([&] { return std::optional(profile_or_fail(variant)); });
+    return unless_cut_short([&] { return std::optional(profile_or_fail(variant)); });
   } catch (const InputError&) {
     return {};
   }
@@ -300,7 +310,7 @@ std::vector<CheaperSetting> Errands::cheaper_settings(const Program& program, co
   for (const auto& [name, value] : strengthenings_of(program)) {
     PassRequest request{program.variant, profile};
     request.variant.defines[name] = value;
-    const std::optional<uint64_t> states = unless_too_large([&] {
+    const std::optional<uint64_t> states = unless_cut_short([&] {
       return wire::decode<std::optional<uint64_t>>(ask("sampling the states", bytes_of(request))).value();
     });
     if (states) cheaper.push_back({name, value, *states});

@@ -36,12 +36,16 @@ class Errands {
   CyclesJudged judge_cycles(const CycleRequest& request) const;
   SearchOutcome search_numbered(const Search& search) const;
   PastRefusals search_past_refusals(const Search& search, uint64_t max_states) const;
+  // It gives nothing if the variant passes a limit of the language.
+  SmallOutcome search_or_fail(const Search& search) const;
 
-  // No `safe` rests on these three, so they give nothing if the variant passes a limit of the language, or
-  // if the machine is too small for them even with no search beside them.
-  SmallOutcome search(const Search& search) const;
+  // It gives nothing if the machine is too small for it even with no search beside it. That confirms no
+  // point.
   std::optional<UnconfirmedPoints> find_unconfirmed(const Variant& variant,
                                                     const std::vector<uint32_t>& points) const;
+
+  // No verdict or pass rests on these two, so they give nothing in either case, or if they are stopped.
+  SmallOutcome search(const Search& search) const;
   std::optional<Profile> profile(const Variant& variant) const;
 
   // The same, but it throws in those cases: InputError for a limit. Takes seconds.
@@ -57,6 +61,8 @@ class Errands {
   std::string ask(std::string_view what, const std::string& request) const;
   template <typename Ask>
   auto unless_too_large(const Ask& ask) const -> decltype(ask());
+  template <typename Ask>
+  auto unless_cut_short(const Ask& ask) const -> decltype(ask());
 
   std::optional<ChildControl> control_;
 };

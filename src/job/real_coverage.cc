@@ -36,17 +36,17 @@ Variant without_budgets(Variant variant, std::initializer_list<const char*> budg
 void search_for_progress(const Variant& variant, JobVerdict& verdict, const Errands& errands) {
   const auto program = std::make_shared<const Program>(build_program(variant));
   const uint64_t max_states = kLeastStatesWithoutCrashes + kGrowthWithoutCrashes * verdict.outcome.states;
-  const SmallOutcome found = errands.search({.written = program,
-                                             .program = program,
-                                             .compile = {kHasty},
-                                             .limits = {.max_states = max_states,
-                                                        .max_depth = UINT32_MAX,
-                                                        .traces = false,
-                                                        .stop_points = {Points::kProgress}}});
+  const SmallOutcome found = errands.search_or_fail({.written = program,
+                                                     .program = program,
+                                                     .compile = {kHasty},
+                                                     .limits = {.max_states = max_states,
+                                                                .max_depth = UINT32_MAX,
+                                                                .traces = false,
+                                                                .stop_points = {Points::kProgress}}});
   if (found && reached_in(*program, *found)[Points::kProgress]) return;
   verdict.outcome.coverage[Points::kProgress] = 0;
   if (found && found->verdict == Verdict::kSafe) return;
-  verdict.withhold(Cause::kNoProof,
+  verdict.withhold(found && found->cause == Cause::kNoRoom ? Cause::kNoRoom : Cause::kNoProof,
                    "it has no violation, but no run without a crash was seen to make progress; check it with "
                    "`-D fabric.crashes=0`");
 }
@@ -96,6 +96,7 @@ UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t>
   };
   ReferenceOptions options;
   options.numbered = options.exact_numbers = true;
+  options.judges_states = false;  // They are known to be safe, and a search for a hang from each costs much.
   options.why_stop = [&](const ReferenceResult& so_far) {
     return is_confirmed_by(so_far) ? "confirmed" : "";
   };

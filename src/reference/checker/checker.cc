@@ -154,7 +154,7 @@ class BreadthFirstSearch {
         continue;
       }
       decode(bytes, state);
-      judge(state, origins_[index]);
+      if (options_.judges_states) judge(state, origins_[index]);
       try {
         if (!limit) semantics_.expand(state, &coverage_, visit);
       } catch (const InputError& error) {

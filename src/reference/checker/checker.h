@@ -45,6 +45,7 @@ struct ReferenceOptions {
   bool exact_numbers = false;  // Even at first, so that its coverage is real too. It may then never end.
   // Expand only so many states of each level, picked by their hashes. kSafe then proves nothing.
   uint32_t beam = UINT32_MAX;
+  bool judges_states = true;  // If not, it finds only failing steps, and kSafe says that it saw all states.
 };
 
 // Every trace in the result has been replayed.
