@@ -97,6 +97,26 @@ void take_larger_tally(JobVerdict& verdict, JobVerdict later) {
   verdict.outcome.level_widths = std::move(later.outcome.level_widths);
 }
 
+// The last resort leaves out runs. So however it ends, the job has got only as far as the search that was too
+// large, and with more memory it might have met another violation.
+void recall_too_large(JobVerdict& verdict, const SearchOutcome& too_large) {
+  SearchOutcome& outcome = verdict.outcome;
+  const bool is_incomplete = verdict.is(Verdict::kIncomplete);
+  const bool lacked_room = too_large.cause == Cause::kNoRoom;
+  if (is_incomplete && too_large.states > 0) {
+    outcome.states = too_large.states;
+    outcome.depth = too_large.depth;
+    verdict.is_tallied = false;
+  }
+  if (outcome.cause != Cause::kNone && !is_of_the_variant(outcome.cause)) return;
+  if (!is_incomplete && !(lacked_room && verdict.is(Verdict::kViolation))) return;
+  const char* const link = outcome.cause == Cause::kNone           ? ""
+                           : outcome.cause == Cause::kDefaultBound ? "; "
+                                                                   : "; then, at the default bounds, ";
+  outcome.reason = too_large.reason + link + outcome.reason;
+  outcome.cause = too_large.cause;
+}
+
 }  // namespace
 
 JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note)
@@ -261,6 +281,8 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
     add_reach_of_whole(*next);
   }
   auto* verdict = std::get_if<JobVerdict>(&step);
+  if (verdict != nullptr && progress_.phase == Phase::kLastResort)
+    recall_too_large(*verdict, progress_.too_large);
   if (verdict != nullptr && lists_kinds() && verdict->is(Verdict::kViolation) &&
       verdict->outcome.cause == Cause::kNone)
     doubt_other_kinds(*verdict);
@@ -733,10 +755,14 @@ JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
     outcome.states = std::max(outcome.states, progress_.proofs.opening.states);
     is_tallied = false;
   }
-  return for_job(round_->for_round({.program = due_.program,
-                                    .outcome = std::move(outcome),
-                                    .engine = due_.engine,
-                                    .is_tallied = is_tallied}));
+  JobVerdict verdict = for_job(round_->for_round({.program = due_.program,
+                                                  .outcome = std::move(outcome),
+                                                  .engine = due_.engine,
+                                                  .is_tallied = is_tallied}));
+  // A job that is out of time does not pass concluded().
+  if (verdict.outcome.cause == Cause::kMaxTime && progress_.too_large.cause == Cause::kNoRoom)
+    recall_too_large(verdict, progress_.too_large);
+  return verdict;
 }
 
 JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const {
@@ -794,24 +820,17 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
 }
 
 JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
-  SearchOutcome& outcome = verdict.outcome;
-  outcome.violation.reset();
+  verdict.outcome.violation.reset();
   if (progress_.phase != Phase::kLastResort) {
     verdict.withhold(Cause::kDefaultBound, waiting.empty() ? "a late `post_recv` leaves it undecided"
                                                            : undecided_by(*job_, waiting));
     return verdict;
   }
-  const SearchOutcome& larger = progress_.too_large;
   verdict.withhold(
-      larger.cause,
-      fmt::format("{}; the default bounds show no violation, but {}", larger.reason,
+      Cause::kDefaultBound,
+      fmt::format("the default bounds show no violation, but {}",
                   waiting.empty() ? "leave out some runs"
                                   : fmt::format("make a step wait; {}", how_to_state(*job_, waiting))));
-  if (larger.states > 0) {
-    outcome.states = larger.states;
-    outcome.depth = larger.depth;
-    verdict.is_tallied = false;
-  }
   return verdict;
 }
 
