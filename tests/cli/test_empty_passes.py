@@ -189,7 +189,8 @@ def test_a_cover_counts_in_any_mix_of_sizes(check, steps):
 
 
 def test_the_look_for_progress_without_a_crash_seeks_no_hang_from_each_state(check):
-    assert "No run reached" in check("""fabric { crashes = 1; } host h crashes { mem n: 0..3000; mem x: bool; }
+    assert "No run reached" in check("""fabric { crashes = 1; }
+        host h crashes { mem n: 0..3000; mem x: bool; }
         fn work() { loop { mfence; progress(served); } } recover service on h { work(); }
         service s on h {
           while (n < 3000) { choose { when (true) { n = n + 1; mfence; } when (true) { break; } } }
