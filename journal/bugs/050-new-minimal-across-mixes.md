@@ -19,6 +19,7 @@ Two more of the kind came from reading, and have no test. A hasty search that en
 **What is left.** Not shown by any case: a mix whose first violation comes with strays or late receives is counted in those steps, as a job without mixes is. And under `ud`, more datagrams in flight than a default `unplaced` take smaller steps, which name that bound only if one waits.
 
 **Cost.** A mix that needs strays or late receives has one more search, and a way out or a notice in flight can add mixes after a violation. Time was not measured.
-The 838 `expect` lines of the litmus tests, examples and field bugs whose files have `abort`, `has_room`, `rnr` or `ud` keep their verdict, depth, `minimal`, states and coverage.
+The 838 `expect` lines of the litmus tests, examples and field bugs whose files have `abort`, `has_room`, `rnr` or `ud` keep their verdict, depth, `minimal`, states and coverage. So do 25 lines of the three files of the nights that have those.
+Of 166 random variants, 7 got a shorter `minimal` trace, and one lost `minimal` as its further mixes passed their budget. None changed its verdict.
 
 **Tests.** `test_a_violation_stands_if_another_size_needs_smaller_steps` and `test_each_size_is_searched_in_its_own_steps` in `tests/cli/test_open_runs.py`. All seven rows failed before the fix.
