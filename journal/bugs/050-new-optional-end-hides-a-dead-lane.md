@@ -1,6 +1,6 @@
 # A shutdown that need never come hid a dead lane
 
-State: fixed
+State: partly fixed; the rest: open
 
 **Found by** a tester who read the rules (a model).
 
@@ -8,12 +8,19 @@ State: fixed
 
 **Cause.** The end of a goal's thread served the goal, so any run to it was a way out. With one goal the bug does not show, since some `progress` must stay within reach.
 
-**Fix.** Such an end is [avoidable](../../docs/design/stuck.md#avoidable-ends), as an `abort` is. A new step comes before it, which the search for a way out takes for the end of a run. Traces of fabrics 1 to 5 have no such step.
+**Fix.** Such an end is [avoidable](../../docs/design/stuck.md#avoidable-ends), as an `abort` is. A new step comes where the service turns towards it, and the search for that service's goal stops there. Traces of fabrics 1 to 5 have no such step.
 
 **Options.** The search for fair cycles could find these hangs, but it takes one core and literal steps, so large variants would lose their verdicts.
 A second search with a false `assume` in place of the end would miss all that follows a service that surely ends, and its traces would not replay.
 
-**Cost.** A variant with several goals and such a service gets the searches of one with an `abort`. The test's correct variant has 41 states, where it had 15. Larger ones were not measured.
-A service that may idle until an optional shutdown, beside another goal, is now `stuck`. It needs to share that goal, by `progress(NAME);`.
+**What failed.** The first form had that step right before the end, and it ended the search for every goal. A tester of it (a model) found a false `stuck`, where an heir waits for a lease's holder that lets go by ending.
+Any such variant also lost its hopeful search: two correct lanes with a shutdown took 16 s for 0.3 s, and three had no verdict after 100 s. Four counted loops with no shutdown had none either, since a `poll` counted as a wait.
+The second form then let a hopeful proof pass 22 of 120 drawn variants that are `stuck`. The step to the end counted as headway, and the state behind it is not asked. The comparison of the engines showed that before it landed.
 
-**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. Of 150 drawn variants with such arms, 32 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.
+**Cost.** Once each, on one busy core: the two lanes have 4,880 states for 2,900, in the same time. The three have 284,096 for 119,288, in 2.7 s for 1.9 s. The counted loops have the states that they had.
+Where a service is left with nothing but a shutdown to wait for, the job takes the slower searches of an `abort`. If that shutdown is optional, it is now `stuck`, and needs `progress;` before its `return`, or a shared goal.
+
+**Left.** The same tester showed that the lane is still `safe` if the consumer or the operator is a process, or another process waits for the shutdown. Goals are asked only once no process's end is owed, and any run to such an end is a way out.
+By reading, so is a goal of several services that can each end. Neither was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
+
+**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.

@@ -105,7 +105,7 @@ class LooseRuns {
       case kFail: return;
       case kProgress: case kEnd: return serve_goals(at);
       case kDeliver: may_come_to(Outlook::kProgress); break;
-      case kAbort: case kCut: case kLeave: return end_run();
+      case kAbort: case kCut: return end_run();
       case kLoad: case kCpuFetchAdd: case kCpuCompareSwap: case kAcquire: return load(at);
       case kPost: return post(at);
       case kPoll: return poll(at);
@@ -121,7 +121,7 @@ class LooseRuns {
       case kBeginRevoke: loose_.revoke(at.number); break;
       case kJump: case kReach: case kEnterLoop: case kRound: case kAwait: case kRetry: case kDate:
       case kBeginSettle: case kFinishSettle: case kFinishRevoke: case kPersist:
-      case kStartTimer: case kStopTimer: case kArm: case kGetEvent:
+      case kStartTimer: case kStopTimer: case kArm: case kGetEvent: case kLeave:
       case kFence: case kAwaitStores: case kLoadFence: case kStoreFence: break;  // These only lead on, or wait.
     }
     // clang-format on

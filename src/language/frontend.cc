@@ -83,6 +83,7 @@ Program analysed(const Variant& variant) {
   if (!program.old.verbs_pass_stores) {
     keep_verbs_behind_stores(program);
   }
+  add_leaves(program);
   return program;
 }
 

@@ -324,7 +324,7 @@ struct Instruction {
   Pc other = kNone;
   std::vector<Pc> arms;
   bool in_guard = false;  // Part of an await's condition or a `when` guard, kRetry included.
-  // A kCut, kAbort, kLeave or kEnd that a run may put off for ever, so that it is no way out of a hang by
+  // A kCut, kAbort or kLeave that a run may put off for ever, so that it is no way out of a hang by
   // itself. See merge/hang_graph.h.
   bool is_avoidable = false;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
@@ -652,9 +652,8 @@ inline bool has_step(const Program& program, Code code) {
 inline std::vector<uint32_t> goals_served(const Program& program, uint32_t thread, const Instruction& at) {
   std::vector<uint32_t> served;
   for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
-    if (at.code == Code::kEnd
-            ? !at.is_avoidable && std::ranges::count(program.goals[goal].threads, thread) != 0
-            : at.code == Code::kProgress && at.number == goal) {
+    if (at.code == Code::kEnd ? std::ranges::count(program.goals[goal].threads, thread) != 0
+                              : at.code == Code::kProgress && at.number == goal) {
       served.push_back(goal);
     }
   }
@@ -667,6 +666,14 @@ inline bool has_fair_goal(const Program& program) {
 
 // Where a goal is asked for, this one stands for any progress at all.
 inline constexpr uint32_t kAnyGoal = kNone;
+
+// The thread whose kLeave is no way out for the goal, or kNone. One of several can leave it to another.
+inline uint32_t sole_thread_of(const Program& program, uint32_t goal) {
+  return goal != kAnyGoal && program.goals[goal].threads.size() == 1 ? program.goals[goal].threads[0] : kNone;
+}
+
+// At a kLeave, the question waits for the next step.
+constexpr bool owes_its_goals(Code at) { return at != Code::kEnd && at != Code::kLeave; }
 
 inline bool is_among(uint32_t goal, const std::vector<uint32_t>& goals) {
   return goal == kAnyGoal ? !goals.empty() : std::ranges::count(goals, goal) != 0;

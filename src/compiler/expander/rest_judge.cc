@@ -132,10 +132,12 @@ bool RestJudge::is_quiet() {
                         [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 
-// After is_quiet(). No fair run goes on from a state in which a thread can take an avoidable end.
+// After is_quiet(). No fair run goes on from a state in which a thread can take an avoidable end of it.
 bool RestJudge::must_be_cut() {
   here_ = rest_;
-  return any_candidate(kCuts, kCuts, [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
+  return any_candidate(kCuts, kCuts, [&](uint32_t action) {
+    return !is_leave(plan_.program, actions_[action]) && is_enabled(take_first_choice(action));
+  });
 }
 
 int64_t RestJudge::take_first_choice(uint32_t action) {
@@ -388,7 +390,8 @@ void RestJudge::take_next_goal() {
   const Program& program = plan_.program;
   const auto lives = [&](uint32_t thread) {
     const ThreadLayout& layout = layout_.threads[thread];
-    return program.threads[thread].code[layout.rests[layout.position.read(rest_.data())]].code != Code::kEnd;
+    return owes_its_goals(
+        program.threads[thread].code[layout.rests[layout.position.read(rest_.data())]].code);
   };
   if (end_.before != Kernel::kNothingOwed) return;
   for (uint32_t goal = goal_ == kAnyGoal ? 0 : goal_ + 1; goal < separate_goals(program); ++goal) {

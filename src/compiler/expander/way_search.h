@@ -71,6 +71,7 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, Wa
 
 // Whether the action loads an old value.
 bool loads_old(const Program& program, const Action& action);
+bool is_leave(const Program& program, const Action& action);
 
 class WaySearch {
  public:
@@ -117,6 +118,7 @@ class WaySearch {
   size_t bytes() const;
   Way take_next_step();
   const Instruction& first_step_of(const Action& action) const;
+  bool is_left(const uint64_t* state);
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
@@ -128,6 +130,7 @@ class WaySearch {
   Stepper& stepper_;
   std::span<const Action> actions_;
   const Program& program_;
+  bool has_leaves_;
   bool has_cuts_;  // They are judged.
   bool avoids_cuts_;
   bool doubts_cuts_;
@@ -140,6 +143,8 @@ class WaySearch {
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
   WayEnd end_;
+  uint32_t leaver_ = kNone;     // The thread whose kLeave ends a run.
+  bool has_met_leave_ = false;  // Only if cuts are not judged.
   Way way_ = Way::kUnfinished;
   // Old values that are in doubt are left out at first. If there is no way without them, it starts again.
   enum class Old : uint8_t { kTrusted, kNotMet, kLeftOut, kTaken } old_ = Old::kTrusted;

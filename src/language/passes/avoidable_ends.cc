@@ -1,9 +1,11 @@
 // Which ends of a run a fair run might put off for ever. docs/design/stuck.md, "Avoidable ends", has the
 // rule.
+#include <set>
 #include <vector>
 
 #include "language/crashes.h"
 #include "language/evaluate.h"
+#include "language/flow_graph.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -56,26 +58,57 @@ void find_avoidable_aborts(Program& program, uint32_t id) {
   });
 }
 
-// Its end frees a service's goals, but other goals go on, so a dead lane could pass by a shutdown that never
-// comes. An end that only follows the `progress` of its thread's one goal hides nothing.
-void find_avoidable_leave(Program& program, uint32_t id) {
-  Thread& thread = program.threads[id];
-  const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
-  if (!thread.is_service || goals.empty()) return;
+// Whether only another thread, or a choice, takes its thread on from there.
+bool waits_for_others(const Instruction& at) {
+  using enum Code;
+  return at.in_guard ||
+         std::ranges::count(std::array{kAwait, kRetry, kChoose, kRecv, kGetEvent}, at.code) != 0;
+}
+
+// By pc: it can follow such a wait, or a loop, by a way on which each instruction `passes`.
+std::vector<bool> behind_idling(const Thread& thread, const auto& passes) {
+  const auto comes_round = [&](Pc round) {
+    bool is_back = false;
+    walk(thread, thread.code[round].next, [&](Pc pc) {
+      is_back |= pc == round;
+      return !is_back && passes(thread.code[pc]);
+    });
+    return is_back;
+  };
   std::vector<bool> reached(thread.code.size());
   for (Pc source = 0; source < thread.code.size(); ++source) {
-    if (reached[source] || !may_stay(thread.code[source])) continue;
+    const Instruction& at = thread.code[source];
+    if (reached[source] || !(waits_for_others(at) || (at.code == Code::kRound && comes_round(source))))
+      continue;
     walk(thread, source, [&](Pc pc) {
-      const bool is_new = !reached[pc];
-      reached[pc] = true;
-      return is_new && (thread.code[pc].code != Code::kProgress || goals.size() > 1);
+      const bool goes_on = !reached[pc] && passes(thread.code[pc]);
+      reached[pc] = reached[pc] || goes_on;
+      return goes_on;
     });
   }
-  for (Pc pc = 0; pc < reached.size(); ++pc) {
-    if (!reached[pc] || thread.code[pc].code != Code::kEnd) continue;
-    thread.code[pc].is_avoidable = true;
-    put_before(thread, pc, {.code = Code::kLeave, .is_avoidable = true});
+  return reached;
+}
+
+// A kLeave comes where the thread turns from idling to a stretch that leads straight to its end.
+void add_leaves_to(Thread& thread, bool has_one_goal) {
+  const auto goes_on = [](const Instruction& at) {
+    return waits_for_others(at) || at.code == Code::kRound || at.code == Code::kProgress;
+  };
+  const auto any = [](const Instruction&) { return true; };
+  const auto ends = [](const Instruction& at) { return at.code == Code::kEnd; };
+  const std::vector<bool> can_go_on = goal_follows(thread, goes_on, any);
+  const std::vector<bool> can_end = goal_follows(thread, ends, any);
+  const auto stays = [&](Pc pc) { return can_go_on[pc] || goes_on(thread.code[pc]); };
+  const std::vector<bool> is_idle = behind_idling(
+      thread, [&](const Instruction& at) { return at.code != Code::kProgress || !has_one_goal; });
+  std::set<Pc> turns;
+  for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+    if (!is_idle[pc] || !stays(pc)) continue;
+    for_each_target(thread.code[pc], [&](Pc next) {
+      if (!stays(next) && (can_end[next] || ends(thread.code[next]))) turns.insert(next);
+    });
   }
+  for (const Pc pc : turns) put_before(thread, pc, {.code = Code::kLeave, .is_avoidable = true});
 }
 
 }  // namespace
@@ -86,7 +119,16 @@ void find_avoidable_ends(Program& program) {
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     find_avoidable_assumptions(program.threads[id]);
     if (excuses_aborts) find_avoidable_aborts(program, id);
-    if (separate_goals(program) != 0 && !program.old.ends_are_sure) find_avoidable_leave(program, id);
+  }
+}
+
+void add_leaves(Program& program) {
+  if (separate_goals(program) == 0 || program.old.ends_are_sure) return;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
+    const auto is_its_own = [&](uint32_t goal) { return sole_thread_of(program, goal) == id; };
+    if (program.threads[id].is_service && std::ranges::any_of(goals, is_its_own))
+      add_leaves_to(program.threads[id], goals.size() == 1);
   }
 }
 

@@ -48,6 +48,9 @@ void exempt_endless_processes(Program& program, const Program& duties);
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
+// Puts a kLeave ahead of each end of a service that could hide a hang of its goal beside the others.
+void add_leaves(Program& program);
+
 // Sets QueuePair::notes_strikes and notes_mistakes, and Instruction::reuses. The flow must be simplified.
 void find_excuses(Program& program);
 

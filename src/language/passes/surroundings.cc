@@ -87,7 +87,7 @@ bool Surroundings::store_can_pass(Pc load) const {
 // A failed guard counts, since a run can leave out its failed tries.
 bool Surroundings::orders_loads(const Instruction& at) const {
   using enum Code;
-  constexpr std::array kCodes = {kEnd,   kRetry, kFail,  kCut,         kAbort,      kLeave,
+  constexpr std::array kCodes = {kEnd,   kRetry, kFail,  kCut,         kAbort,
                                  kQuiet, kClose, kReset, kBeginSettle, kBeginRevoke};
   return kInstructions[at.code].orders_loads || (is_on_lock(program_, at) && is_cpu_atomic(at.code)) ||
          std::ranges::count(kCodes, at.code) != 0;

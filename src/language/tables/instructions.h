@@ -51,7 +51,7 @@ enum class Code : uint8_t {
   kDeliver,       // Message `value`.
   kAbort,         // With a `text`, it gives up the goal of that name, which is `number`.
   kCut,           // The assumption `number` was false, so the run ends.
-  kLeave,         // Leads to the kEnd of a service. The search for a way out takes it for the end of a run.
+  kLeave,  // Does nothing. From here a service can only end, which is no way out for a goal of its own.
   kFence,
   kAwaitStores,  // As kFence, but it orders no loads. No statement says this.
   kLoadFence,
@@ -196,7 +196,7 @@ constexpr InstructionRow instruction_row(Code code) {
     case kDeliver: return {.name = "deliver", .on = kStream, .words = kNoWords, .enables = of(), .disables = of(), .commutes = kEagerly, .told = "delivers"};
     case kAbort: return own("abort", kNothing, "aborts");  // No state follows it.
     case kCut: return own("assume", kNothing, "has found an assumption false");  // Nor this.
-    case kLeave: return own("leave", kNothing, "ends");
+    case kLeave: return own("leave", kNothing, "makes for its end");
     case kFence: return {.name = "mfence", .waits_for = of(kStoresCommitted), .words = kNoWords,
         .enables = of(), .disables = of(), .commutes = kEagerly, .told = "passes an mfence", .orders_loads = true};
     case kAwaitStores: return {.name = "await_stores", .waits_for = of(kStoresCommitted), .words = kNoWords,

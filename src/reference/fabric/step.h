@@ -46,7 +46,7 @@ struct Outcome {
   bool moved = false;      // A thread did more than try a guard.
   bool loads_old = false;  // A thread loaded an old value.
   bool lingers = false;    // A thread kept a late load waiting.
-  bool cut = false;        // A thread came to an avoidable end. Only after a kLeave does the run go on.
+  bool cut = false;        // It is kAborted, by an avoidable end.
   std::vector<uint32_t> goals;  // Those of Program::goals that a thread has served, or if `cut`, given up.
   Violation violation;
   bool ok() const { return kind == kOk; }

@@ -157,7 +157,7 @@ class ThreadRun {
       case Code::kBeginRevoke: begin_revoke(move_, at.number, thread_.revoke_bit); break;
       case Code::kDeliver: deliver(at, id, value(at.value)); break;
       case Code::kAbort: abort_run(at); break;
-      case Code::kLeave: move_.outcome.cut = true; break;
+      case Code::kLeave: break;
       case Code::kCut: move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable}; break;
       case Code::kStoreFence: fence_stores(); break;
       case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: run_cpu_atomic(at); break;

@@ -45,7 +45,6 @@ bool StepBuilder::take(Step step) {
   const bool moved = outcome.moved;
   const bool loads_old = outcome.loads_old;
   const bool lingers = outcome.lingers;
-  const bool cut = outcome.cut;
   const std::vector<uint32_t> goals = std::move(outcome.goals);
   outcome = fabric.apply(state, step, observer);
   outcome.goals.insert(outcome.goals.end(), goals.begin(), goals.end());
@@ -53,7 +52,6 @@ bool StepBuilder::take(Step step) {
   outcome.moved |= moved;
   outcome.loads_old |= loads_old;
   outcome.lingers |= lingers;
-  outcome.cut |= cut && outcome.ok();
   complete_early_errors();
   return true;
 }

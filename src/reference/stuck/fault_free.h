@@ -32,7 +32,7 @@ inline State without_faults(const Program& program, State state) {
 // kAnyGoal comes first.
 inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state) {
   std::vector<uint32_t> open = {kAnyGoal};
-  const auto lives = [&](uint32_t thread) { return fabric.instruction(state, thread).code != Code::kEnd; };
+  const auto lives = [&](uint32_t thread) { return owes_its_goals(fabric.instruction(state, thread).code); };
   for (uint32_t goal = 0; goal < separate_goals(fabric.program()) && fabric.owes_nothing(state); ++goal) {
     if (std::ranges::any_of(fabric.program().goals[goal].threads, lives)) open.push_back(goal);
   }
@@ -42,6 +42,12 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
   if (outcome.cut) return stands_for(goal, outcome.goals);
   return !outcome.ok() || (goal == kAnyGoal ? outcome.progress : is_among(goal, outcome.goals));
+}
+
+// Whether the goal's only thread stands at a kLeave, which these runs take for an avoidable end.
+inline bool is_left(const Fabric& fabric, const State& state, uint32_t goal) {
+  const uint32_t thread = sole_thread_of(fabric.program(), goal);
+  return thread != kNone && fabric.instruction(state, thread).code == Code::kLeave;
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
@@ -57,6 +63,11 @@ bool any_progress(const Semantics& semantics, const State& state, uint32_t goal,
                   const Cut& cut, Observer* observer = nullptr) {
   if (semantics.fabric().broken_invariant(state)) {
     return true;
+  }
+  if (is_left(semantics.fabric(), state, goal)) {
+    const uint32_t thread = sole_thread_of(semantics.fabric().program(), goal);
+    cut(thread, semantics.fabric().instruction(state, thread));
+    return false;
   }
   bool progress = false;
   semantics.expand(state, observer, [&](const Transition& transition) {

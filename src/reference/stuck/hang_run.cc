@@ -47,7 +47,8 @@ std::optional<Hang> run_into_hang(const Fabric& fabric, const State& start, uint
     const Step step = steps[random() % steps.size()];
     last_taken[{step.kind, step.actor, step.kind == StepKind::kThread ? state.threads[step.actor].pc : 0}] =
         count;
-    if (const Outcome outcome = fabric.apply(state, step); outcome.cut || is_progress(outcome, goal)) {
+    if (const Outcome outcome = fabric.apply(state, step);
+        outcome.cut || is_progress(outcome, goal) || is_left(fabric, state, goal)) {
       return std::nullopt;
     }
     if (count <= kMostStepsShown) {
