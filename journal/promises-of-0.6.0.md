@@ -18,12 +18,13 @@ A promise that is not named here has its old words, or stronger ones. *Restored*
 | A7 | It is raised as far as needed. | Restored | [Two stop at 255](bugs/050-new-two-bounds-stop-at-255.md) |
 | A8 | A proof holds for any size of the bounds that it does not name. | **Cannot be kept** | See X3. |
 | A10, B15 | A breadth-first trace is minimal. | Kept in words | [Some finished searches cannot show it](bugs/050-new-finished-search-is-not-minimal.md) |
+| A11, A4 | A violation always has the same trace, that of `check`. | Kept in words | [A leap](bugs/050-62-reboot-in-the-walk-back.md) may give another shortest one, but only where 0.5.0 gave none. The README says so. |
 | A16 | The limit on depth is 100,000 by default. | **Changed**: a proof is not bound by the default | A proof has no depth, in 0.5.0 too. To bind it would rule out every proof, and turn the true `safe` of each long ring into `incomplete`. |
 | A20 | Coverage is exact, or says that it is not. | Restored | [Some stays unconfirmed](bugs/050-new-unconfirmed-finish-passes.md). 0.5.0 counted it as reached. |
 | L3 | A plain `abort` is excused only if no error is the protocol's own. | **Changed**: only its own ring's errors count | Another ring's error cannot have led to it, and [gave false violations](bugs/050-k5-correct-aborts-need-a-word.md). Nor does another ring's fault excuse it any longer. |
 | L4 | A failover that could never work does not pass. | Restored | See W4. |
 | L5 | An `abort` that a run can put off hides no hang. | Stronger | It now holds for processes too. Only a user who writes `fair abort` waives it. |
-| L6 | A dead ring is `stuck` beside a live one. | Kept in words | [A routine's parameter that nothing sets](bugs/050-22-switched-off-lane-is-a-goal.md). This is worse than 0.5.0. |
+| L6 | A dead ring is `stuck` beside a live one. | Kept in words | [A routine's parameter that nothing sets](bugs/050-22-switched-off-lane-is-a-goal.md). This is worse than 0.5.0. [An optional shutdown](bugs/050-new-optional-end-hides-a-dead-lane.md) can hide it too, as in 0.5.0. |
 | L12 | A variant may have 256 threads. | Restored | [Only 60 of a host may `revoke`](bugs/050-new-only-60-threads-may-revoke.md). This is worse than 0.5.0. |
 | F1, B3 | The model has exactly the runs of hardware, but for a list. | Kept in words | The list is longer, since 0.5.0 left the same runs out unsaid: [dead adapters](bugs/050-k6-runs-that-the-model-lacks.md), [accepted reads](bugs/050-new-accepted-read-is-never-denied.md). |
 | F4 | No write of its own queue pair falls within an atomic. | Restored | [One can after a fresh reset](bugs/050-12-fresh-connection-keeps-order.md). This is worse than 0.5.0. |

@@ -21,4 +21,4 @@ On real processes, a worker of 2 GiB was killed in a walk and came back with 256
 Its cost is a compilation and beams of at most four million states, which a cancel waits for; that was not measured.
 Its tests are `Tracing.ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain` and `Room.TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk`. The simulator takes no leaps, since its judge knows one trace.
 
-**Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good.
+**Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good. `Tracing.KnownIssueALeapEndsAWalkOfOverAThousandLevels` is expected to fail.

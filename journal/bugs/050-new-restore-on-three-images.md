@@ -1,6 +1,6 @@
 # `restore` was dropped on three old images
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester of the operator's tools (a model). A revoked token worked again.
 

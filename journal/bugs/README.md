@@ -14,8 +14,8 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 225 | 167 | 46 (28) | 6 (4) | 6 (4) |
-| earlier entries | 392 | 350 | 37 (27) | 1 (1) | 4 (3) |
+| of 0.5.0 or later | 229 | 170 | 46 (29) | 7 (4) | 6 (4) |
+| earlier entries | 392 | 350 | 36 (26) | 2 (2) | 4 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
 
@@ -24,7 +24,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | why | entries |
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
-| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
+| It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [a dropped `restore`](050-new-restore-on-three-images.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
 | Only a clock or the timing of faults shows it. | [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
@@ -55,7 +55,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed; the rest: tried and failed | not its last fix |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed; the rest: tried and failed | yes |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
@@ -63,13 +63,13 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | not its last fix |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
 | [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | not its last fix |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | yes, and found a gap |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | not its last fix |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
-| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | fixed | not its last fix |
+| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | fixed | yes |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
 | [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | yes |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |
@@ -83,7 +83,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
 | [43](050-43-new-hosts-orphan-bookmarks.md) | On new hosts, no command showed its bookmark | partly fixed; the rest: open | by its case |
 | [44](050-44-restore-hides-a-worker.md) | After a restore, a `safe` omitted a worker that had a part in it | partly fixed; the rest: open | by its case |
-| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: no fix possible | yes, and found a gap |
+| [45](050-45-new-key-discards-revocations.md) | A restore under a new key erased the revocations of workers | partly fixed; the rest: no fix possible | yes |
 | [46](050-46-late-undo.md) | A late `revoke --undo` overturned a later revocation | fixed | yes, and its gap was mended |
 | [47](050-47-one-upgraded-coordinator.md) | One upgraded coordinator could stop the other two | fixed | by its case |
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
@@ -105,14 +105,14 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | yes |
 | [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | yes |
 | [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | yes |
-| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes |
+| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | not its last fix |
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
 | [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [66](050-66-running-rung-not-reached.md) | A new scheduler ended a running rung as not reached | fixed | by its case |
 | [67](050-67-cut-workers-evict-leaders.md) | Two workers that were cut off got each healthy leader evicted | fixed | yes |
 | [68](050-68-numbered-search-ignores-cancel.md) | A search with sequence numbers ignored `cancel` and `max_time` | fixed | by its case and by reading |
-| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | fixed | not its last fix |
+| [69](050-69-reuse-witness-outlasts-limits.md) | The look for a reused slot passed every limit | fixed | by its case and by reading |
 | [70](050-70-explaining-passes-memory.md) | Explaining a result passed `--memory` | fixed | by its case and by reading |
 | [71](050-71-lost-worker-restarts-a-proof.md) | One pause started a long proof again | fixed | by its case and by reading |
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
@@ -169,7 +169,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: open | yes |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
-| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes |
+| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | not its last fix |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not its last fix |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
@@ -180,7 +180,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | no fix possible |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed; the rest: open | not yet |
-| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open |  |
+| [K20](service-new-full-store-leaves-no-memory.md) | A coordinator with a full store can pass its 4 GiB | open | yes |
 | [K21](core-15-compiling-has-no-limit.md) | Small variants do not end or do not stop. Bugs 36 and 37 are two of them | partly fixed; the rest: open |  |
 | [K22](050-k22-waits-that-are-left.md) | Five rare faults are left by entries that are marked as fixed | partly fixed; the rest: open | yes |
 | [K23](cluster-12-four-unexplained-events.md) | Events were seen and never explained. Bug 76 is one of them | open |  |
@@ -188,8 +188,8 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K25](cluster-11-times-to-recover-are-missed.md) | Recoveries take longer than 5 s and 15 s | open |  |
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
 | [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
-| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | open |  |
-| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed; the rest: open | yes, and found a gap |
+| [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | tried and failed |  |
+| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed; the rest: open | not its last fix |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
@@ -226,8 +226,8 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: no fix possible | yes, and its gap was mended |
-| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | fixed | yes |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: no fix possible | yes, and found a gap |
+| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | not its last fix |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not its last fix |
@@ -252,7 +252,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
-| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed; the rest: open | not yet |
+| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed; the rest: open | yes |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | fixed | not yet |
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | fixed | by reading |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | fixed | not yet |
@@ -263,7 +263,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-named-abort-with-no-budget.md) | With no budget of faults, the reference checker excused a named `abort` | fixed | not yet |
 | [new](050-new-recalled-read-blocks-later-writes.md) | A read that an error puts back in flight blocks the writes behind it | fixed | yes |
 | [new](050-new-heartbeat-makes-minimal-slow.md) | Beside a heartbeat that nobody reads, `minimal` is slow or is lost | partly fixed; the rest: open | not yet |
-| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed; the rest: open | its last fix by reading |
+| [new](050-new-damaged-logs-lose-the-store.md) | One bad bit in each disk's log, or in the only backup's, lost every job | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-submit-form-behind-a-gateway.md) | The submit form believed a gateway, and dropped two kinds of draft | fixed | not yet |
 | [new](050-new-buffered-store-to-a-lent-word.md) | `ownership` misses a store that reaches memory during a loan | fixed | yes |
 | [new](050-new-half-reset-way-out.md) | A way out of a hang crosses a queue pair of which one end has reset | fixed | yes |
@@ -273,7 +273,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed; the rest: open | yes |
 | [new](050-new-replay-drops-caveats.md) | `replay --on` called an edit safe, and dropped its caveats | fixed | yes |
 | [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed; the rest: open | in part |
-| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed; the rest: open | yes, and found a gap |
+| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed; the rest: open | yes |
 | [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | yes |
 | [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed; the rest: open | not yet |
 | [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | yes |
@@ -284,7 +284,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
 | [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | fixed | not yet |
-| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | fixed | not yet |
+| [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | fixed | yes |
 | [new](050-new-faults-end-a-job-before-24-hours.md) | Faults can end a job before 24 hours | open |  |
 | [new](050-new-finished-search-is-not-minimal.md) | A finished search can give a trace that is not `minimal` | tried and failed |  |
 | [new](050-new-only-60-threads-may-revoke.md) | At most 60 threads of a host may `revoke` | open |  |
@@ -296,7 +296,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | not yet |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
 | [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | not yet |
-| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | fixed | not yet |
+| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | fixed | yes, and found a gap |
+| [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | not yet |
+| [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | not yet |
+| [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | not yet |
+| [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | not yet |
 
 # Earlier entries
 
@@ -632,7 +636,7 @@ Those that 0.5.0 left open are also rows above, unless they are only slow, hones
 | [verdicts-new](verdicts-new-unlock-is-a-fence.md) | Under `cpu = arm`, leaving an `atomic` block held back every later store | fixed | yes, and found a gap |
 | [verdicts-new](verdicts-new-unlock-passes-too-few-stores.md) | Under `cpu = arm`, an unlock that waits for a late load passed too few later stores | fixed | yes |
 | [service-new](service-new-concurrent-submissions-pass-quota.md) | Concurrent submissions passed the store's quota | partly fixed; the rest: open | yes |
-| [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed; the rest: open | yes |
+| [service-new](service-new-large-submissions-starve-others.md) | One user's large submissions made another's commands fail | partly fixed; the rest: tried and failed | yes |
 | [jobs-new](jobs-new-job-waits-on-a-stalled-disk.md) | A job that has one worker waits out the hang limit if that worker's disk stalls | partly fixed; the rest: open | yes |
 
 ## Found in 0.4.0 or since

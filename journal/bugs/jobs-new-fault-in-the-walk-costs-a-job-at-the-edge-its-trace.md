@@ -43,7 +43,7 @@ A search that drops a share of its states: it can miss a violation that one hist
 
 **What is left.** The search up to that waypoint must fit again. A ring's peak is often long before its end, and nothing proves that one of 16 tries fits. A ledger of over 1,024 levels is not noted.
 A job whose fleet stays smaller than the one it fitted ends `incomplete` after 48 hours. Either result names the violation's kind and depth.
-Before it ends so, it now tries [a leap](050-62-reboot-in-the-walk-back.md), which needs no waypoint but can miss.
+Before it ends so, it now tries [a leap](050-62-reboot-in-the-walk-back.md), which needs no waypoint but can miss. That entry has the expected failure.
 
 **Why that stays.** States have no parent pointers, so once a fault has destroyed every copy of a waypoint, only a search can make it again, and only a guess can do without it. Each case above is a fleet that could not hold that search, in 17 tries or for 48 hours.
 Shipping the kind and depth as a `violation` would give a verdict that nobody has replayed. A path for each state would cost every search memory, so that the same jobs would not fit in the first place.

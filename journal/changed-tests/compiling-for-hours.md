@@ -7,3 +7,5 @@ The test's terms now compute their indexes, and so need a branch each, as the ol
 
 Since [the second fix of bug 36](../bugs/050-36-pairwise-invariant.md), that invariant of 20,000 terms compiles in 28 s, and is rightly taken.
 The test now has a thread of 1,000 posts on any of 32 queue pairs, which the same count refuses. It asserts what it did.
+
+**A second reader** (a model) of the last change finds the same assertion, but notes that no test now covers a huge invariant.

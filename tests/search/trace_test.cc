@@ -1,5 +1,6 @@
 // A trace is the same however the job was searched, and whatever is lost while it is walked.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "search/answers.h"
@@ -173,6 +174,15 @@ TEST(Tracing, ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain) {
   got.violation.value().path = wanted.violation.value().path;
   expect_same_answer(got, wanted);
   EXPECT_FALSE(search::leap(*model, "another job", walk));
+}
+
+// An expected failure: journal/bugs/050-62-reboot-in-the-walk-back.md.
+TEST(Tracing, KnownIssueALeapEndsAWalkOfOverAThousandLevels) {
+  const LanesOptions deep{.lanes = 2, .length = 520, .violation_at = {{515, 515}}};
+  std::vector<uint8_t> walk;
+  ASSERT_FALSE(walk_after_total_loss(deep, 4, true, &walk));
+  const bool has_trace = search::leap(*lanes_model(deep), calm_config().identity, walk).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_trace), "has_trace");
 }
 
 TEST(Tracing, ADiskThatAlwaysDamagesWaypointsIsFoundOut) {
