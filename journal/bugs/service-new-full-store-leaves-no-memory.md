@@ -30,6 +30,8 @@ One run each, at the default quota: 867 MiB of records, then jobs of 5,000 param
 
 It costs this: a nearly full store refuses such jobs sooner, also if they would not have been `safe`. Test: `Store.RoomIsSetAsideForTheRecordsOfAJobsWeakeningsUntilItEnds`.
 
+A tester of that fix (a model) got 507 while `ringcheck_store_bytes` stood at 18% of the quota, since only the refusal counted the room that is set aside. The metric and `/cluster` now count it too, and read 75% in the same case. The same test checks it.
+
 **Left.** The budget does not count these, and neither was tried beside a full store:
 
 - An unread trace that passes the limit on unread answers.

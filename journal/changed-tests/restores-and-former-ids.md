@@ -7,4 +7,5 @@
 | `AWorkerKeepsItsSecretInAMovedFolderAndInARenamedContainer` | The moved folder is gone before its copy starts at the first path. | While both exist, the copy [has its own id, and the other as a former one](../bugs/050-new-renamed-host.md). `ACopyAtAMovedFoldersFirstPathHasAnotherSecret` demands both. |
 | `Store.ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers` | Before the restore, the old key's list must revoke nobody. It need no longer be replaced. | [To replace it erased a revocation](../bugs/050-45-new-key-discards-revocations.md) after a founding on the word of new keys. |
 
-No second reader has checked these.
+A second reader (a model) agrees with all four rows, but found the last test slightly weaker than before. Its first list now raises the very trouble that a later check looks for, and any answer to that list passed.
+The test now demands that the list itself comes back, and looks for the trouble of a worker that no list has named before. The reader has not seen that mending.

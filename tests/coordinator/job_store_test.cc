@@ -183,6 +183,7 @@ TEST_F(Store, RoomIsSetAsideForTheRecordsOfAJobsWeakeningsUntilItEnds) {
   };
   const JobId safe = add_three_mebibytes("a");
   const JobId incomplete = add_three_mebibytes("b");
+  EXPECT_GE(own.log.used_bytes(0), kRecordWeight * (6 << 20));
   EXPECT_THROW(add_three_mebibytes("c"), Refusal);
   ASSERT_TRUE(small.claim({1, 0, 11}));
   small.save_results({{safe, kSafeResult}}, 1);
@@ -616,10 +617,11 @@ TEST_F(Store, ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers) {
   BarLists lists("new key", log);
   ASSERT_TRUE(store(0).claim({1, 0, 11, old.key()}));
   JobResult result = kSafeResult;
-  result.searched_by = {{"w", "1"}};
+  result.searched_by = {{"w", "1"}, {"v", "3"}};
   store(0).save_results({{submit("k"), result}}, 1);
   const std::vector<WorkerRevocation> bars = {{"w", {"1"}}};
-  EXPECT_TRUE(lists.exchange(old.list_of(bars), "ada"));  // Nothing was lost, so the old key has no say.
+  const std::string olds = old.list_of(bars);
+  EXPECT_EQ(lists.exchange(olds, "ada"), olds);  // Nothing was lost, so the old key has no say.
   EXPECT_FALSE(lists.has_doubts());
 
   log.append([](const JobIndex& index) {
@@ -628,12 +630,16 @@ TEST_F(Store, ARestoredLogChecksTheListsOfItsOwnPastAndReportsOthers) {
   const std::string strange = BarLists("unknown key", log).list_of(bars);
   EXPECT_EQ(lists.exchange(strange, "ada"), strange);
   EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker w (1)")));
+  const std::vector<WorkerRevocation> not_yet_shown = {{"v", {"3"}}};
+  const std::string another = BarLists("unknown key", log).list_of(not_yet_shown);
+  EXPECT_EQ(lists.exchange(another, "ada"), another);
+  EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker v (3)")));
   EXPECT_TRUE(record(1).ending);
   const std::vector<WorkerRevocation> without_results = {{"idle", {"2"}}};
   EXPECT_EQ(lists.exchange(BarLists("unknown key", log).list_of(without_results), "ada"), "");
   EXPECT_THAT(log.troubles().lasting(), testing::Contains(testing::HasSubstr("worker idle (2)")));
 
-  EXPECT_FALSE(lists.exchange(old.list_of(bars), "ada"));
+  EXPECT_FALSE(lists.exchange(olds, "ada"));
   lists.save_missing();
   EXPECT_FALSE(record(1).ending);
   EXPECT_EQ(lists.exchange(strange, "ada"), lists.list_of(bars));

@@ -100,6 +100,8 @@ class JobIndex {
   bool has_blob(const std::string& name) const { return blobs_.contains(name); }
   const std::set<JobId>& unfinished() const { return unfinished_; }
   uint64_t memory_bytes() const { return memory_bytes_; }  // Roughly.
+  // With the room that is set aside for the weakenings of unfinished jobs.
+  uint64_t taken_bytes() const { return memory_bytes() + queue().owed_bytes; }
   QueueLoad queue() const { return queue_; }
   QueueLoad queue_of(const std::string& user) const;
 

@@ -133,7 +133,7 @@ std::string JobLog::problem() const { return troubles_.shown(kLogUnreadable).val
 
 uint64_t JobLog::used_bytes(uint64_t database_bytes) const {
   return std::max(database_bytes,
-                  kRecordWeight * read([](const JobIndex& index) { return index.memory_bytes(); }));
+                  kRecordWeight * read([](const JobIndex& index) { return index.taken_bytes(); }));
 }
 
 // Those in reach. Nothing, if one of them is older than this one.

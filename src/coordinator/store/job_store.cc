@@ -222,9 +222,8 @@ Refusal store_is_full(uint64_t used_bytes, uint64_t quota_bytes) {
 // An entry is saved only right after the log that it was planned on, so no other writer can take this room.
 // A `safe` and its weakenings must be saved however full the store is, so theirs is set aside beforehand.
 void check_records(const JobIndex& index, uint64_t more_bytes, uint64_t quota_bytes) {
-  const uint64_t taken_bytes = index.memory_bytes() + index.queue().owed_bytes;
-  if (taken_bytes + more_bytes > most_record_bytes(quota_bytes))
-    throw store_is_full(kRecordWeight * taken_bytes, quota_bytes);
+  if (index.taken_bytes() + more_bytes > most_record_bytes(quota_bytes))
+    throw store_is_full(kRecordWeight * index.taken_bytes(), quota_bytes);
 }
 
 }  // namespace
