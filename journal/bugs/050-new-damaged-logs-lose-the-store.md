@@ -48,6 +48,11 @@ Test: `test_the_only_backup_is_restored_from_its_whole_log_if_its_database_is_wr
 - An entry that is damaged in every log is lost, and with it the only link to those before. If only a lagging disk has those, the restore keeps either them or the ones after the hole, whichever are more.
 - An entry that neither the restored disk's mark nor its rebuilt log names is not taken from another disk, since it may have lost its place to a rival. The refusal names that disk, also where the search will get everything back.
 
+A tester of the fourth fix (a model) showed two more, each with three damaged disks. Neither has a test of its own.
+
+- A disk that lags by two jobs, and whose database is wrecked, passes for sound while nothing starts its etcd. The refusal names it, with its warning. After the `restore` it fails, is rebuilt from its log with no new refusal, and the two jobs are given up. The build before did not serve there, and set nothing aside. The cause was read, and not traced: the failed start gives that disk the restore's time, by which `best_to_rebuild` ranks first. That rank keeps a disk from before a restore from winning, so to drop it is no safe fix.
+- If a second database is wrecked too, the refusal names the lagging disk for 15 s, and only then the better one. To obey the first gives up the two jobs.
+
 The model in `gate_test.cc` has no rebuilt disks.
 
 **Their cost.** A start reads the checksums of all log files, usually five, and a disk that could be rebuilt reads its database twice. The checksum of 64 MiB takes 0.173 s of a core, in one run.
