@@ -218,7 +218,7 @@ struct Forget {
 struct Refusal {
   std::string reason;
   bool revoked = false;   // Nothing that it holds will be wanted again.
-  bool for_good = false;  // Its id is revoked, and not just its name.
+  bool for_good = false;  // Its id or a former one is revoked, and not just its name.
 };
 
 using ToWorker = std::variant<Beat, Start, Assign, Stop, Forget, Refusal, Reassign>;

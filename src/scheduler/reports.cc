@@ -179,8 +179,7 @@ void take_size(State& state, WorkerEntry& worker, const Grown& size) {
 }
 
 WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
-  const WorkerIdentity identity = identity_of(hello);
-  if (turn_away(state, link, identity)) return nullptr;
+  if (turn_away(state, link, hello)) return nullptr;
   const auto [entry, added] = state.workers.try_emplace(hello.name);
   WorkerEntry& worker = entry->second;
   if (worker.present && worker.id != hello.id) {
@@ -197,7 +196,8 @@ WorkerEntry* take_hello(State& state, LinkId link, const Hello& hello) {
     worker.number = last_worker(state) + 1;
   }
   worker.name = hello.name;
-  worker.lasting_id = identity.id;
+  worker.lasting_id = identity_of(hello).id;
+  worker.former_ids = former_ids_of(hello);
   worker.address = hello.address;
   worker.domain = hello.domain;
   worker.key = hello.key;

@@ -8,12 +8,19 @@
 #include "scheduler/searches.h"
 
 namespace ringcheck::fleet {
+namespace {
+
+bool is_any_revoked(const State& state, const std::vector<std::string>& ids) {
+  return std::ranges::any_of(ids, [&](const std::string& id) { return state.revoked.ids.contains(id); });
+}
+
+}  // namespace
 
 void expel_revoked(State& state) {
   const auto is_revoked = [&](const WorkerIdentity& worker) { return state.revoked.covers(worker); };
   for (auto entry = state.workers.begin(); entry != state.workers.end();) {
     WorkerEntry& worker = entry->second;
-    if (!is_revoked(worker.identity())) {
+    if (!is_revoked(worker.identity()) && !is_any_revoked(state, worker.former_ids)) {
       ++entry;
       continue;
     }
@@ -21,6 +28,7 @@ void expel_revoked(State& state) {
     state.unsaved.insert({Record::kRoster});
     // A drain belongs to the name, and lasts. No job awaits this machine any more.
     worker.lasting_id.clear();
+    worker.former_ids.clear();
     worker.last_job = 0;
     worker.replaced = true;
     entry = worker.draining ? std::next(entry) : state.workers.erase(entry);
@@ -49,20 +57,23 @@ void take_logs(State& state, JobEntry& job, WorkerEntry& worker) {
   state.clear_logs(job, worker);
 }
 
-void refuse_as_revoked(State& state, LinkId link, const WorkerIdentity& worker) {
+std::vector<std::string> former_ids_of(const Hello& hello) {
+  std::vector<std::string> ids(hello.former_secrets.size());
+  std::ranges::transform(hello.former_secrets, ids.begin(), id_of_secret);
+  return ids;
+}
+
+bool turn_away(State& state, LinkId link, const Hello& hello) {
+  const WorkerIdentity worker = identity_of(hello);
+  const bool for_good = state.revoked.ids.contains(worker.id) || is_any_revoked(state, former_ids_of(hello));
+  if (!for_good && !hello.was_revoked && !state.revoked.covers(worker)) return false;
   state.turned_away[worker] = state.now_ms;
   const std::string reason = fmt::format(
       "it is revoked. Once its machine can be trusted, stop it, empty its folder{}, and start it again",
       state.revoked.names.contains(worker.name)
           ? fmt::format(", run `ringcheck revoke --undo {}`", worker.name)
           : "");
-  state.host.send(
-      link, Refusal{.reason = reason, .revoked = true, .for_good = state.revoked.ids.contains(worker.id)});
-}
-
-bool turn_away(State& state, LinkId link, const WorkerIdentity& worker) {
-  if (!state.revoked.covers(worker)) return false;
-  refuse_as_revoked(state, link, worker);
+  state.host.send(link, Refusal{.reason = reason, .revoked = true, .for_good = for_good});
   return true;
 }
 
@@ -76,6 +87,14 @@ std::set<WorkerIdentity> find_workers(const State& state, const std::set<std::st
   for (const auto& [name, heard_ms] : state.other_builds) look_at({.name = name});
   for (const auto& [id, job] : state.jobs) std::ranges::for_each(job.note.searched_by, look_at);
   return found;
+}
+
+std::vector<std::vector<std::string>> find_lineages(const State& state) {
+  std::vector<std::vector<std::string>> lineages;
+  for (const auto& [name, worker] : state.workers) {
+    if (!worker.former_ids.empty()) lineages.emplace_back(worker.former_ids).push_back(worker.lasting_id);
+  }
+  return lineages;
 }
 
 }  // namespace ringcheck::fleet

@@ -17,13 +17,16 @@ bool begin_again_if_unnamed(State& state, JobEntry& job, uint32_t saved_names);
 // that note may have been lost. They are then deleted.
 void take_logs(State& state, JobEntry& job, WorkerEntry& worker);
 
-void refuse_as_revoked(State& state, LinkId link, const WorkerIdentity& worker);
+std::vector<std::string> former_ids_of(const Hello& hello);
 
-// Does that if the worker is revoked, and says whether it did.
-bool turn_away(State& state, LinkId link, const WorkerIdentity& worker);
+// Refuses the worker if it is revoked, under any of its ids, and says whether it did.
+bool turn_away(State& state, LinkId link, const Hello& hello);
 
 // Each worker with one of these for its name or its id, of those that are registered, knock, or have had a
 // part in an unfinished job.
 std::set<WorkerIdentity> find_workers(const State& state, const std::set<std::string>& names_or_ids);
+
+// All the ids of each registered worker that has former ones, oldest first.
+std::vector<std::vector<std::string>> find_lineages(const State& state);
 
 }  // namespace ringcheck::fleet

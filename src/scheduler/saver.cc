@@ -40,6 +40,7 @@ constexpr int64_t kNoteGapMs = 1000;
 constexpr int64_t kRosterGapMsPerWorker = 2;  // So the roster costs the store no more in a larger fleet.
 constexpr int64_t kWaitsGapMs = 60'000;
 constexpr size_t kSavedKept = 100'000;
+constexpr ptrdiff_t kFormerIdsSaved = 4;  // The roster is one value in the store. A Hello brings them all.
 
 size_t most_in_flight(const State& state, Record record) {
   if (record.kind == Record::kNote) return kNotesInFlight;
@@ -93,6 +94,7 @@ void Saver::load_roster(const std::string& roster) {
       WorkerEntry worker{.name = row.at(0), .address = row.at(1), .draining = row.at(2)};
       const auto more = row.size() > 3 ? row.at(3) : nlohmann::json::object();
       worker.lasting_id = more.value("id", "");
+      worker.former_ids = more.value("former", std::vector<std::string>());
       worker.memory_limit_bytes = more.value("memory", uint64_t{0});
       worker.room_bytes = more.value("room", uint64_t{0});
       worker.usual_memory_bytes = more.value("usual", uint64_t{0});
@@ -170,6 +172,8 @@ void Saver::write(Record record) {
                              {"out_ms", worker.in_service() ? 0 : state_.now_ms - worker.served_ms}};
       if (state_.shrunk(worker))
         more.update({{"usual", worker.usual_memory_bytes}, {"shrunk_ms", state_.now_ms - worker.shrunk_ms}});
+      if (const std::vector<std::string>& ids = worker.former_ids; !ids.empty())
+        more["former"] = std::vector(ids.end() - std::min(std::ssize(ids), kFormerIdsSaved), ids.end());
       rows.push_back({name, worker.address, worker.draining, more});
     }
     const nlohmann::json json = {{"format", kSavedFormat}, {"workers", rows}};

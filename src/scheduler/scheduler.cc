@@ -151,11 +151,6 @@ void Scheduler::plan() {
 void Scheduler::receive(LinkId link, FromWorker message) {
   read_clock();
   if (const auto* hello = std::get_if<Hello>(&message)) {
-    const auto is_revoked = [&](const std::string& secret) {
-      return state_.revoked.ids.contains(id_of_secret(secret));
-    };
-    if (hello->was_revoked || std::ranges::any_of(hello->former_secrets, is_revoked))
-      return refuse_as_revoked(state_, link, identity_of(*hello));
     if (take_hello(state_, link, *hello) != nullptr) names_[link] = hello->name;
     return;
   }
@@ -219,6 +214,8 @@ void Scheduler::revoke(RevokedWorkers revoked) {
 std::set<WorkerIdentity> Scheduler::identify(const std::set<std::string>& names_or_ids) const {
   return find_workers(state_, names_or_ids);
 }
+
+std::vector<std::vector<std::string>> Scheduler::lineages() const { return find_lineages(state_); }
 
 void Scheduler::cancel(JobId id, const std::string& reason) {
   JobEntry* job = state_.find(id);

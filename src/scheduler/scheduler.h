@@ -37,9 +37,10 @@ class Scheduler {
   bool drain(const std::string& name, bool draining);
   // Straight after a drain() that gave true: whether the next scheduler would know of it.
   bool drain_is_saved(const std::string& name) const;
-  // Gives all the workers that are revoked by now. See revoking.h for this and the next.
+  // Gives all the workers that are revoked by now. See revoking.h for this and the next two.
   void revoke(RevokedWorkers revoked);
   std::set<WorkerIdentity> identify(const std::set<std::string>& names_or_ids) const;
+  std::vector<std::vector<std::string>> lineages() const;
 
   std::optional<JobStatus> status(JobId id) const;
   FleetStatus status() const;

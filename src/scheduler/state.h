@@ -57,6 +57,7 @@ struct Recruit {
 struct WorkerEntry {
   std::string name;
   std::string lasting_id;  // As in WorkerIdentity, of its latest process. Empty in a roster of 0.4.0.
+  std::vector<std::string> former_ids;  // Of Hello::former_secrets, oldest first.
   std::string address;
   std::string domain;  // These two are as in Hello.
   std::string key;

@@ -1,4 +1,5 @@
 """Results name their workers, a revoked worker's `safe`s are void, and a void token learns nothing."""
+import contextlib
 import json
 import os
 import shutil
@@ -123,24 +124,73 @@ def test_it_comes_back_only_when_the_operator_says_so(start_cluster):
     assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": [seen[0][1]]}
 
 
-def test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system(start_cluster):
-    cluster = start_cluster(0)
-
-    def state_as(name, folder):
-        flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", folder, "--disk", "1G"]
-        cluster.children.append(subprocess.Popen([RINGCHECK, "worker", *flags]))
-        state = eventually(lambda: workers(cluster).get(name))["state"]
-        cluster.children[-1].kill()
-        cluster.children[-1].wait()
-        return state
-
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as elsewhere:
-        if os.stat(elsewhere).st_dev == cluster.dir.stat().st_dev:
+@pytest.fixture
+def elsewhere(tmp_path):
+    """A folder on another file system."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        if os.stat(folder).st_dev == tmp_path.stat().st_dev:
             pytest.skip("it needs two file systems")
-        assert state_as("first", cluster.dir / "own") == "idle"
-        revoke(cluster, "first")
-        assert state_as("copy", shutil.copytree(cluster.dir / "own", f"{elsewhere}/copy")) == "idle"
-        assert state_as("moved", shutil.move(cluster.dir / "own", elsewhere)) == "revoked"
+        yield folder
+
+
+@contextlib.contextmanager
+def worker_in(cluster, name, folder):
+    """Gives its first row in /workers."""
+    flags = ["--cluster", cluster.file, "--port", "0", "--name", name, "--dir", folder, "--disk", "1G"]
+    process = subprocess.Popen([RINGCHECK, "worker", *flags])
+    cluster.children.append(process)
+    try:
+        yield eventually(lambda: workers(cluster).get(name))
+    finally:
+        process.kill()
+        process.wait()
+
+
+def test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system(start_cluster, elsewhere):
+    cluster = start_cluster(0)
+    with worker_in(cluster, "first", cluster.dir / "own") as first:
+        assert first["state"] == "idle"
+    revoke(cluster, "first")
+    with worker_in(cluster, "copy", shutil.copytree(cluster.dir / "own", f"{elsewhere}/copy")) as copy:
+        assert copy["state"] == "idle"
+    folder = shutil.move(cluster.dir / "own", elsewhere)
+    with worker_in(cluster, "moved", folder) as moved:
+        assert moved["state"] == "revoked"
+        eventually(lambda: os.path.getsize(f"{folder}/ringcheck-worker-secret") > 32)
+    with worker_in(cluster, "late-copy", shutil.copytree(folder, f"{elsewhere}/late")) as late_copy:
+        assert late_copy["state"] == "revoked"
+
+
+def test_a_running_worker_is_revoked_with_its_former_id(start_cluster, elsewhere):
+    cluster = start_cluster(0)
+    with worker_in(cluster, "first", cluster.dir / "own") as first:
+        pass
+    with worker_in(cluster, "moved", shutil.move(cluster.dir / "own", elsewhere)) as moved:
+        result = finished(cluster, *cluster.submit(0, ring_job(1)))
+        assert names(result) == ["moved"]
+        assert "1 job lost a `safe`" in revoke(cluster, "first")
+        eventually(lambda: state_of(cluster, "moved") == "revoked")
+    assert job(cluster, result["job"])["voided_by"] == "moved"
+    assert set(cluster.call(0, "/workers")["revoked"]["ids"]) == {first["id"], moved["id"]}
+
+
+def test_so_is_one_that_is_away_under_each_later_id_and_no_earlier_one(start_cluster, elsewhere):
+    cluster = start_cluster(0)
+    places = [cluster.dir / "0", f"{elsewhere}/1", cluster.dir / "2", f"{elsewhere}/3"]
+    ids = []
+    for number, place in enumerate(places):
+        if number > 0:
+            shutil.move(places[number - 1], place)
+        with worker_in(cluster, "w", place):
+            ids.append(eventually(lambda: (now := workers(cluster)["w"]["id"]) not in ids and now))
+            finished(cluster, *cluster.submit(0, ring_job(2 * number + 1)))
+    assert cluster.run("drain", "w").returncode == 0  # It waits until the list of workers is saved.
+    cluster.down()
+    for index in COORDINATORS:
+        cluster.start_coordinator(index)
+    cluster.await_ready()
+    assert "3 jobs lost a `safe`" in revoke(cluster, ids[1])
+    assert cluster.call(0, "/workers")["revoked"] == {"names": [], "ids": sorted(ids[1:])}
 
 
 def test_a_job_under_way_begins_again_without_a_worker_that_has_left_it(start_cluster):

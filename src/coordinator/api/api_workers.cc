@@ -10,6 +10,7 @@ namespace ringcheck::coordinator {
 namespace {
 
 using nlohmann::json;
+using Lineages = std::vector<std::vector<std::string>>;
 
 // `known` has those that the scheduler knows. A word is a name if any worker has had it for one. Nothing, if
 // it is no id either.
@@ -32,6 +33,18 @@ std::optional<WorkerRevocation> revocation_of(const JobIndex& index, const std::
   return WorkerRevocation{.ids = {word}};
 }
 
+// A worker that went on under new ids is barred under those too, so that their results are void as well.
+void add_later_ids(WorkerRevocation& order, const JobIndex& index, const Lineages& lineages) {
+  std::set<std::string> barred(order.ids.begin(), order.ids.end());
+  for (const WorkerIdentity& worker : index.known_workers()) {
+    if (worker.name == order.name) barred.insert(worker.id);
+  }
+  const auto is_barred = [&](const std::string& id) { return barred.contains(id); };
+  for (const std::vector<std::string>& ids : lineages)
+    std::remove_copy_if(std::ranges::find_if(ids, is_barred), ids.end(), std::back_inserter(order.ids),
+                        is_barred);
+}
+
 }  // namespace
 
 Response Api::revoke_workers(const Request& request, const std::vector<std::string>& words, bool undo,
@@ -41,15 +54,18 @@ Response Api::revoke_workers(const Request& request, const std::vector<std::stri
     throw Refusal(kUnavailable, "the scheduler is of an older release; upgrade all three coordinators first");
   std::set<WorkerIdentity> known;
   for (const json& worker : told.at("identities")) known.insert({worker.at(0), worker.at(1)});
+  const Lineages lineages = told.value("lineages", Lineages());
   std::vector<WorkerRevocation> orders;
   for (const std::string& word : words) {
     const auto order =
         log_.read([&](const JobIndex& index) { return revocation_of(index, known, word, undo); });
-    if (!order && !revocations_.is_accused(word))
+    const auto has_it = [&](const auto& ids) { return std::ranges::count(ids, word) > 0; };
+    if (!order && std::ranges::none_of(lineages, has_it) && !revocations_.is_accused(word))
       throw Refusal(kNotFound, fmt::format("there is no worker {:.200}", json(word).dump()));
     orders.push_back(order.value_or(WorkerRevocation{.ids = {word}}));
     if (undo && orders.back().name.empty())
       throw Refusal(kBadRequest, "an id stays revoked; a worker gets a new one with an empty folder");
+    log_.read([&](const JobIndex& index) { add_later_ids(orders.back(), index, lineages); });
   }
   request.check_wanted();
   store_.revoke(orders, given_ms);

@@ -214,7 +214,7 @@ json Leadership::answer(const json& question) {
     for (const auto& [name, id] : leading(
              [&] { return fleet_.scheduler->identify(question.at("workers").get<std::set<std::string>>()); }))
       found.push_back(json::array({name, id}));
-    return {{"identities", found}};
+    return {{"identities", found}, {"lineages", leading([&] { return fleet_.scheduler->lineages(); })}};
   }
   const auto serial = [&] { return json{{"serial", {{"token", token_.load()}, {"orders", orders_}}}}; };
   if (ask == "serial") return leading(serial);
