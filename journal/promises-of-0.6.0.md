@@ -52,7 +52,7 @@ The brief stands in each.
 | W3 | A finished search can give `minimal` false. | Open | [Its entry](bugs/050-new-finished-search-is-not-minimal.md) |
 | W4 | A plain `abort` excuses a broken standby. | Narrower, and open | [Five exceptions](bugs/050-01-plain-abort-excuses-dead-standby.md), and [standbys that pass for lanes](bugs/050-new-exceptions-hide-four-standbys.md). |
 | W4 | A lane without its own goal is not judged. | Fixed, where an `abort` excused it | See X8. One goal for several lanes still asks only that one of them lives, since that is what the variant says. |
-| W5 | Two running coordinators can refuse jobs. | Cannot be kept, by the argument of [bug 51](bugs/050-51-two-running-coordinators.md) | A design only chooses which pair waits, or else it loses an acknowledged job. The README has it. |
+| W5 | Two running coordinators can refuse jobs. | Open | [Bug 51](bugs/050-51-two-running-coordinators.md) shows that four cases cannot be kept without losing an acknowledged job. Three others have no such argument. |
 | W6 | Disks that went back in time serve without acknowledged jobs. | Cannot be kept, with no witness | [The proof](bugs/store-new-images-that-no-disk-has-outlived.md) |
 | W7 | Some variants take hours, or do not end. | Open, and the README says so | [Compiling](bugs/core-15-compiling-has-no-limit.md), [searching](bugs/core-16-searches-that-do-not-end.md) |
 | W8 | Some searches are not partitioned by hash. | Open, and the README now says so | [Its entry](bugs/050-new-searches-without-partitions.md) |

@@ -14,8 +14,8 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 229 | 170 | 46 (29) | 7 (4) | 6 (4) |
-| earlier entries | 392 | 350 | 36 (26) | 2 (2) | 4 (3) |
+| of 0.5.0 or later | 229 | 169 | 49 (31) | 7 (4) | 4 (3) |
+| earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
 
@@ -89,7 +89,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [49](050-49-doubted-safe-is-reused.md) | A doubted `safe` was still reused after `--no-reuse` | fixed | yes |
 | [50](050-50-stalled-disk.md) | One stalled disk and a clean restart stopped the cluster | fixed | yes |
-| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
+| [51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [52](050-52-one-slow-name.md) | One coordinator's slow name kept workers from the other two | fixed | by its case |
 | [53](050-53-certificate-of-a-wrong-clock.md) | A certificate that was made under a wrong clock was kept | fixed | by its case |
 | [54](050-54-voided-job-past-finish-by.md) | A voided job whose `finish_by` had passed never ran again | fixed | yes |
@@ -176,7 +176,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K13](050-k13-witness-of-another-build.md) | A worker of another build was no witness against old disks | partly fixed; the rest: open | not yet |
 | [K14](050-k14-worker-key-runs-code.md) | Whoever had `worker.key` could run code on every worker, and feed any group | partly fixed; the rest: open | by reading |
 | [K15](050-k15-token-revokes-worker.md) | `token NAME --revoke` also revoked a worker of that name | fixed | yes |
-| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | no fix possible |  |
+| [K16, which is 51](050-51-two-running-coordinators.md) | Two running coordinators refuse jobs if the second crash came with the first | open |  |
 | [K17, which is 48](050-48-up-doubles-a-coordinator.md) | `up` started a second copy of a coordinator that was starting afresh | fixed | by its case |
 | [K18](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet makes no headway | no fix possible |  |
 | [K19](050-k19-worker-passes-memory.md) | A worker passed `--memory` by 2% | partly fixed; the rest: open | not yet |
@@ -226,7 +226,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: no fix possible | yes, and found a gap |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | not its last fix |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | not its last fix |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
@@ -296,7 +296,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | not yet |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
 | [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | not yet |
-| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | fixed | yes, and found a gap |
+| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | partly fixed; the rest: open | not its last fix |
 | [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | not yet |
 | [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | not yet |
 | [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | not yet |
@@ -463,7 +463,7 @@ Those that 0.5.0 left open are also rows above, unless they are only slow, hones
 | [cluster-05](cluster-05-does-not-fit-though-it-would.md) | "Does not fit" for jobs that would fit | fixed | yes |
 | [cluster-08](cluster-08-no-headway-in-failing-fleet.md) | A job in a failing fleet could make no headway | partly fixed; the rest: no fix possible | yes, and found a gap |
 | [cluster-09](cluster-09-sharing-repeats-levels.md) | Jobs that shared a worker repeated levels with no fault | fixed | yes |
-| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | no fix possible |  |
+| [cluster-10](cluster-10-two-coordinators-wait-for-an-operator.md) | Two live coordinators can refuse jobs until an operator acts | open |  |
 | [cluster-11](cluster-11-times-to-recover-are-missed.md) | The times to recover were missed, and the checks on time were soft | partly fixed; the rest: open | not yet |
 | [cluster-12](cluster-12-four-unexplained-events.md) | Four events were seen once and never explained | open |  |
 | [cluster-13](cluster-13-no-checked-run-at-full-scale.md) | No checked run at full scale | open |  |

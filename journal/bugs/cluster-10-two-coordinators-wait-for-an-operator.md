@@ -1,6 +1,6 @@
 # Two live coordinators can refuse jobs until an operator acts
 
-State: no fix possible
+State: open
 
 Known from the design. One coordinator is away, another has crashed, and jobs are refused until the first returns or `rejoin` is run.
 
@@ -18,6 +18,6 @@ The gate can tell a copy of the files from their original, but not an image of t
 - A coordinator crashed while tied to one peer, and only the other is there when it returns.
 - One returns as another goes, and most of the panel goes too.
 
-[A later entry](050-51-two-running-coordinators.md) argues for each case that some pair must wait.
+[A later entry](050-51-two-running-coordinators.md) says which of these have no fix.
 
 **Tests.** tests/cluster/test_vouching.py, and the campaign's faults `with no operator`. `test_two_that_crash_at_the_same_moment_need_no_operator_though_one_stays_away` is expected to fail.
