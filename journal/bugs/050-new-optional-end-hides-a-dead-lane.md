@@ -16,11 +16,14 @@ A second search with a false `assume` in place of the end would miss all that fo
 **What failed.** The first form had that step right before the end, and it ended the search for every goal. A tester of it (a model) found a false `stuck`, where an heir waits for a lease's holder that lets go by ending.
 Any such variant also lost its hopeful search: two correct lanes with a shutdown took 16 s for 0.3 s, and three had no verdict after 100 s. Four counted loops with no shutdown had none either, since a `poll` counted as a wait.
 The second form then let a hopeful proof pass 22 of 120 drawn variants that are `stuck`. The step to the end counted as headway, and the state behind it is not asked. The comparison of the engines showed that before it landed.
+A tester of the second form (a model) found a lane that is dead in a bare `poll`, which only an optional `close` ends. A `poll` or a post is now a wait if another thread can break that queue pair, or shares its send queue.
 
 **Cost.** Once each, on one busy core: the two lanes have 4,880 states for 2,900, in the same time. The three have 284,096 for 119,288, in 2.7 s for 1.9 s. The counted loops have the states that they had.
-Where a service is left with nothing but a shutdown to wait for, the job takes the slower searches of an `abort`. If that shutdown is optional, it is now `stuck`, and needs `progress;` before its `return`, or a shared goal.
+Where a service is left with nothing but a shutdown to wait for, the job takes the slower searches of an `abort`.
+That can cost a verdict. That tester's correct lanes with an orderly shutdown took 64 s for 3 s with four slots, and three lanes, which 0.5.0 proves in 8 s, went at some 250 states a second on a crowded machine.
+We kept the fix, since the false `safe` is worse, and `progress;` before the `return` gives back the old search. If that shutdown is optional, it is now `stuck`, and needs `progress;` before its `return`, or a shared goal.
 
 **Left.** The same tester showed that the lane is still `safe` if the consumer or the operator is a process, or another process waits for the shutdown. Goals are asked only once no process's end is owed, and any run to such an end is a way out.
-By reading, so is a goal of several services that can each end. Neither was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
+By reading, so is a goal of several services that can each end, and a last `send` that waits for an optional `recv`. Neither was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
 
-**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.
+**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`, and `optional-close-beside-a-dead-lane.ring` the `poll`. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.
