@@ -37,6 +37,15 @@ A third set has the later rules, and again no verdict was wrong and no job was s
 
 The medians rose by 19% and 6%. One job is all of the first: [a dead adapter that still places writes](bugs/050-k6-runs-that-the-model-lacks.md) took the larger safe `cursor-rewind` to 29,881,928 states, and from 31 s in 0.5.0 to 83 s.
 
+A last set is of nearly the last code. No verdict was wrong, no job was stopped, and the same jobs differ from 0.5.0 in their states:
+
+| seconds of processor time | 0.5.0 | bc9d67d1 |
+|---|---|---|
+| wide | 287, 282, 287 | 352, 296, 312 |
+| coupled | 427, 421, 424 | 482, 379, 411 |
+
+The wide median rose by 9%, and the coupled one fell by 3%, which is within the spread. The host was busy during the first run of the new code. That `cursor-rewind` job took 78 to 88 s, against 34.
+
 Those runs have one process a job. `bench/night` on 28 local workers also shows what it costs that each worker now compiles its own code. It ran before that fix of dead adapters, and every answer was right:
 
 | seconds to the last verdict | 0.5.0 | 2c1d7b49 |

@@ -21,4 +21,7 @@ On real processes, a worker of 2 GiB was killed in a walk and came back with 256
 Its cost is a compilation and beams of at most four million states, which a cancel waits for; that was not measured.
 Its tests are `Tracing.ALeapEndsAWalkThatHasNoRoomToSearchUpToItsWaypointAgain` and `Room.TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk`. The simulator takes no leaps, since its judge knows one trace.
 
+**A tester of that fix** (a model) saw it miss in seven runs of nine, on five variants of one shape: two picks and a counter. So my nine were the easy ones. The two that arrived replayed, and were rightly `minimal`.
+A cancel during a leap that missed took 20 s, and the job ended with `no_room`.
+
 **Left.** The beam can miss, and a walk of over 1,024 levels is not noted. Such a job still has no trace. The first case is one, with 40,000 steps, if its worker is lost for good. `Tracing.KnownIssueALeapEndsAWalkOfOverAThousandLevels` is expected to fail.

@@ -14,3 +14,6 @@ This compares two machines' clocks, so it can miss a word whose clock is ahead b
 **Cost.** A needless `restore` on a stopped cluster now voids the tokens.
 
 **Test.** `test_a_restore_on_disks_that_look_sound_voids_the_tokens_once`.
+
+A tester of that fix (a model) found that it holds, and that it has a cost. A `restore` on a stopped coordinator beside two that work now takes effect if those two restart before it returns, and voids the tokens. No job was seen lost.
+It cannot be told from the case above. We kept the fix, since a dropped `restore` leaves tokens and results that should be void.

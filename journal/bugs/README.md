@@ -49,7 +49,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [13](050-13-depth-bounds-receives.md) | Stating `depth` also bounded the receives | fixed | yes, and its gap was mended |
 | [14](050-14-fence-after-close.md) | A fenced write never left a closed end | fixed | yes, and its gap was mended |
 | [15](050-15-bounded-loop-excuses-deadlock.md) | A bounded `for` made a deadlocked process count as endless | fixed | not its last fix |
-| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed; the rest: open | not its last fix |
+| [16](050-16-lease-stops-time.md) | A lease that nobody stops held a longer timer back for ever | partly fixed; the rest: open | yes, and found a cost |
 | [17](050-17-revoke-waits-for-another.md) | One thread's `revoke` waited for another's words | fixed | yes |
 | [18](050-18-crash-behind-a-fence.md) | A crash behind a fence failed the search | fixed | yes |
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
@@ -60,10 +60,10 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
 | [26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
-| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | not its last fix |
+| [27](050-27-crash-counts-as-finished.md) | Allowing a crash turned "no run finishes" into a pass | fixed | yes |
 | [28](050-28-impossible-run-covers.md) | A run that no sequence numbers allow reached a required cover | fixed | yes |
-| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | not its last fix |
-| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | not its last fix |
+| [29](050-29-cover-in-uncalled-routine.md) | A cover in a routine that nothing calls was not required | fixed | yes |
+| [30](050-30-pulled-ring-has-no-reuse-caveat.md) | A ring of reads that never lapped had no caveat | partly fixed; the rest: open | yes, and found a cost |
 | [31](050-31-crash-budget-of-zero.md) | A host that `crashes` had no caveat with a budget of 0 | fixed | yes |
 | [32](050-32-any-length-says-no-reuse.md) | A proof for every length said that no slot was reused | fixed | yes |
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
@@ -105,7 +105,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [59](050-59-group-loses-ownership-and-overrun.md) | A group could not report `ownership` or `overrun` | fixed | yes |
 | [60](050-60-cluster-skips-the-last-resort.md) | A cluster missed a violation that `check` finds in the same memory | fixed | yes |
 | [61](050-61-large-group-loses-the-walk-back.md) | A group ran out of memory on a trace that one worker could make | fixed | yes |
-| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | not its last fix |
+| [62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes, and found a gap |
 | [63](050-63-random-runs-pass-memory.md) | Random runs took 256 MiB that no limit covered | fixed | yes |
 | [64](050-64-smaller-worker-makes-a-proof-incomplete.md) | A smaller worker beside a large one made a proof `incomplete` | fixed | yes |
 | [65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
@@ -118,7 +118,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [72](050-72-fourth-power-cut-discards-checkpoints.md) | The fourth power cut discarded sound checkpoints | fixed | by its case and by reading |
 | [73](050-73-full-disk-ends-checkpoints.md) | A disk that was full for seconds ended a proof's checkpoints | fixed | by its case and by reading |
 | [74](050-74-next-scheduler-forgets-sigterm.md) | A new scheduler forgot that a worker was stopping | fixed | by its case and by reading |
-| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | partly fixed; the rest: open | not its last fix |
+| [75](050-75-proof-is-searched-again.md) | A proof starts again once one message outgrows a worker | partly fixed; the rest: open | yes |
 | [76](050-76-proof-stands-still-after-it-grows.md) | A proof stood still after it grew | fixed | by its case and by reading |
 | [77](050-77-reused-rungs.md) | Reused rungs multiplied a ladder's `max_time` | fixed | by its case |
 | [78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
@@ -129,7 +129,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
 | [80](050-80-waiting-nightly-passes-on-voided-safe.md) | A waiting `nightly` passed on a voided `safe` | fixed | yes |
-| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed; the rest: open | not its last fix |
+| [81](050-81-pause-makes-a-night-pass.md) | One pause made a night with a violation pass | partly fixed; the rest: open | yes |
 | [82](050-82-replay-takes-raised-bound-as-stated.md) | A replay took a raised bound as stated | fixed | yes |
 | [83](050-83-default-bound-blocks-replay.md) | A default bound blocked the old run, and the replay passed | fixed | yes |
 | [84](050-84-replay-passes-though-cut-off.md) | A replay passed though its matcher was cut off | fixed | yes |
@@ -169,7 +169,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: open | yes |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
-| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | not its last fix |
+| [K9, which is 62](050-62-reboot-in-the-walk-back.md) | A reboot in the walk back ended a job with no trace | partly fixed; the rest: open | yes, and found a gap |
 | [K10, which is 65](050-65-added-worker-ends-a-waiting-job.md) | A worker that was added while another rebooted ended a job | fixed | not its last fix |
 | [K11](050-k11-failures-end-a-job-early.md) | Failures on several workers end a job long before 24 hours | fixed | not its last fix |
 | [K12, which is 42](050-42-restore-with-damaged-key.md) | A restore from a backup with a damaged key and no mark lost every job | fixed | not its last fix |
@@ -189,7 +189,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [K26](050-k26-loss-costs-over-30-s.md) | A loss can cost more than 30 s | open |  |
 | [K27](store-new-large-stores.md) | With a year's jobs, coordinators need over 20 s | open |  |
 | [K28](service-new-large-submissions-starve-others.md) | A cancel takes over 2 s beside huge submissions | tried and failed |  |
-| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed; the rest: open | not its last fix |
+| [K29](050-k29-weakenings-multiply-max-time.md) | Each weakening has its own `max_time` | partly fixed; the rest: open | yes |
 | [K30](core-16-searches-that-do-not-end.md) | Reductions give up with no notice | open |  |
 | [K31](050-k31-answer-depends-on-the-machine.md) | Whether a variant gets a verdict can depend on the machine | open |  |
 | [K32](cluster-13-no-checked-run-at-full-scale.md) | A night of jobs of 2 to 5 billion states has not been shown | open |  |
@@ -227,7 +227,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
 | [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | not its last fix |
-| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | not its last fix |
+| [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | yes, and found a cost |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
 | [new](050-new-test-skips-misspelt-expect-lines.md) | `test` skipped several misspelt `// expect` lines | fixed | not its last fix |
@@ -283,7 +283,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not its last fix |
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
 | [new](050-new-abort-under-arm-is-slow.md) | Under `cpu = arm`, a process's `abort` makes a tiny variant slow | open |  |
-| [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | fixed | not yet |
+| [new](050-new-assumption-with-a-load-holds-a-lease.md) | An `assume` that loads a word makes a lease's holder `stuck` | fixed | yes |
 | [new](050-new-refusal-hides-an-absent-coordinator.md) | A refusal took a sound coordinator for a replaced one, and hid the real trouble | fixed | yes |
 | [new](050-new-faults-end-a-job-before-24-hours.md) | Faults can end a job before 24 hours | open |  |
 | [new](050-new-finished-search-is-not-minimal.md) | A finished search can give a trace that is not `minimal` | tried and failed |  |
@@ -293,11 +293,11 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-coverage-of-lengths-and-mixes.md) | Coverage of short lengths and of mixes broke a result | fixed | not yet |
 | [new](050-new-short-lengths-skip-held-timers.md) | A proof for every length passed a lease that only short lengths have | fixed | not yet |
 | [new](050-new-status-says-a-search-has-ended.md) | `status` said that a running search had ended | fixed | not yet |
-| [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | not yet |
+| [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | yes |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
 | [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | not yet |
 | [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | partly fixed; the rest: open | not its last fix |
-| [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | not yet |
+| [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | yes |
 | [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | not yet |
 | [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | not yet |
 | [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | not yet |

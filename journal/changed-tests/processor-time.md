@@ -21,3 +21,5 @@ Three changed with the last fixes to limits on time:
 - `Deadlines.WorkersThatAreAwayCountAsIdleMembers` sent its workers away by a drain, which no longer counts for an ordinary job. Their links now close. Its times and assertions are the same.
 - `Deadlines.TheWeakeningsOfAJobShareOneLimit` names the shared limit in each job, as the store now does. Its times and assertions are the same.
 - `test_the_weakenings_of_a_job_share_one_limit` has its variant in a file, and also runs on a ladder, under a longer name.
+
+A second reader (a model) accepts these three by reading, and notes that the first also gained 10 s before its submission.
