@@ -51,7 +51,8 @@ void search_for_progress(const Variant& variant, JobVerdict& verdict, const Erra
                    "`-D fabric.crashes=0`");
 }
 
-// Gives whether a run that sequence numbers allow makes some. No variant with crashes has a length of `any`.
+// Keeps the verdict's progress only if a run with no crash makes some, and withholds it if no search can
+// tell. Gives whether sequence numbers allow that run. No variant with crashes has a length of `any`.
 bool confirm_progress_without_crashes(JobVerdict& verdict, const Errands& errands) try {
   const Variant variant = without_budgets(verdict.program->variant, {"crashes"});
   const std::optional<UnconfirmedPoints> left = errands.find_unconfirmed(variant, {Points::kProgress});
@@ -96,7 +97,7 @@ UnconfirmedPoints find_unconfirmed(const Program& program, std::vector<uint32_t>
   };
   ReferenceOptions options;
   options.numbered = options.exact_numbers = true;
-  options.judges_states = false;  // They are known to be safe, and a search for a hang from each costs much.
+  options.judges_states = false;  // Only what they reach is asked.
   options.why_stop = [&](const ReferenceResult& so_far) {
     return is_confirmed_by(so_far) ? "confirmed" : "";
   };

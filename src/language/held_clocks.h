@@ -1,4 +1,4 @@
-// What a clock that is held up asks of a job. See passes/clock.cc.
+// What a clock that is held up, or a fair goal, asks of a job. See passes/clock.cc.
 #pragma once
 
 #include "language/signals.h"
