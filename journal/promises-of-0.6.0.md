@@ -63,7 +63,7 @@ The brief stands in each.
 | | between | settled for | reason, or the open bug |
 |---|---|---|---|
 | X1 | `incomplete` only after 24 hours, or sooner | The stronger | See W1. |
-| X2 | `method` depends only on the variant, or a stated depth rules out proofs | **The weaker** | A proof has no depth. So a job that must stop at a depth cannot use one, and to use it anyway was [bug 33](bugs/050-33-stated-depth-is-ignored.md). The brief asks only that faults change nothing, which holds. A higher stated limit no longer loses a verdict. |
+| X2 | `method` depends only on the variant, or a stated depth rules out proofs | **The weaker** | A proof has no depth. So a job that must stop at a depth cannot use one, and to use it anyway was [bug 33](bugs/050-33-stated-depth-is-ignored.md). The brief asks only that faults change nothing, which holds. Of two stated limits, the higher no longer loses a verdict, but to state one at all still can. |
 | X3 | A proof holds for any size, or for any larger one | **The weaker** | [Less room is another variant](bugs/050-k35-proof-holds-for-any-size.md), which can truly break. The brief speaks only of the stated bounds. |
 | X4 | `token --revoke` voids tokens, or also a worker | The stronger | [Fixed](bugs/050-k15-token-revokes-worker.md) |
 | X5 | Commands are upgraded first, or last | Last | [Fixed](bugs/050-k36-order-of-an-upgrade.md). [An old `wait`](bugs/050-new-six-slips-of-the-tools.md) meanwhile exits with 2 for a new violation. |
@@ -87,3 +87,15 @@ The brief stands in each.
 - `worker.key` lets its holder run code on other workers, or feed a group unnamed.
 - `token --revoke` also revokes a worker, and the dashboard keeps no bookmark.
 - A stated `depth` bounds the receives, and each weakening has its own `max_time`.
+
+## A second reading
+
+A second reader (a model) asked of each promise that stays changed whether it is shown that it cannot be kept.
+
+| promise | shown? |
+|---|---|
+| J15 | For a stopped cluster. That a `restore` beside two working coordinators can take effect later is [an open bug](bugs/050-new-restore-on-three-images.md). |
+| A8, X3 | Yes, by a counterexample. |
+| T16 for `finish_by`, O4, S3 and X13 | As conflicts with other promises: J17, that an upgrade takes jobs throughout, and J18. |
+| A6, X2 | For a stated `--max-depth`. The manual speaks of all limits. |
+| A16, L3, T16 for `max_time`, X12 | No. The arguments show that to keep them would do harm or cost much, not that it cannot be done. These are weaker by choice. |
