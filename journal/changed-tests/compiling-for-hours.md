@@ -9,3 +9,6 @@ Since [the second fix of bug 36](../bugs/050-36-pairwise-invariant.md), that inv
 The test now has a thread of 1,000 posts on any of 32 queue pairs, which the same count refuses. It asserts what it did.
 
 **A second reader** (a model) of the last change finds the same assertion, but notes that no test now covers a huge invariant.
+
+The expected failure of that bug showed a ratio of over 3 between a computed and a fixed index, at 30 slots. Its successor in `tests/cli/test_large_variants.py` has 56 slots, where the ratio was about 170 and is about 2.3, and allows 20.
+That is looser, so that a crowded machine cannot fail it.

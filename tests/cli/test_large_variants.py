@@ -33,7 +33,7 @@ def test_an_invariant_on_an_array_compiles_about_as_fast_as_one_on_single_words(
     assert cost([f"w[{i}]" for i in range(48)], "mem w[48]: 0..3;") < 4 * single
 
 
-def test_so_does_one_with_a_computed_index(check):
+def test_a_computed_index_does_not_square_that_time(check):
     text = """fabric { } host h { mem w[56]: 0..3; mem first: 0..55; } process p on h { w[0] = 1; first = 1; }
         invariant forall (i in 0..55) forall (j in 0..55) h.w[i] < 2 || h.w[%s] != 3;"""
     assert check(text % "(h.first + j) % 56") < 20 * check(text % "j")

@@ -80,6 +80,7 @@ def test_a_held_lease_is_found_in_a_large_variant_and_fails_its_replay(tmp_path)
     assert stuck["violation"]["kind"] == "stuck"
     replayed = run("replay", tmp_path / "a.trace", "-DASKS=true", "-DN=3", status=1)
     assert "(starved)" in one_line(replayed.stdout)
+    assert check(tmp_path / "a.ring", "-DN=3", status=1)["violation"]["kind"] == "starved"
 
 
 def test_larger_bounds_are_not_called_safe():

@@ -43,8 +43,7 @@ class Leadership {
   //   {"ask": "job", "job": N}                   JobStatus, or null
   //   {"ask": "workers"}                         FleetStatus without jobs
   //   {"ask": "states"}                          {STATE: how many workers are in it}
-  //   {"ask": "identify", "workers"}             {"identities": [[name, id]]} of those with such a name or
-  //   id,
+  //   {"ask": "identify", "workers"}             {"identities": [[name, id]]} of those so named,
   //                                              and {"lineages": [[id]]} as in scheduler/revoking.h
   //   {"ask": "serial"}                          {"serial": where the orders to drain stand now}
   //   {"ask": "drain", "workers", "draining",    {"unknown": names, "saved": whether the rest would outlast
