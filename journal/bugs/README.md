@@ -295,7 +295,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-status-says-a-search-has-ended.md) | `status` said that a running search had ended | fixed | not yet |
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | yes |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
-| [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | not yet |
+| [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | yes |
 | [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | partly fixed; the rest: open | not its last fix |
 | [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | yes |
 | [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | not yet |
