@@ -112,7 +112,26 @@ The first two figures for the budget are those from above. The proof also succee
 It succeeded for 5,272 of 9,000 random variants with leases. A search of 8,000 states found a cycle in 1,071 of those. A check called 1,031 of them `stuck` or otherwise broken, 37 `incomplete` and none `starved`. In the other 3, the cycle waited at a default bound, which the job raises.
 
 **Its cost.** A correct variant that the proof misses needs the whole search, on one core, and can be `incomplete` where it was `safe` with the caveat.
-The proof misses a holder that waits for an endless thread or shares a send queue with one, an endless holder whose lease itself outlasts a timer, and two leases under one grace if a holder can `abort`. Of 300 random variants that it missed, 101 were `safe` by the search, many of them in odd shapes.
+The proof misses a holder that waits for an endless thread or shares a send queue with one, that tests `quiet()` beside one, or that waits for `settle` or `drained` while its peer keeps writing. It also misses an endless holder whose lease itself outlasts a timer, and two leases under one grace if a holder can `abort`. Of 300 random variants that it missed, 101 were `safe` by the search, many of them in odd shapes.
 Of 164 missed variants that the budget had passed within 3 s, 2 are now `starved`, 158 still `safe`, and 4 had no verdict after 20 s.
 
 **Its tests.** `tests/job/letting_go_test.cc`, `test_a_lease_with_too_many_cycles_is_safe_by_its_code` and `test_a_held_lease_is_found_in_a_large_variant_and_fails_its_replay`. The last two [replace older ones](../changed-tests/leases-past-the-budget.md).
+
+**A tester of the proof** (a model) found no false `safe` in 254 starved variants that were padded past the budget, of which 94 hit that tester's limit of 3 s. But an endless ring that never touched the lease defeated the proof in two ways:
+
+- Each thread with an `any` and an `assume` counted as one that the holder waits for, since that assumption was a way out. Now the state before the pick is judged too. A thread that cannot affect the holder leaves it as `stuck` in that state, so the rule is deleted.
+- A `revoke` counted as a wait for every thread. It waits for accepted words and atomics, and no rule that places those waits for a thread. Only later words of the same queue can put them off, so just the users of that queue count.
+
+| the tester's variant, one run each on one core of a busy machine | before (the tester's runs) | now |
+|---|---|---|
+| a ring whose producer assumes, in 1 GiB | `incomplete` after 59 s | `safe` in 5 s |
+| a ring of 6 slots beside a holder that revokes | no verdict after 170 s | `safe` in 12 s |
+
+While we read those rules, we found **a false `safe` of the proof**. A `write` with an `imm` that waits for a receive is also ended by a denial, so a holder could count on another thread's optional `revoke`. Beside an endless ring, that passed. Those who can change such a request's key now count too.
+Each of the three changes has a row in `tests/job/letting_go_test.cc`.
+
+We ran the 9,000 random variants again, and 4,000 more with picks and revocations. The proof succeeded for 7,612, of which 649 are new, and a search of 8,000 states found a cycle in 1,406 of them.
+A check of 2 to 4 s called 1,345 of those `stuck` or otherwise broken, 58 `incomplete` and none `starved`. The other 3 are those from above. The random variants did not show the false `safe`.
+
+**Left.** `quiet()` still counts every thread, since an endless ring can keep it false in a fair run. We did not narrow `settle` and `drained`: we have no argument yet that a peer's endless writes cannot put them off.
+No arm helps such a holder. The variant needs a smaller size, or the time and memory for the whole search. The first line of that `incomplete` names no lease.

@@ -27,8 +27,9 @@ bool uses(const Instruction& at, EndId end) {
   return is_on_end(at.code) && std::ranges::count(at.pick.ids, end) != 0;
 }
 
-bool has(const Thread& thread, Code code) {
-  return std::ranges::count(thread.code, code, &Instruction::code) != 0;
+bool revokes(const Instruction& at, uint32_t region) {
+  return is(at, Code::kBeginRevoke, region) ||
+         (at.code == Code::kPost && is_send(at.post.verb) && at.post.region == region);
 }
 
 ThreadSet threads_with(const Program& program, const auto& test) {
@@ -192,10 +193,12 @@ class Awaited {
   void add(const auto& test) { threads_.merge(threads_with(program_, test)); }
 
   // Only stated receives can hold a request up for good. A default bound decides nothing.
-  void add_receivers_for(EndId sender) {
+  void add_receivers_for(const Post& post, EndId sender) {
     const uint32_t pool = program_.pool_of(peer_of(sender));
     if (pool == kNone && !program_.queue_pair_of(sender).states_notices) return;
     add([&](const Instruction& at) { return uses(at, peer_of(sender)); });
+    // A change of its key ends the wait too, by a denial.
+    if (post.key != kNone) add([&](const Instruction& at) { return revokes(at, post.region); });
     if (pool == kNone) return;
     add([&](const Instruction& at) {
       return is(at, Code::kPostRecv, pool) || pool_rung_by(program_, at) == pool;
@@ -210,10 +213,21 @@ class Awaited {
     });
   }
 
+  // The words that a `revoke` waits for wait for no thread. But later ones in their queue can pass them.
+  void add_senders_to(uint32_t region) {
+    for (const Thread& thread : program_.threads) {
+      for (const Instruction& at : thread.code) {
+        if (at.code != Code::kPost || at.post.region != region) continue;
+        for (const EndId end : at.pick.ids) add_own_side(end);
+      }
+    }
+  }
+
   void add_for_step(const Instruction& step, bool has_its_notice) {
     using enum Code;
     if (takes_lock(program_, step) && is_always_freed(program_, step.word.array)) return;
-    if (step.code == kQuiet || step.code == kFinishRevoke) add([](const Instruction&) { return true; });
+    if (step.code == kQuiet) add([](const Instruction&) { return true; });
+    if (step.code == kFinishRevoke) add_senders_to(step.number);
     if (step.code == kExpired) {
       add([&](const Instruction& at) {
         return sets(at, step.number) || (sets(at, at.number) && outlasts(program_, step.number, at.number));
@@ -275,7 +289,7 @@ class Awaited {
     }
     for (const Instruction& at : program_.threads[id].code) {
       if (at.code != Code::kPost || at.post.notice == kNone) continue;
-      for (const EndId end : at.pick.ids) add_receivers_for(end);
+      for (const EndId end : at.pick.ids) add_receivers_for(at.post, end);
     }
   }
 
@@ -289,15 +303,13 @@ bool surely_lets_go(const Plan& plan, const std::vector<RecurringPoints>& thread
   const Program& program = plan.program;
   ThreadSet first = threads_with(program, [&](const Instruction& at) { return sets(at, shorter); });
   if (first.empty()) return true;
-  // Two ends of a run do not wait for the clock, and so could keep a state from being `stuck`: that of
-  // another timer's holder, and an assumption on an `any`.
+  // The early end of another timer's holder does not wait for the clock, and so could keep a state from being
+  // `stuck`. Nor does an assumption behind an `any`, but the state before that pick is judged too: see
+  // language/passes/picks.cc.
   for (const uint32_t other : program.timers[longer].outlasts) {
     for (const uint32_t id : program.timers[other].holders) {
       if (!first.contains(id) && std::ranges::any_of(program.threads[id].code, is_early_end)) return false;
     }
-  }
-  for (uint32_t id = 0; id < program.threads.size(); ++id) {
-    if (has(program.threads[id], Code::kAny) && has(program.threads[id], Code::kCut)) first.insert(id);
   }
   const HeldCycle cycle(plan, threads, longer, shorter);
   return Awaited(program, cycle).all_stand_still(std::move(first));

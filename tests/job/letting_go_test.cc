@@ -20,7 +20,8 @@ struct Lease {
 
   Variant variant() const {
     return {{{"test.ring", fmt::format(R"(fabric {{ cpu = {}; }}
-      host old {{ mem x: bool; mem y: bool; }} host new {{ mem x: bool; }}
+      host old {{ mem x: bool; mem y: bool; }} host new {{ mem x: bool; mem z: bool; }}
+      region mine on old {{ y }} region theirs on new {{ z }}
       qp told: old <-> new; qp q: old <-> new {{ {} }}
       timer lease on old; timer grace on new outlasts lease;
       process heir on new {{ recv(told); start(grace); await (expired(grace)); }}
@@ -45,6 +46,8 @@ TEST(LettingGo, TheCodeShowsItOfAHolderThatNeedsNoEndlessThread) {
            {serving("when (true) { start(lease); }")},
            {"await (expired(lease)); atomic { y = true; }", optionally("old", "atomic { x = !x; }")},
            {"await (x);", "service watchdog on old { await (expired(lease)); x = true; }"},
+           {"await (expired(lease));", optionally("new", "var n: 0..2 = any(0, 2); assume(n != 0);")},
+           {"await (expired(lease)); revoke(mine);", optionally("new", "write(q, old.x, true); poll(q);")},
            {"recv(q);", "process peer on new { for (n in 1..3) { x = !x; } send(q, 0); }"}}) {
     SCOPED_TRACE(lease.holds);
     const Program program = build_program(lease.variant());
@@ -63,6 +66,8 @@ TEST(LettingGo, TheCodeDoesNotShowItOfAHolderThatStarves) {
            {"await (failed(q));", optionally("old", "close(q);")},
            {"poll(q);", optionally("old", "flush(q); break;")},
            {"send(q, 0); poll(q); send(q, 0); poll(q);", optionally("new", "recv(q);"), "notices = 1;"},
+           {"send(q, 0); poll(q); write(q, new.z, true, imm = 0); var status: 0..9 = poll(q);",
+            optionally("new", "revoke(theirs); break;"), "notices = 1;"},
            {serving("when (true) { recv(q); }"), optionally("new", "send(q, 0); poll(q);"), "notices = 1;"},
            {serving("when (true) { await (x); }"), optionally("old", "x = true;")},
            {"loop { choose { when (true) { } when (x && expired(lease)) { break; } } }",
