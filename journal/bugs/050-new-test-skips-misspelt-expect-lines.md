@@ -22,10 +22,12 @@ All of those looked only at a comment's first word, and only up to a space, so t
 Now any mark may follow the word, or none at all, and tags such as `TODO` are passed over. Each later "expect" in a comment is judged too, if a colon, a define or a verdict follows it.
 A tester of that (a model) had sentences and paths refused, such as `// Do not expect safe here`. So a later one needs the form of an expectation, and counts not behind a quote, a slash or an operator.
 
-Only `TODO`, `FIXME` and `XXX` were tags, so we found `// NOTE expected: violation` and `// TODO ada: expected: violation` skipped. Now any word is one that capitals, an `@`, a colon or brackets set off. Behind such a tag a colon or an exact verdict must follow, so `// Bug: expected to be stuck` stays prose.
+Only `TODO`, `FIXME` and `XXX` were tags, so we found `// NOTE expected: violation` and `// TODO ada: expected: violation` skipped. Now any word is one that capitals, an `@`, a colon or brackets set off.
+A tester of that (a model) had `// NIC expects: safe reuse of the buffer` refused, which 0.5.0 accepts, and `// [ada] expected: violation` skipped. Now a dash or a closing bracket sets a tag off too, as do two capitals, and "note" is one.
+Behind any tag but the first three, the whole rest must have the form of an expectation. So `// Caller: expects safe` is prose, and `// NOTE expected: stuck, as no credit comes` is skipped, as in 0.5.0.
 
 **Cost.** A few comments that name a verdict must be reworded, and the message says how.
 
-**Test.** `test_expect_lines`. Twelve of its lines failed before the last fix.
+**Test.** `test_expect_lines`. Nine of its lines failed before the last fix.
 
 A sentence is no misspelling, and is still skipped. `// Expected violation: with N=3` counts as one, since 0.5.0 takes it for the heading of a description, and has a test of that.

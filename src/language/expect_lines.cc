@@ -87,6 +87,10 @@ bool is_link(const std::string& word) {
 }
 
 constexpr const char* kUsualTags = "fixme todo xxx";
+constexpr const char* kOtherWords =
+    "aspect effect eject elect erect exact excerpt exec exempt exert expel expend expert export extent "
+    "inspect "
+    "respect suspect";
 constexpr const char* kLetters = "abcdefghijklmnopqrstuvwxyz";
 
 // Text that was pasted from a page can have spaces that are not ASCII.
@@ -97,17 +101,18 @@ std::string in_plain_lower_case(std::string comment) {
   return comment;
 }
 
-// What follows the word at `start`, if that is a tag: "todo", or a word that is set off as in "NOTE", "@ada",
-// "ada:" and "bug(12)". `plain` is `comment` in lower case.
+// What follows the word at `start`, if that is a tag: "todo", "note", or a word that is set off as in "NB",
+// "@ada", "ada:", "[ada]", "ada -" and "bug(12)". `plain` is `comment` in lower case.
 std::string_view behind_tag(std::string_view plain, std::string_view comment, size_t start) {
   const std::string word(plain.substr(start, plain.find_first_not_of(kLetters, start) - start));
   const std::string_view rest = plain.substr(start + word.size());
   if (rest.starts_with('(') || rest.starts_with('['))
     return rest.substr(std::min(rest.find_first_of(")]"), rest.size()));
-  const bool is_capitals =
-      word.size() > 2 && comment.substr(start, word.size()).find_first_of(kLetters) == comment.npos;
-  const bool is_tag = is_among(word, kUsualTags) || is_capitals || rest.starts_with(':') ||
-                      plain.substr(0, start).ends_with('@');
+  const bool is_capitals = word.size() > 1 && !is_link(word) &&
+                           comment.substr(start, word.size()).find_first_of(kLetters) == comment.npos;
+  const std::string_view gap = rest.substr(0, rest.find_first_of(kLetters));
+  const bool is_tag = is_among(word, kUsualTags) || word == "note" || is_capitals ||
+                      gap.find_first_of(":-]") != gap.npos || plain.substr(0, start).ends_with('@');
   return is_tag ? rest : std::string_view();
 }
 
@@ -200,10 +205,7 @@ bool resembles_expectation(const std::vector<std::string>& words, bool opens_com
   if (!opens_comment && (words[0] != "expect" || !(starts_in_form || is_verdict(words[1])))) return false;
   if (has_exact_verdict(words)) return true;
   if (!opens_comment && !starts_in_form) return false;
-  const bool is_other_word = is_among(words[0],
-                                      "aspect effect eject elect erect exact excerpt exec exempt exert expel "
-                                      "expend expert export extent inspect respect suspect") ||
-                             (words[0] == "except" && !starts_in_form);
+  const bool is_other_word = is_among(words[0], kOtherWords) || (words[0] == "except" && !starts_in_form);
   // Then the word may be part of a sentence, and so may a kind such as "range".
   const bool needs_outcome = !opens_comment || words[0] == "except";
   for (auto word = words.begin() + 1; word != words.end(); ++word) {
@@ -213,6 +215,16 @@ bool resembles_expectation(const std::vector<std::string>& words, bool opens_com
     if (must_be_bare ? has_nothing_but(words, word) : is_meant_as_verdict(words, word)) return true;
   }
   return false;
+}
+
+// Whether they have the form of an expectation and nothing else. "Caller: expects safe" lacks its colon.
+bool is_whole_expectation(const std::vector<std::string>& words) {
+  if (words[0] == "except" || is_among(words[0], kOtherWords)) return false;
+  const auto verdict = std::find_if(words.begin() + 1, words.end(), is_like_verdict);
+  if (verdict == words.end() || (!introduces_verdict(verdict[-1]) && *verdict != "violation")) return false;
+  std::vector<std::string> without_kinds(words.begin(), verdict + 1);
+  std::remove_copy_if(verdict + 1, words.end(), std::back_inserter(without_kinds), is_kind);
+  return has_nothing_but(without_kinds, without_kinds.begin() + (verdict - words.begin()));
 }
 
 // Whether one starts at the comment's first word, behind a tag, or at any "expect". To skip one would pass a
@@ -229,8 +241,7 @@ bool holds_expectation(const std::string& comment) {
       false;  // A heading such as "Bug:" can open a sentence, which the usual tags do not excuse.
   for (int tags = 0; tags <= kMostTags && !rest.empty(); ++tags) {
     const std::vector<std::string> words = words_of_comment(rest);
-    if (resembles_expectation(words, true) && (!needs_form || words[1] == ":" || has_exact_verdict(words)))
-      return true;
+    if (resembles_expectation(words, true) && (!needs_form || is_whole_expectation(words))) return true;
     needs_form |= words.empty() || !is_among(words[0], kUsualTags);
     rest = from_first_word(behind_tag(plain, comment, plain.size() - rest.size()));
   }
