@@ -24,3 +24,5 @@ The test, `test_progress_that_takes_a_crash_does_not_pass_in_a_large_variant`, t
 A point of the job's own search could tell too. But each `progress` would then read the marks of all crashes, which changes what the reductions may assume of it. We did not try that.
 
 A reader of the code (a model) missed a guard for a length of `any` in this look. None is needed, since `any` is refused beside a crash. The same reader saw that the look was repeated when sequence numbers were confirmed, which it no longer is.
+
+A tester of this fix (a model) found that it held.

@@ -18,3 +18,5 @@ An import with no thread is a library, whose uncalled routines are there for oth
 
 **Cost.** A lost call has the same text as a variant that needs no such call. So that variant now gets the caveat, and fails under `--require-covers`. It must import the routine with the cover from a file of its own, or have the cover at the call.
 No example or benchmark has an import. The test is `test_a_lost_call_counts_in_an_import`, which [replaces one](../changed-tests/covers-of-a-library.md).
+
+A tester of this fix (a model) found that it held.

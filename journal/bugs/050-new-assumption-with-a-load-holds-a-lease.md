@@ -24,3 +24,5 @@ An assumption behind an `any` that is false only for now, on a word that another
 
 **Tests.** `tests/litmus/assumption-narrows-a-pick-only-if-one-passes.ring`, of which four rows were wrongly `stuck` and four wrongly `safe`, and `tests/starved/timer-holder-counts-on-no-hopeless-pick.ring`, of which one row failed.
 On 297 random variants of that kind, the fast engine, `--reference` and `--literal` agreed.
+
+A tester of this fix (a model) found that it held.
