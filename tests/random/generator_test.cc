@@ -6,6 +6,7 @@
 
 #include "language/frontend.h"
 #include "random/crashes.h"
+#include "random/excuses.h"
 #include "random/reorderings.h"
 #include "random/signals.h"
 #include "reference/checker/checker.h"
@@ -24,12 +25,14 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   std::set<Code> codes;
   std::set<Verb> verbs;
   std::vector<std::string> texts;
-  texts.reserve(1110);
+  texts.reserve(1140);
   for (uint64_t seed = 0; seed < 1000; ++seed) texts.push_back(random_draft(seed));
   // Timers and assumptions have drafts of their own. Every fourth has datagrams, and takes no time to make.
   for (uint64_t seed = 0; seed < 100; ++seed) texts.push_back(random_timed(4 * seed));
   // So have Arm's locks, which are taken by an instruction of their own.
   for (uint64_t seed = 0; seed < 10; ++seed) texts.push_back(random_dated_loads(seed));
+  // And lanes with goals of their own, whose services can end.
+  for (uint64_t seed = 0; seed < 30; ++seed) texts.push_back(random_excuses(6 * seed));
   const auto note = [&](const Program& program) {
     for (const Thread& thread : program.threads) {
       for (const Instruction& instruction : thread.code) {
