@@ -1,6 +1,6 @@
 # A one-line invariant compiled for minutes
 
-State: fixed
+State: partly fixed; the rest: open
 
 Found by a tester of large and odd inputs (a model). It said that no two of 64 slots are equal.
 
@@ -13,5 +13,8 @@ The sides of a short circuit, and of a value that wraps, now meet in a phi, and 
 
 **Cost.** The count of cells refused some huge invariants at once, and those now compile. The one in the old test of that refusal takes 28 s. One with 40,000 signed divisions by a word takes 183 s and 1.8 GB.
 So [that test has another variant](../changed-tests/compiling-for-hours.md), and [compiling still has no limit on time](core-15-compiling-has-no-limit.md).
+
+**Left.** An index that can be out of range needs a branch for its check, and LLVM's time still grows faster than their number. With two such indexes, 4,096 terms take 7 s, and 16,384 over 40 s. Only a clock shows it.
+A function for each group of terms might end that, and was not tried.
 
 **Test.** `tests/cli/test_large_variants.py`.

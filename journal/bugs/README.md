@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 229 | 169 | 49 (31) | 7 (4) | 4 (3) |
+| of 0.5.0 or later | 229 | 168 | 50 (32) | 7 (4) | 4 (3) |
 | earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
@@ -25,7 +25,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 |---|---|
 | It is a gap in testing, and no known bug. | [K32](cluster-13-no-checked-run-at-full-scale.md), [cluster-15](cluster-15-power-loss-untested.md), [cluster-16](cluster-16-simulator-omits-default-search.md), [cluster-17](cluster-17-upgrades-outside-ci.md), [core-17](core-17-few-comparisons-of-reductions.md), [core-21](core-21-shared-code-has-no-judge.md), [the campaign's checks](jobs-new-loosened-campaign-checks.md) |
 | It was never reproduced, or is known only from reading. | [K23](cluster-12-four-unexplained-events.md), [K7](050-k7-bad-core.md), [K19](050-k19-worker-passes-memory.md), [44](050-44-restore-hides-a-worker.md), [a trace under churn](050-new-churn-keeps-a-too-large-job-waiting.md), [a dropped `restore`](050-new-restore-on-three-images.md), [calls in a stated buffer](verdicts-store-of-a-call-took-a-stated-place.md) |
-| Only a clock or the timing of faults shows it. | [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
+| Only a clock or the timing of faults shows it. | [36](050-36-pairwise-invariant.md), [81](050-81-pause-makes-a-night-pass.md), [a neighbour's first visit](050-new-neighbour-makes-a-proof-incomplete.md), [K18](cluster-08-no-headway-in-failing-fleet.md), [K25](cluster-11-times-to-recover-are-missed.md), [K26](050-k26-loss-costs-over-30-s.md), [K27](store-new-large-stores.md), [K29](050-k29-weakenings-multiply-max-time.md), [slow aborts](verdicts-new-aborts-of-services-are-slow.md), [a false stall](jobs-new-member-stalls-with-no-fault.md), [a stalled `fsync`](jobs-new-job-waits-on-a-stalled-disk.md), [a young job](jobs-new-restart-of-draining-worker-strands-young-job.md), [the quota](service-new-concurrent-submissions-pass-quota.md), [a first start](store-new-crash-in-first-start.md) |
 | It takes minutes or gigabytes to show. | [K20](service-new-full-store-leaves-no-memory.md), [K28](service-new-large-submissions-starve-others.md), [verdicts-34](verdicts-34-memory-grows-with-messages.md), [jobs-17](jobs-17-trace-too-large-to-replay.md), [searches on one core](050-new-searches-without-partitions.md), [a due delivery](050-new-due-delivery-puts-off-a-second-violation.md) |
 | It needs the program of an earlier release, which CI lacks. | [an old `report`](050-new-old-report-passes-a-cut-night.md), [an old `wait`](050-new-six-slips-of-the-tools.md), [a hung etcd](050-new-hung-older-coordinator-stops-jobs.md) |
 | The program cannot tell it from a case in which it acts rightly, so there is no answer to demand. | [K14](050-k14-worker-key-runs-code.md), [cluster-18](cluster-18-shared-worker-key.md), [a cut backup](store-new-cut-backup-restores-without-jobs.md) |
@@ -69,7 +69,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
 | [34](050-34-all-kinds-omits-strays.md) | `--all-kinds` left out the kinds that need a stray | fixed | yes, and its gap was mended |
 | [35](050-35-chain-of-variables.md) | A chain of 20,000 variables overflowed the stack | fixed | yes |
-| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | fixed | yes |
+| [36](050-36-pairwise-invariant.md) | A one-line invariant compiled for minutes | partly fixed; the rest: open | not its last fix |
 | [37](050-37-prelude-beside-an-abort.md) | Steps beside an `abort` cost their square | fixed | yes, and its gap was mended |
 | [38](050-38-other-record-is-accepted.md) | A record of the wrong type was accepted in five places | fixed | yes |
 | [39](050-39-small-table-is-refused.md) | 20,000 terms were refused as a million | fixed | yes |

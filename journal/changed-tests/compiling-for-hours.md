@@ -12,3 +12,6 @@ The test now has a thread of 1,000 posts on any of 32 queue pairs, which the sam
 
 The expected failure of that bug showed a ratio of over 3 between a computed and a fixed index, at 30 slots. Its successor in `tests/cli/test_large_variants.py` has 56 slots, where the ratio was about 170 and is about 2.3, and allows 20.
 That is looser, so that a crowded machine cannot fail it.
+
+Three tests of `tests/cluster/test_isolation.py` need a job that is still compiling. Theirs was a thread of 6,000 sums that wrap, which took over 40 s and now takes 4, so one of them failed and two tested less.
+They now have an invariant of 16,384 terms with checked indexes, which is still compiling after 40 s, in 290 MB. Their limits and assertions are the same.

@@ -13,7 +13,6 @@ from local_cluster import RINGCHECK, ROOT, eventually, is_alive, lanes
 PORT = 25900
 LANES = ROOT / "examples" / "lanes.ring"
 SLOW_STEP = ROOT / "tests" / "cli" / "slow-step.ring"
-BRANCH = "if (a > {}) {{ b = b * 3 + a; }} a = a + b;"
 # Far less than any of these jobs would take, and far more than a loaded machine needs.
 SOON_S = 20
 
@@ -24,12 +23,22 @@ def cluster(start_shared_cluster):
 
 
 def long_program(folder, statement):
-    """Within the limits of the language, but LLVM takes minutes or gigabytes over it."""
+    """Within the limits of the language, but LLVM can take gigabytes over it."""
     body = "\n".join(statement.format(line % 250) for line in range(6_000))
     path = folder / "long.ring"
     path.write_text("fabric { }\nhost h { mem x: 0..255; mem y: 0..255; }\n"
                     f"process p on h {{ var a: mod 251 = any(0, 3); var b: mod 251 = 1;\n{body}\nx = a; }}\n"
                     "process q on h { var b: mod 251 = 0; b = x; y = b; }\n")
+    return path
+
+
+def slow_to_compile(folder):
+    """Within the limits of the language, but LLVM takes minutes over it."""
+    path = folder / "slow.ring"
+    path.write_text("""fabric { } host h { mem w[64]: 0..3; mem ix[64]: 0..64; }
+        process p on h { w[0] = 1; ix[1] = 1; }
+        invariant forall (k in 0..3) forall (i in 0..63) forall (j in 0..63)
+          h.w[h.ix[i]] < 2 + k % 2 || h.w[h.ix[i]] != h.w[h.ix[j]];""")
     return path
 
 
@@ -56,7 +65,7 @@ def is_clean(cluster):
 @pytest.mark.parametrize("kind", ["slow-step", "wide-choice", "slow-compile", "large"])
 def test_a_job_delays_no_other_and_leaves_nothing_once_cancelled(cluster, tmp_path, kind):
     variant = {"slow-step": [SLOW_STEP], "wide-choice": [SLOW_STEP.with_name("wide-choice.ring")],
-               "slow-compile": [long_program(tmp_path, BRANCH)],
+               "slow-compile": [slow_to_compile(tmp_path)],
                "large": [*lanes(12, 6)]}[kind]
     jobs = [cluster.jobs("submit", *variant, "--no-reuse")[0]["job"] for _ in range(2)]
     eventually(lambda: (cluster.call(0, f"/jobs/{jobs[1]}")["seconds"] or 0) > 3)
@@ -89,7 +98,7 @@ def test_replays_that_fit_only_one_at_a_time_take_turns(start_cluster, tmp_path)
 
 
 def test_a_child_that_is_still_starting_dies_with_its_parent(tmp_path):
-    with subprocess.Popen([RINGCHECK, "check", long_program(tmp_path, BRANCH)]) as parent:
+    with subprocess.Popen([RINGCHECK, "check", slow_to_compile(tmp_path)]) as parent:
         while not (offspring := children(parent.pid)):
             assert parent.poll() is None
         parent.kill()
@@ -116,7 +125,7 @@ def test_a_short_job_passes_a_long_one_which_never_stops(cluster):
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_nodes_stop_on_a_signal_in_the_middle_of_a_step(cluster, tmp_path, number):
     cluster.up()
-    slow = [SLOW_STEP, long_program(tmp_path, BRANCH)]
+    slow = [SLOW_STEP, slow_to_compile(tmp_path)]
     jobs = [job["job"] for path in slow for job in cluster.jobs("submit", path, "--no-reuse")]
     time.sleep(1)
     pids = [node["pid"] for node in cluster.nodes().values()]
