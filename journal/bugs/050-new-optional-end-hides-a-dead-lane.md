@@ -17,6 +17,7 @@ A second search with a false `assume` in place of the end would miss all that fo
 Any such variant also lost its hopeful search: two correct lanes with a shutdown took 16 s for 0.3 s, and three had no verdict after 100 s. Four counted loops with no shutdown had none either, since a `poll` counted as a wait.
 The second form then let a hopeful proof pass 22 of 120 drawn variants that are `stuck`. The step to the end counted as headway, and the state behind it is not asked. The comparison of the engines showed that before it landed.
 A tester of the second form (a model) found a lane that is dead in a bare `poll`, which only an optional `close` ends. A `poll` or a post is now a wait if another thread can break that queue pair, or shares its send queue.
+A third tester (a model) found the same at a lock, and where a wrong key would fail the `poll`. So a lock is a wait too, and so is each `poll` of a variant with regions. No tester has checked that.
 
 **Cost.** Once each, on one busy core: the two lanes have 4,880 states for 2,900, in the same time. The three have 284,096 for 119,288, in 2.7 s for 1.9 s. The counted loops have the states that they had.
 Where a service is left with nothing but a shutdown to wait for, the job takes the slower searches of an `abort`.
@@ -24,6 +25,6 @@ That can cost a verdict. That tester's correct lanes with an orderly shutdown to
 We kept the fix, since the false `safe` is worse, and `progress;` before the `return` gives back the old search. If that shutdown is optional, it is now `stuck`, and needs `progress;` before its `return`, or a shared goal.
 
 **Left.** The same tester showed that the lane is still `safe` if the consumer or the operator is a process, or another process waits for the shutdown. Goals are asked only once no process's end is owed, and any run to such an end is a way out.
-By reading, so is a goal of several services that can each end, and a last `send` that waits for an optional `recv`. Neither was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
+So is a `send` that waits for an optional `recv`, since to count each such `poll` would cost counted loops their verdicts. By reading, so is a goal of several services that can each end. No fix of these was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
 
-**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`, and `optional-close-beside-a-dead-lane.ring` the `poll`. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.
+**Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`, and `optional-close-beside-a-dead-lane.ring` and `optional-shutdown-frees-a-lock-or-a-poll.ring` the later cases. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.

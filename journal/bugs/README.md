@@ -226,7 +226,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-worker-is-unknown-after-an-undo.md) | A worker could not be revoked again just after an undo | fixed | no |
 | [new](050-new-probe-in-a-process.md) | An optional probe of a process hides a lost message | fixed | yes |
 | [new](050-new-recover-block-makes-a-fence.md) | A `recover` block made `start` a fence | fixed | yes |
-| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | not its last fix |
+| [new](050-new-renamed-host.md) | A new host name let a worker escape its revocation | partly fixed; the rest: open | yes, and found a gap |
 | [new](050-new-restore-on-three-images.md) | `restore` was dropped on three old images | partly fixed; the rest: open | yes, and found a cost |
 | [new](050-new-small-slips-of-commands.md) | Three small slips of the commands | fixed | not yet |
 | [new](050-new-stated-depth-conflicts-with-its-key.md) | A job with a stated depth of 100,000 conflicted with its own key | fixed | by reading |
@@ -290,17 +290,17 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-only-60-threads-may-revoke.md) | At most 60 threads of a host may `revoke` | open |  |
 | [new](050-new-searches-without-partitions.md) | Some searches are not partitioned by hash | open |  |
 | [new](050-new-two-bounds-stop-at-255.md) | An unstated `stores` or send queue is raised only to 255 | open |  |
-| [new](050-new-coverage-of-lengths-and-mixes.md) | Coverage of short lengths and of mixes broke a result | fixed | not yet |
-| [new](050-new-short-lengths-skip-held-timers.md) | A proof for every length passed a lease that only short lengths have | fixed | not yet |
+| [new](050-new-coverage-of-lengths-and-mixes.md) | Coverage of short lengths and of mixes broke a result | fixed | yes |
+| [new](050-new-short-lengths-skip-held-timers.md) | A proof for every length passed a lease that only short lengths have | fixed | yes |
 | [new](050-new-status-says-a-search-has-ended.md) | `status` said that a running search had ended | fixed | not yet |
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | yes |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
 | [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | yes |
 | [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | partly fixed; the rest: open | not its last fix |
 | [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | yes |
-| [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | not yet |
-| [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | not yet |
-| [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | not yet |
+| [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | yes |
+| [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | yes |
+| [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | yes |
 
 # Earlier entries
 

@@ -6,6 +6,7 @@
 #include "language/crashes.h"
 #include "language/evaluate.h"
 #include "language/flow_graph.h"
+#include "language/locks.h"
 #include "language/passes/passes.h"
 #include "language/traverse.h"
 
@@ -61,6 +62,8 @@ void find_avoidable_aborts(Program& program, uint32_t id) {
 // The ends on which another thread can end a wait of this one for a completion or for room.
 std::set<EndId> ends_at_others_mercy(const Program& program, uint32_t id) {
   std::set<EndId> ends;
+  // A wrong key breaks a queue pair too.
+  for (EndId end = 0; !program.regions.empty() && end < program.ends(); ++end) ends.insert(end);
   for (uint32_t other = 0; other < program.threads.size(); ++other) {
     for (const Instruction& at : program.threads[other].code) {
       if (other == id || !is_on_end(at.code)) continue;
@@ -75,16 +78,17 @@ std::set<EndId> ends_at_others_mercy(const Program& program, uint32_t id) {
 }
 
 // Whether only another thread, or a choice, may take its thread on from there.
-bool waits_for_others(const Instruction& at, const std::set<EndId>& at_mercy) {
+bool waits_for_others(const Program& program, const Instruction& at, const std::set<EndId>& at_mercy) {
   using enum Code;
-  if (at.in_guard) return true;
+  if (at.in_guard || takes_lock(program, at)) return true;
   if (at.code == kPoll || at.code == kPost)
     return std::ranges::any_of(at.pick.ids, [&](EndId end) { return at_mercy.contains(end); });
   return std::ranges::count(std::array{kAwait, kRetry, kChoose, kRecv, kGetEvent}, at.code) != 0;
 }
 
 // By pc: it can follow such a wait, or a loop, by a way on which each instruction `passes`.
-std::vector<bool> behind_idling(const Thread& thread, const std::set<EndId>& at_mercy, const auto& passes) {
+std::vector<bool> behind_idling(const Program& program, const Thread& thread, const std::set<EndId>& at_mercy,
+                                const auto& passes) {
   const auto comes_round = [&](Pc round) {
     bool is_back = false;
     walk(thread, thread.code[round].next, [&](Pc pc) {
@@ -97,7 +101,7 @@ std::vector<bool> behind_idling(const Thread& thread, const std::set<EndId>& at_
   for (Pc source = 0; source < thread.code.size(); ++source) {
     const Instruction& at = thread.code[source];
     if (reached[source] ||
-        !(waits_for_others(at, at_mercy) || (at.code == Code::kRound && comes_round(source))))
+        !(waits_for_others(program, at, at_mercy) || (at.code == Code::kRound && comes_round(source))))
       continue;
     walk(thread, source, [&](Pc pc) {
       const bool goes_on = !reached[pc] && passes(thread.code[pc]);
@@ -109,17 +113,20 @@ std::vector<bool> behind_idling(const Thread& thread, const std::set<EndId>& at_
 }
 
 // A kLeave comes where the thread turns from idling to a stretch that leads straight to its end.
-void add_leaves_to(Thread& thread, const std::set<EndId>& at_mercy, bool has_one_goal) {
+void add_leaves_to(Program& program, uint32_t id, bool has_one_goal) {
+  Thread& thread = program.threads[id];
+  const std::set<EndId> at_mercy = ends_at_others_mercy(program, id);
   const auto goes_on = [&](const Instruction& at) {
-    return waits_for_others(at, at_mercy) || at.code == Code::kRound || at.code == Code::kProgress;
+    return waits_for_others(program, at, at_mercy) || at.code == Code::kRound || at.code == Code::kProgress;
   };
   const auto any = [](const Instruction&) { return true; };
   const auto ends = [](const Instruction& at) { return at.code == Code::kEnd; };
   const std::vector<bool> can_go_on = goal_follows(thread, goes_on, any);
   const std::vector<bool> can_end = goal_follows(thread, ends, any);
   const auto stays = [&](Pc pc) { return can_go_on[pc] || goes_on(thread.code[pc]); };
-  const std::vector<bool> is_idle = behind_idling(
-      thread, at_mercy, [&](const Instruction& at) { return at.code != Code::kProgress || !has_one_goal; });
+  const std::vector<bool> is_idle = behind_idling(program, thread, at_mercy, [&](const Instruction& at) {
+    return at.code != Code::kProgress || !has_one_goal;
+  });
   std::set<Pc> turns;
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {
     if (!is_idle[pc] || !stays(pc)) continue;
@@ -147,7 +154,7 @@ void add_leaves(Program& program) {
     const std::vector<uint32_t> goals = goals_served(program, id, {.code = Code::kEnd});
     const auto is_its_own = [&](uint32_t goal) { return sole_thread_of(program, goal) == id; };
     if (program.threads[id].is_service && std::ranges::any_of(goals, is_its_own))
-      add_leaves_to(program.threads[id], ends_at_others_mercy(program, id), goals.size() == 1);
+      add_leaves_to(program, id, goals.size() == 1);
   }
 }
 
