@@ -15,6 +15,6 @@ The sides of a short circuit, and of a value that wraps, now meet in a phi, and 
 So [that test has another variant](../changed-tests/compiling-for-hours.md), and [compiling still has no limit on time](core-15-compiling-has-no-limit.md).
 
 **Left.** An index that can be out of range needs a branch for its check, and LLVM's time still grows faster than their number. With two such indexes, 4,096 terms take 7 s, and 16,384 over 40 s. Only a clock shows it.
-A function for each group of terms might end that, and was not tried.
+A function for each group of terms might end that, and was not tried. Three tests of `test_isolation.py` rest on this slowness, and would then need another variant.
 
 **Test.** `tests/cli/test_large_variants.py`.

@@ -21,6 +21,10 @@ The other choice was to begin the levels at the exits of the last final stretch.
 
 **Test.** The tests of `Outgrowing`, and `OutsizeValue.IsNotTakenFromItsOwner`.
 
+**A regression of that fix.** The case of [bug 71](050-71-lost-worker-restarts-a-proof.md) then failed in five runs of eight. A stretch that had been dealt while the values were small took 16 large ones to one member's disk, and all of them were lost when that filled.
+Now a member overflows only if one value has a quarter of its states. Otherwise the shortage has the stretches dealt again, as before. The case passed five runs of five, and this bug's own still passes. No tester has checked that.
+`Overflowing.IsOnlyForAValueThatIsLargeByItself` tests the rule. A test with a whole group passed without the fix, so we dropped it.
+
 **Left.** A proof still starts again if a value in its first half has over 16,777,216 states, if a value's exits fill the memory or its states the disk, and at `--max-states`.
 The first is by choice: one member would search billions of states alone, with no checkpoint, while the rest of its group waited.
 `KnownIssue.AProofKeepsItsWorkWhenAValueOutgrowsAMemberWithNoDisk` is expected to fail.

@@ -1,7 +1,11 @@
 // Proofs whose values outgrow the members' memory.
+#include <deque>
+#include <random>
+
 #include "compiler/compile.h"
 #include "language/frontend.h"
 #include "shard/encoding/fingerprint.h"
+#include "stretch/owner/store.h"
 #include "stretch/proofs.h"
 #include "support/meddled_model.h"
 #include "support/memory_scratch.h"
@@ -98,6 +102,24 @@ TEST(OutsizeValue, IsNotTakenFromItsOwner) {
   const SearchOutcome outcome = group.finish();
   EXPECT_EQ(outcome.verdict, Verdict::kSafe) << outcome.reason;
   EXPECT_EQ(outcome.recoveries, 0);
+}
+
+// A stretch that was dealt while the values were small must not take all the large ones to one disk.
+TEST(Overflowing, IsOnlyForAValueThatIsLargeByItself) {
+  for (const size_t count : {1, 16}) {
+    MemoryScratch scratch;
+    stretch::Store store({.memory_budget_bytes = 8 << 20, .table_bytes = 256 << 10, .scratch = &scratch});
+    std::deque<shard::Partition> values;
+    while (values.size() < count) store.add(values.emplace_back(0, store.arena, store.file, 1));
+    std::mt19937_64 random(count);
+    for (size_t state = 0; !store.arena.crowded(); ++state) {
+      store.make_room();  // It splits the tables.
+      const shard::Fingerprint fingerprint{random(), 1};
+      values[state % count].visited.slice_for(0, fingerprint)->table.insert(fingerprint);
+    }
+    store.make_room();
+    EXPECT_EQ(scratch.written_bytes > 0, count == 1) << count;
+  }
 }
 
 }  // namespace

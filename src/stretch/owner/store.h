@@ -4,6 +4,7 @@
 // Not thread-safe. It must outlive the stretches.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -27,14 +28,32 @@ class Store {
     std::erase_if(partitions_, [&](const shard::Partition* one) { return one->number == number; });
   }
 
-  // As in Overflow.
-  bool make_room() { return overflow_.make_room(partitions_); }
+  // As in Overflow. But what only fails to fit for being many values is better dealt again in smaller
+  // stretches, which are shared out and saved one by one.
+  bool make_room() {
+    if (!arena.crowded() || has_a_large_value()) return overflow_.make_room(partitions_);
+    arena.can_spill = false;
+    return false;
+  }
 
   shard::Arena arena;
   shard::PageFile file;
   const size_t candidate_bytes;
 
  private:
+  static constexpr uint64_t kLargeShare = 4;
+
+  bool has_a_large_value() const {
+    uint64_t all = 0;
+    uint64_t most = 0;
+    for (const shard::Partition* value : partitions_) {
+      const uint64_t states = value->visited.live().count;
+      all += states;
+      most = std::max(most, states);
+    }
+    return kLargeShare * most >= all;
+  }
+
   shard::Overflow overflow_{arena, file};
   std::vector<shard::Partition*> partitions_;
 };
