@@ -697,7 +697,7 @@ A tester tried each fix that was on the list at the start. What a tester found, 
 | [verdicts](verdicts-new-hang-beside-a-heartbeat-rests-on-order.md) | A hang beside an endless heartbeat is undecided if it rests on order | open |
 | [verdicts](verdicts-new-refused-retries-excuse-a-timer.md) | An `srd` standby that refuses every try excuses a timer | fixed | yes |
 | [verdicts](verdicts-new-timer-is-blamed-for-another-channel.md) | A timer is blamed for an error on another channel | fixed | yes |
-| [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | open |
+| [verdicts](verdicts-new-too-many-mixes-of-sizes.md) | Many queue pairs that a thread finds full leave a variant undecided | fixed |
 | [verdicts](verdicts-nothing-passed-a-recv.md) | Nothing passed a `recv` that followed no store | fixed |
 | [verdicts](verdicts-store-of-a-call-took-a-stated-place.md) | The store of a `poll` took a place of a stated `stores` | partly fixed; the rest: open |
 | [jobs](jobs-new-last-mix-crashes.md) | The last mix of sizes crashed its job | fixed |

@@ -185,21 +185,22 @@ std::vector<DefaultBound> default_bounds(const Program& written, const Program& 
   return bounds;
 }
 
-bool is_visible(const Program& written, const std::string& bound) {
-  return std::ranges::any_of(default_bounds(written, written),
-                             [&](const DefaultBound& each) { return each.name == bound && each.is_visible; });
-}
-
 void Needs::add(const Needs& more) {
   late_receives.insert(more.late_receives.begin(), more.late_receives.end());
   for (const auto& [name, value] : more.waiting) waiting[name] = std::max(waiting[name], value);
+  unsized.insert(more.unsized.begin(), more.unsized.end());
+}
+
+void Needs::add(const DefaultBound& full) {
+  uint32_t& value = (full.is_visible ? unsized : waiting)[full.name];
+  value = std::max(value, full.value);
 }
 
 Needs needs_of(const Program& written, const Program& searched, const std::vector<bool>& reached) {
   Needs needs{.late_receives =
                   late_receives_where(searched, reached, std::mem_fn(&SharedQueue::waits_for_stores))};
   for (const DefaultBound& bound : default_bounds(written, searched)) {
-    if (reached[bound.point]) needs.add({.waiting = {{bound.name, bound.value}}});
+    if (reached[bound.point]) needs.add(bound);
   }
   return needs;
 }
@@ -305,13 +306,21 @@ std::string how_to_state(const Program& written, const Bounds& waiting) {
                      bound == bounds.end() ? reached : bound->value);
 }
 
-std::string undecided_by(const Program& written, const Bounds& waiting) {
-  const auto& [name, value] = *waiting.begin();
-  return fmt::format("a default bound leaves it undecided: {} with `{} = {}`{}; {}",
-                     is_visible(written, name) ? "a thread still finds a queue full" : "a step still waits",
+std::string undecided_by(const Program& written, const Needs& needs) {
+  if (!needs.unsized.empty()) {
+    const auto& [name, value] = *needs.unsized.begin();
+    return fmt::format(
+        "{0} on {1} with the default `{2} = {3}`, so the verdict can depend on the real size; state it, as "
+        "with `{2} = {3};` in `fabric {{ }}` or in that queue pair",
+        setting_of(name) == "depth" ? "`has_room` finds the send queue full" : "a notice can find no receive",
+        pair_name_of(name), setting_of(name), value);
+  }
+  if (needs.waiting.empty()) return "a late `post_recv` leaves it undecided";
+  const auto& [name, value] = *needs.waiting.begin();
+  return fmt::format("a default bound leaves it undecided: a step still waits with `{} = {}`{}; {}",
                      setting_of(name), value,
                      name == kStoresName ? "" : fmt::format(" on {}", pair_name_of(name)),
-                     how_to_state(written, waiting));
+                     how_to_state(written, needs.waiting));
 }
 
 }  // namespace ringcheck

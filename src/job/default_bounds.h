@@ -39,7 +39,7 @@ struct DefaultBound {
   // A step that finds the queue full fails, and does not wait. So a violation there stands, but no `safe`.
   bool refuses = false;
   // A thread can find the queue full, by a refusal or by `has_room`. More room then takes runs away too, so
-  // no size speaks for another.
+  // no size speaks for another. It is never raised, and if it fills, the job asks for its size.
   bool is_visible = false;
 
   bool holds_notices() const { return queue == Points::kNoticeQueue || queue == Points::kPooledNotices; }
@@ -48,15 +48,16 @@ struct DefaultBound {
 // Those of `searched`, which is `written` with raised bounds, or a part of that.
 std::vector<DefaultBound> default_bounds(const Program& written, const Program& searched);
 
-bool is_visible(const Program& written, const std::string& bound);
-
 // What a search leaves open.
 struct Needs {
   Bounds waiting;  // The default bounds that made a step wait, with the values at which they did.
   Bounds late_receives;
+  Bounds unsized;  // The visible bounds that were full. Only the user can close these.
 
-  bool empty() const { return waiting.empty() && late_receives.empty(); }
+  bool empty() const { return !wants_room() && unsized.empty(); }
+  bool wants_room() const { return !waiting.empty() || !late_receives.empty(); }
   void add(const Needs& more);
+  void add(const DefaultBound& full);
 };
 
 // What stands between a search, which has reached these points, and a `safe` or a shortest trace.
@@ -104,6 +105,6 @@ std::optional<Bounds> raise_bounds(const Program& written, Bounds raised, const 
 std::string how_to_state(const Program& written, const Bounds& waiting);
 
 // Why a job is undecided, and what to state.
-std::string undecided_by(const Program& written, const Bounds& waiting);
+std::string undecided_by(const Program& written, const Needs& needs);
 
 }  // namespace ringcheck

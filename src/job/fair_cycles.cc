@@ -29,12 +29,6 @@ CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
   return open;
 }
 
-// Each size of a visible bound is one that the variant may have, so none is raised.
-Bounds without_visible(const Program& written, Bounds bounds) {
-  std::erase_if(bounds, [&](const auto& bound) { return is_visible(written, bound.first); });
-  return bounds;
-}
-
 // The bounds that make a step wait in some state of the cycle.
 Bounds holding_up(const Program& written, const Program& searched, const Trace& trace) {
   const Fabric fabric(searched);
@@ -46,7 +40,7 @@ Bounds holding_up(const Program& written, const Program& searched, const Trace& 
     fabric.observe(state, reached);
     fabric.apply(state, step);
   }
-  return without_visible(written, needs_of(written, searched, reached.flags).waiting);
+  return needs_of(written, searched, reached.flags).waiting;
 }
 
 CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Trace& trace) {
@@ -65,7 +59,7 @@ CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Tra
 }
 
 CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {
-  Bounds raised = without_visible(written, request.raised);
+  Bounds raised = request.raised;
   bool is_proved = !has_fair_goal(written) && holders_surely_let_go(written);
   for (int raises = 0;; ++raises) {
     const auto searched = std::make_shared<const Program>(with_bounds(written, raised));
@@ -90,9 +84,9 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
       needs = needs_of(written, *searched, found.reached);
       if (needs.empty()) return {{}, found.states};
     }
-    const Needs hidden{without_visible(written, needs.waiting), needs.late_receives};
-    const std::optional<Bounds> larger = raise_bounds(written, raised, hidden);
-    if (hidden.empty() || !larger || raises == kMostRaisesForCycles) {
+    const std::optional<Bounds> larger = raise_bounds(written, raised, needs);
+    if (!needs.wants_room() || !larger || raises == kMostRaisesForCycles) {
+      if (!needs.unsized.empty()) return left_open(Cause::kDefaultBound, undecided_by(written, needs));
       return left_open(Cause::kDefaultBound, needs.waiting.empty()
                                                  ? "a `post_recv` can be late"
                                                  : fmt::format("a default bound makes a step wait; {}",

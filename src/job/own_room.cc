@@ -13,7 +13,7 @@ Bounds own_room(const Program& written, Bounds raised) {
     const std::string_view kind = kind_of(bound.first);
     if (kind == kLateReceivesOfPair.name || kind == kCopiesOfPair.name) return bound.second == 0;
     return std::ranges::none_of(defaults, [&](const DefaultBound& own) {
-      return own.name == bound.first && own.value <= bound.second;
+      return own.name == bound.first && !own.is_visible && own.value <= bound.second;
     });
   });
   return raised;

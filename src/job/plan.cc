@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/build_id.h"
@@ -66,16 +65,6 @@ LeftOpen left_open_by(const SearchOutcome& outcome) {
   const uint32_t undecided =
       outcome.cause == Cause::kNone ? outcome.undecided_depth.value_or(UINT32_MAX) : UINT32_MAX;
   return {.levels = !found.minimal && undecided >= found.depth, .undecided_depth = undecided, .bounds = true};
-}
-
-// A default that was full is left out, since another mix has more room there.
-std::vector<uint8_t> reached_by_all_mixes(const Program& written, const JobVerdict& last,
-                                          const std::vector<uint8_t>& earlier) {
-  std::vector<uint8_t> reached = last.outcome.coverage;
-  if (earlier.size() == reached.size())
-    std::ranges::transform(reached, earlier, reached.begin(), std::bit_or());
-  for (const DefaultBound& bound : default_bounds(written, *last.program)) reached.at(bound.point) = 0;
-  return reached;
 }
 
 JobVerdict verdict_on_reference(const Search& search, const ReferenceResult& found) {
@@ -144,7 +133,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
   }
   // Once random runs have met a violation, no budget keeps the search from the shortest.
   if (phase == Phase::kShorten || !progress_.kept)
-    limits.max_states = std::min(limits.max_states, progress_.room.budget());
+    limits.max_states = std::min(limits.max_states, progress_.room.budget(phase == Phase::kShorten));
   if (phase == Phase::kShorten) {
     due_.aim = Search::Aim::kShorten;
     limits.max_depth = std::min(limits.depth_limit(), progress_.kept.value().outcome.violation.value().depth);
@@ -304,12 +293,8 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
     then.has_deferred_ = true;
     return then.after_search(*std::move(doubted), errands);
   }
-  if (!next.room.heed_visible(due_)) {
-    next.round.clear();
-    next.open = {};
-    return go_on(next);
-  }
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
+  next.room.unsized.merge(needs_after(outcome).unsized);
   next.proofs.take(due_, outcome, options_.proofs);
   if (has_any_length(*job_)) next.proofs.opening.depth = 0;  // It is of another length.
   // The depth that bounds such a search is counted in its steps, so with_kept() settles what it leaves open.
@@ -353,7 +338,6 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
   if (verdict.outcome.cause == Cause::kNone && lists_kinds()) {
     // What this search left open may hold another kind.
     Progress next = progress_;
-    next.room.heed_visible(due_);
     next.room.raise_or_bear(due_, needs.waiting, errands);
     next.room.follow_strays(due_, *due_.program, reached);
     next.room.raised.merge(Bounds(progress_.room.raised));  // An endless bound keeps the room that it had.
@@ -378,7 +362,8 @@ JobPlan::Step JobPlan::after_search(const ReferenceResult& found, const Errands&
 
 void JobPlan::doubt_other_kinds(JobVerdict& verdict) const {
   SearchOutcome& outcome = verdict.outcome;
-  if (progress_.phase != Phase::kChosen || !needs_after(outcome).waiting.empty()) {
+  const Needs needs = needs_after(outcome);
+  if (progress_.phase != Phase::kChosen || !needs.waiting.empty() || !needs.unsized.empty()) {
     outcome.cause = Cause::kDefaultBound;
     outcome.reason = "other kinds of violation may need more room than a default bound gives";
   } else if (has_left_out_runs(*verdict.program, verdict.reached())) {
@@ -488,10 +473,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
-  const bool skips_a_size = std::ranges::any_of(
-      replayed.needs.waiting, [&](const auto& bound) { return next.room.visible.contains(bound.first); });
-  if (skips_a_size) next.room.skipped = replayed.needs.waiting;
-  if (next.phase != Phase::kLastResort && (next.kept || !skips_a_size) &&
+  if (next.phase != Phase::kLastResort && replayed.needs.unsized.empty() &&
       next.room.raise(due_, replayed.needs, errands)) {
     // Late receives make another program, of which the round's proofs say nothing.
     if (!replayed.needs.late_receives.empty() && !next.kept) next.round.clear();
@@ -500,7 +482,7 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return go_on(next);
   }
   if (next.kept) return replay_kept(*next.kept, errands);
-  return undecided(cut_short(outcome), replayed.needs.waiting);
+  return undecided(cut_short(outcome), replayed.needs);
 }
 
 // No sequence numbers allow the violation that ended the search. From now on the job takes the steps that the
@@ -512,8 +494,7 @@ NextSearch JobPlan::after_misnumbered(Progress next) const {
     return go_on(next);
   }
   next.take_numbers();
-  // Another mix of sizes may lack the kept run, so there only a violation of a lesser depth is shorter.
-  if (next.phase == Phase::kShorten && !next.room.states_for_mixes) next.phase = Phase::kUsual;
+  if (next.phase == Phase::kShorten) next.phase = Phase::kUsual;
   if (next.kept) {
     next.kept->outcome.violation.value().minimal = false;
     next.kept->outcome.undecided_depth.reset();
@@ -553,7 +534,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
   // Smaller steps wait at bounds where nobody can tell, and the search before them met no wait that matters.
   const bool seeks_hang = next.states_for_hangs != 0;
   Needs needs = needs_after(outcome);
-  next.room.take_visible(needs);
+  needs.unsized.clear();
   if (seeks_hang) needs = {};
   if (!shortens && outcome.cause == Cause::kStopPoint) {
     next.room.raise_or_bear(due_, needs.waiting, errands);
@@ -611,16 +592,7 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
       open.undecided_depth, seeks_hang && !has_seen_all ? 0 : outcome.undecided_depth.value_or(UINT32_MAX));
   open.runs = has_left_out_runs(*due_.program, reached) ||
               (next.room.states_for_strays != 0 && !has_seen_all && needs.empty());
-  open.bounds = !has_seen_all || !needs.empty();
-  // No size of a visible bound speaks for another, so each mix is searched to this depth.
-  if (may_raise && (shortens || outcome.violation) && doubt_of(depth, open) == Violated::kNoDoubt &&
-      next.room.try_next_mix(due_, outcome.states, errands)) {
-    next.phase = Phase::kShorten;
-    next.pauses = next.kept->pauses;
-    next.states_for_hangs = 0;
-    return go_on(next, std::move(kept));
-  }
-  open.bounds |= next.room.has_mixes_left() || !next.room.skipped.empty();
+  open.bounds = !has_seen_all || !needs.empty() || !next.room.unsized.empty();
   JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
   if (verdict.violations.empty()) return verdict;
   if (!shortens && outcome.verdict == Verdict::kSafe) {
@@ -645,7 +617,8 @@ JobPlan::Step JobPlan::in_round(const SearchOutcome& outcome, Progress next, con
     return go_on(next);
   }
   if (outcome.cause == Cause::kStateLimit && due_.limits.max_states < round_->due().limits.max_states) {
-    if (!may_prove()) return undecided(cut_short(outcome), next.waiting);
+    if (!may_prove())
+      return undecided(cut_short(outcome), {.waiting = next.waiting, .unsized = next.room.unsized});
     if (!next.room.raised.empty() || final_progress(*job_) >= kMessagesWorthAPilot)
       heed_pilot(next, outcome, errands);
     if (next.round.empty() && !has_any_length(*job_))
@@ -674,6 +647,7 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
   JobVerdict verdict = for_job(std::move(ends.verdict));
   const Cause cause = verdict.outcome.cause;
   Needs open = std::exchange(next.open, {});
+  open.unsized = next.room.unsized;
   next.round.clear();
   if (ends.maybe_stuck && may_hide_hangs(*verdict.program, due_.compile.reductions)) {
     next.every_step = true;
@@ -686,35 +660,21 @@ JobPlan::Step JobPlan::after_round(Round::Ends ends, Progress next, const Errand
     if (const std::optional<Progress> smaller = last_resort(next, verdict.outcome)) return go_on(*smaller);
     if (!next.waiting.empty()) verdict.outcome.reason += "; " + how_to_state(*job_, next.waiting);
   }
-  const auto keep_coverage_of_mix = [&] {
-    confirm_coverage(verdict, errands);
-    for (const uint32_t point : verdict.unconfirmed) verdict.outcome.coverage[point] = 0;
-    next.reached = reached_by_all_mixes(*due_.written, verdict, next.reached);
-  };
   const bool is_safe = verdict.is(Verdict::kSafe);
-  if (is_safe && next.room.skipped.empty()) next.room.mixes.drop_fixed(open.waiting);
-  if (open.empty() ? is_safe && !next.room.mixes.due.empty() : is_safe || cause == Cause::kNoProof) {
+  if (!open.empty() && (is_safe || cause == Cause::kNoProof)) {
     if (next.phase == Phase::kChosen) return after_chosen(std::move(verdict), true);
-    if (next.phase == Phase::kLastResort || !next.room.raise_after_round(due_, is_safe, open, errands))
-      return undecided(std::move(verdict), open.waiting);
+    if (next.phase == Phase::kLastResort || !open.wants_room() || !next.room.raise(due_, open, errands))
+      return undecided(std::move(verdict), open);
     if (open.late_receives.empty()) next.waiting = open.waiting;
-    if (next.room.mixes.now.sizes != progress_.room.mixes.now.sizes) keep_coverage_of_mix();
     return go_on(next);
   }
   if (!is_safe) return verdict;
-  if (!next.room.skipped.empty()) return undecided(std::move(verdict), next.room.skipped);
   if (options_.second_search) verdict = after_second_search(std::move(verdict));
   if (!verdict.is(Verdict::kSafe)) return verdict;
-  if (chosen_ && !next.reached.empty()) keep_coverage_of_mix();
   if (chosen_) verdict = *chosen_;
   confirm_coverage(verdict, errands);
   if (!verdict.is(Verdict::kSafe)) return verdict;
-  if (!next.reached.empty()) {
-    verdict.outcome.coverage = reached_by_all_mixes(*due_.written, verdict, next.reached);
-    std::erase_if(verdict.unconfirmed, [&](uint32_t point) { return next.reached.at(point) != 0; });
-  }
   if (ends.speaks_for_larger && !chosen_) verdict.larger = try_larger_bounds(*job_, verdict, errands);
-  for (LargerSearch& larger : verdict.larger) larger.clears &= next.reached.empty();  // It had only one mix.
   return verdict;
 }
 
@@ -739,7 +699,7 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
     }
   }
   if (replayed.needs.empty()) return without_trace(std::move(outcome), replayed.cause, replayed.obstacle);
-  return undecided(cut_short(std::move(outcome)), replayed.needs.waiting);
+  return undecided(cut_short(std::move(outcome)), replayed.needs);
 }
 
 JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
@@ -819,13 +779,13 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
              : plan.without_trace(kept.outcome, Cause::kRejected, "its trace did not replay again");
 }
 
-JobVerdict JobPlan::undecided(JobVerdict verdict, const Bounds& waiting) const {
+JobVerdict JobPlan::undecided(JobVerdict verdict, const Needs& needs) const {
   verdict.outcome.violation.reset();
-  if (progress_.phase != Phase::kLastResort) {
-    verdict.withhold(Cause::kDefaultBound, waiting.empty() ? "a late `post_recv` leaves it undecided"
-                                                           : undecided_by(*job_, waiting));
+  if (progress_.phase != Phase::kLastResort || !needs.unsized.empty()) {
+    verdict.withhold(Cause::kDefaultBound, undecided_by(*job_, needs));
     return verdict;
   }
+  const Bounds& waiting = needs.waiting;
   verdict.withhold(
       Cause::kDefaultBound,
       fmt::format("the default bounds show no violation, but {}",

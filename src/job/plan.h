@@ -113,7 +113,6 @@ class JobPlan {
     std::string round;  // The round's note.
     Needs open;         // What the round's safe searches have left open.
     Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
-    std::vector<uint8_t> reached;  // By the safe rounds with other mixes of sizes.
     SearchOutcome
         too_large;  // In the last resort: how far the search with more room got, and why no further.
     std::optional<Kept> kept;
@@ -158,7 +157,7 @@ class JobPlan {
   JobVerdict for_job(JobVerdict verdict) const;
   JobVerdict violated(SearchOutcome outcome, Replayed replayed) const;
   JobVerdict replay_kept(const Kept& kept, const Errands& errands) const;
-  JobVerdict undecided(JobVerdict verdict, const Bounds& waiting) const;
+  JobVerdict undecided(JobVerdict verdict, const Needs& needs) const;
 
   std::shared_ptr<const Program> job_;
   PlanOptions options_;

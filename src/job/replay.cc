@@ -242,14 +242,17 @@ Needs needs_of_hang(const Program& written, const Program& searched, const Trace
     needs = {};
     for (const DefaultBound& bound :
          waiting_in_hang(written, searched, sight.program(), trace, reached.flags)) {
-      needs.add({.waiting = {{bound.name, bound.value}}});
+      needs.add(bound);
+      if (bound.is_visible) needs.unsized[bound.name] = searched.queue_pairs[bound.pair].depth;
       if (bound.holds_notices() || bound.queue == Points::kSendQueue) harmless = Outlook::kNothing;
     }
     if (needs.empty()) return {};
-    for (const auto& [name, value] : needs.waiting) {
+    Bounds full = needs.waiting;
+    full.insert(needs.unsized.begin(), needs.unsized.end());
+    for (const auto& [name, value] : full) {
       if (raised.contains(name) && value >= kEnoughForAHang) continue;
       const std::optional<uint32_t> larger = larger_value(name, value);
-      if (!larger) return {.waiting = {{name, value}}};
+      if (!larger) return needs.unsized.empty() ? Needs{.waiting = {{name, value}}} : needs;
       raised[name] = *larger;
       has_grown = true;
     }

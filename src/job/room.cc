@@ -11,8 +11,8 @@ namespace {
 constexpr uint64_t kStatesWhenRaised = 1'000'000;
 constexpr uint64_t kGrowthWhenRaised = 16;
 constexpr uint64_t kLeastGrowthWhenRaised = 8;
-constexpr uint64_t kGrowthByMixes = 8;
-constexpr uint64_t kStatesLikeACompile = 40'000;
+// Its owner must run it again in any case, and should hear that soon.
+constexpr uint64_t kStatesWhenUnsized = 1'000'000;
 // A bound at which a step waits however large it is gets no further raise once it has this much room.
 constexpr uint32_t kEnoughForEndless = 255;
 
@@ -20,35 +20,7 @@ auto& answers_for(auto& room, const Search& search) {
   return has_any_length(*search.written) ? room.endless_in_forms : room.endless;
 }
 
-// Where only a violation is sought they keep in step, so that each size is tried that one `fabric` setting
-// could give them.
-std::optional<Bounds> with_visible_at(const Search& search, const Room& room, uint32_t size) {
-  Bounds raised = room.raised;
-  for (const auto& [name, usual] : room.visible) {
-    if (usual < size) raised[name] = std::max(raised[name], size);
-  }
-  return can_be_searched(*search.written, raised) ? std::optional(raised) : std::nullopt;
-}
-
-// Strays and late receives take smaller steps, which would make a violation of the next mix seem deeper.
-void start_with_first_round(Room& room) {
-  std::erase_if(room.raised, [](const auto& bound) {
-    return kind_of(bound.first) == kCopiesOfPair.name || kind_of(bound.first) == kLateReceivesOfPair.name;
-  });
-  room.anticipates = false;
-  room.states_for_strays = 0;
-}
-
 }  // namespace
-
-bool Room::heed_visible(const Search& search) {
-  bool stands = true;
-  for (const DefaultBound& bound : default_bounds(*search.written, *search.written)) {
-    if (bound.is_visible && visible.emplace(bound.name, bound.value).second)
-      stands &= raised.erase(bound.name) == 0;
-  }
-  return stands;
-}
 
 void Room::ask_if_endless(const Search& search, const Bounds& waiting, const Errands& errands) {
   auto& answers = answers_for(*this, search);
@@ -67,21 +39,22 @@ bool Room::may_suffice(const Search& search) const {
   const auto has_none = [](const auto& answers) {
     return std::ranges::none_of(answers, [](const auto& answer) { return answer.second; });
   };
-  return endless_raises == 0 && skipped.empty() && has_none(endless) && has_none(answers_for(*this, search));
+  return endless_raises == 0 && unsized.empty() && has_none(endless) && has_none(answers_for(*this, search));
 }
 
 std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) const {
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
-    const bool is_seen = bound.is_visible || visible.contains(bound.name);
-    if (!is_seen && (shortens || !is_endless(search, bound.name))) points.push_back(bound.point);
+    // A small search goes on past a visible one, since it may meet a violation at no further cost.
+    if (bound.is_visible ? search.is_proof() : shortens || !is_endless(search, bound.name))
+      points.push_back(bound.point);
   }
   return points;
 }
 
 // Each further raise halves it, since it makes a state cost at least twice as much.
-uint64_t Room::budget() const {
-  const uint64_t most = states_for_mixes.value_or(UINT64_MAX);
+uint64_t Room::budget(bool shortens) const {
+  const uint64_t most = unsized.empty() || shortens ? UINT64_MAX : kStatesWhenUnsized;
   if (endless_raises == 0) return states_for_strays == 0 ? most : std::min(most, states_for_strays);
   const uint32_t halvings = std::min(endless_raises - 1, 8U);
   return std::min(most,
@@ -91,7 +64,7 @@ uint64_t Room::budget() const {
 
 void Room::raise_or_bear(const Search& search, const Bounds& waiting, const Errands& errands) {
   for (const auto& [name, value] : waiting) {
-    if (is_endless(search, name) || visible.contains(name)) continue;
+    if (is_endless(search, name)) continue;
     ask_if_endless(search, {{name, value}}, errands);
     if (const auto larger =
             is_endless(search, name) ? std::nullopt : with_larger(*search.written, raised, name, value)) {
@@ -128,11 +101,8 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
     ask_if_endless(search, {{name, value}}, errands);
     raises_endless |= is_endless(search, name);
     std::optional<Bounds> larger;
-    if (!is_endless(search, name) && visible.contains(name)) {
-      larger = with_visible_at(search, *this, value + 1);
-    } else if (!is_endless(search, name) || value < kEnoughForEndless) {
+    if (!is_endless(search, name) || value < kEnoughForEndless)
       larger = with_larger(*search.written, raised, name, value);
-    }
     if (!larger) {
       needs.waiting = Bounds{{name, value}};
       return false;
@@ -141,43 +111,6 @@ bool Room::raise(const Search& search, Needs& needs, const Errands& errands) {
   }
   endless_raises += raises_endless ? 1 : 0;
   return true;
-}
-
-bool Room::raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands) {
-  const auto is_seen = [&](const auto& bound) { return visible.contains(bound.first); };
-  if (!needs.late_receives.empty() || (!needs.empty() && std::ranges::none_of(needs.waiting, is_seen)))
-    return raise(search, needs, errands);
-  ask_if_endless(search, needs.waiting, errands);
-  for (const auto& bound : needs.waiting) {
-    if (!is_seen(bound) || is_endless(search, bound.first)) skipped.insert(bound);
-  }
-  if (skipped.empty() && (!was_safe || !mixes.follow(needs.waiting))) skipped = needs.waiting;
-  start_with_first_round(*this);
-  if (!skipped.empty()) {
-    mixes.due.clear();
-    return raise(search, needs, errands);
-  }
-  mixes.move_on(raised);
-  needs.waiting = mixes.now.sizes;
-  return can_be_searched(*search.written, raised);
-}
-
-void Room::take_visible(Needs& needs) {
-  for (const auto& [name, usual] : visible) {
-    if (const auto found = needs.waiting.extract(name)) full[name] = found.mapped();
-  }
-  if (skipped.empty()) mixes.drop_fixed(full);
-}
-
-bool Room::try_next_mix(const Search& search, uint64_t states, const Errands& errands) {
-  const uint64_t left = states_for_mixes.value_or(std::max(kStatesWhenRaised, kGrowthByMixes * states));
-  if (!has_mixes_left() || left <= states + kStatesLikeACompile) return false;
-  states_for_mixes = left - states - kStatesLikeACompile;
-  // If the next mix cannot be searched, its sizes stay as what is left.
-  Needs needs{.waiting = full};
-  const bool goes_on = raise_after_round(search, true, needs, errands);
-  full = goes_on ? Bounds() : needs.waiting;
-  return goes_on;
 }
 
 bool Room::follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached) {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "job/default_bounds.h"
 #include "job/errands.h"
-#include "job/size_mixes.h"
 
 namespace ringcheck {
 
@@ -22,21 +22,10 @@ struct Room {
   std::map<std::string, bool> endless_in_forms;
   uint32_t endless_raises = 0;  // How often endless ones were raised, only to look for a violation.
   uint64_t first_states = 0;    // Of the largest search before that.
-  // The bounds that a thread of any search so far could see, with their defaults. The short lengths of a job
-  // for any length have code that the others lack.
-  Bounds visible;
-  SizeMixes mixes;
-  // What was full when some mix was left undecided. The job can then only find a violation.
-  Bounds skipped;
+  // The visible bounds that some search has found full. The job can then only find a violation.
+  Bounds unsized;
   bool anticipates = false;        // It has late receives, though no round without them has ended.
   uint64_t states_for_strays = 0;  // If it is not 0, they are followed only for a shorter violation.
-  Bounds full;  // The visible bounds that this mix's searches for a shorter violation have found full.
-  std::optional<uint64_t>
-      states_for_mixes;  // What is left for such searches, once they go through the mixes.
-
-  // Notes the search's visible bounds. False if one had been raised past sizes that this search needs. It is
-  // then back at its default, and the round must start again.
-  bool heed_visible(const Search& search);
 
   // Finds out whether each of them is endless, if it has been raised before.
   void ask_if_endless(const Search& search, const Bounds& waiting, const Errands& errands);
@@ -50,7 +39,7 @@ struct Room {
   std::vector<uint32_t> stop_points(const Search& search, bool shortens) const;
 
   // The states that a search may have. Only one that can give no `safe` has a budget.
-  uint64_t budget() const;
+  uint64_t budget(bool shortens) const;
 
   // For a search that ended at its first wait. A bound that proves endless goes back to its default, and ends
   // no more searches.
@@ -66,15 +55,6 @@ struct Room {
   // False if one of them cannot be raised, or is endless and has been raised enough. It is then all that is
   // left in `needs`.
   bool raise(const Search& search, Needs& needs, const Errands& errands);
-
-  // Likewise after a round with no violation, but it goes through the mixes while the job can still be safe.
-  bool raise_after_round(const Search& search, bool was_safe, Needs& needs, const Errands& errands);
-
-  // Moves the visible bounds that this mix must follow up from `needs` to `full`, and drops the others.
-  void take_visible(Needs& needs);
-  bool has_mixes_left() const { return !full.empty() || !mixes.due.empty(); }
-  // After a search of so many states for a shorter violation. False if no mix is left, or no budget.
-  bool try_next_mix(const Search& search, uint64_t states, const Errands& errands);
 
   // Gives more `copies` to each queue pair that lacked them in a search of `program`. False if none gets any.
   bool follow_strays(const Search& search, const Program& program, const std::vector<bool>& reached);

@@ -200,10 +200,9 @@ def test_a_lease_of_a_short_length_must_be_let_go(tmp_path):
 
 
 def test_a_default_that_only_a_short_length_fills_gives_no_caveat(tmp_path):
-    file = counting(tmp_path, "", """host rx { mem x: bool; } qp q: h <-> rx;
+    file = counting(tmp_path, "", """host rx { mem x: bool; } qp q: h <-> rx { frees = ack; unplaced = 8; }
         process sender on h {
-          var k: 0..5 = 0;
-          while (MESSAGES == 0 && k < 5 && has_room(q)) { write(q, rx.x, true, signaled = false); k += 1; }
+          if (MESSAGES == 0) { for (n in 1..5) { write(q, rx.x, true, signaled = false); } }
         }""")
     assert "made a step wait" not in " ".join(check(file, status=0)["caveats"])
 

@@ -178,16 +178,6 @@ def test_a_slot_whose_mark_a_reader_scans_is_not_reused(check, slot, fill, free,
     assert "was reused" not in check(text, "-DN=3")
 
 
-@pytest.mark.parametrize("steps", [[], ["--reference"], ["--all-kinds"]])
-def test_a_cover_counts_in_any_mix_of_sizes(check, steps):
-    assert "five" not in check("""fabric { } host tx { } host rx { mem x: bool; } qp q: tx <-> rx;
-        process sender on tx {
-          var k: 0..5;
-          while (k < 5 && has_room(q)) { write(q, rx.x, true, signaled = false); k += 1; }
-          if (k == 5) { cover("five"); }
-        }""", "--require-covers", *steps)
-
-
 def test_the_look_for_progress_without_a_crash_seeks_no_hang_from_each_state(check):
     assert "No run reached" in check("""fabric { crashes = 1; }
         host h crashes { mem n: 0..3000; mem x: bool; }

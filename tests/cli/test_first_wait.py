@@ -44,7 +44,8 @@ def test_a_notice_that_is_refused_at_the_default_is_a_violation_but_proves_nothi
         "recv(link); deliver(messages, slot[at]); at += 1;",
         "assert(ahead < at + 5); recv(link); deliver(messages, at + 1); at += 1;").replace(
         "mod SLOTS", "0..MESSAGES")
-    assert check(tmp_path, retried, status=1)["raised"]["notices.link"] == 6
+    assert "`notices = 4;`" in check(tmp_path, retried, status=3)["reason"]
+    check(tmp_path, retried, "-Dfabric.notices=6", status=1)
     check(tmp_path, retried, "-Dfabric.notices=4", status=0)
 
 

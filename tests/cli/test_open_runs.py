@@ -109,14 +109,13 @@ def test_all_kinds_says_that_an_endless_bound_may_hide_one(file_of):
     assert "Other kinds of violation may need more room" in all_kinds(file_of(text))[1]
 
 
-@pytest.mark.parametrize("size", [5, 6])
-def test_any_length_tries_each_size_that_only_one_length_can_see(file_of, size):
-    found = check(file_of(SHORT_PATHS), "-DN=any", f"-DBAD_SIZE={size}", status=1)["violation"]
-    assert found["kind"] == "assertion"
+def test_any_length_asks_for_a_size_that_only_one_length_can_see(file_of):
+    assert "`depth = 4;`" in check(file_of(SHORT_PATHS), "-DN=any", "-DBAD_SIZE=5", status=3)["reason"]
 
 
-def test_any_length_is_safe_once_those_sizes_are(file_of):
-    check(file_of(SHORT_PATHS), "-DN=any", "-DBAD_SIZE=1", status=0)
+def test_a_raise_for_one_length_passes_no_size_that_another_can_see(file_of):
+    found = check(file_of(SHORT_PATHS), "-DN=any", "-DBAD_SIZE=4", status=1)["violation"]
+    assert (found["kind"], found["with"]) == ("assertion", "N=1")
 
 
 def test_any_length_heeds_a_fair_goal_of_one_length(file_of):
@@ -168,8 +167,7 @@ def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(fil
         }}""")
     found = check(file, status=1)["violation"]
     roomy = check(file, "-Dfabric.depth=5", "-Dfabric.notices=5", status=1)["violation"]
-    assert "too many" in found["message"]
-    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+    assert roomy["depth"] < found["depth"] and found["doubt"] == "default_bound"
 
 
 # The first assertion fails only with the default `depth`. With more, the sender goes on as a test says.
@@ -183,21 +181,6 @@ BY_SIZE = """fabric { loss = 1; } host tx { } host rx { mem x: bool; mem y: 0..2
       %s
     }
     service owner on rx { %s }"""
-LATE = 'for (i in 1..40) { choose { when (true) { } } } assert(false, "roomy");'
-ABORT = "send(p, 0); if (poll(p) != OK) { abort(p); }"
-FALSE_TRACE = "write(p, rx.y, 1); reset(p); write(p, rx.y, 2);"
-
-
-@pytest.mark.parametrize(("roomy", "owner", "minimal"), [
-    (ABORT + LATE, "", True), (ABORT, "", True),
-    (FALSE_TRACE + LATE, "await (y == 2); assert(y == 2);", False),
-], ids=["abort", "abort and no violation", "sequence numbers"])
-def test_a_violation_stands_if_another_size_needs_smaller_steps(file_of, roomy, owner, minimal):
-    result = check(file_of(BY_SIZE % ("", roomy, owner)), status=1)
-    assert "full" in result["violation"]["message"]
-    assert (result["violation"]["minimal"], result["cause"]) == (minimal, None)
-
-
 SHORTER_WITH_ROOM = {
     "strays": (BY_SIZE % ("write(p, rx.y, 1); poll(p); send(c, 0);",
                           "write(c, rx.w[0], {1 for i in 0..11}); flush(c);"
@@ -235,11 +218,11 @@ SHORTER_WITH_ROOM = {
 
 
 @pytest.mark.parametrize("case", SHORTER_WITH_ROOM)
-def test_each_size_is_searched_in_its_own_steps(file_of, case):
+def test_every_way_to_find_a_queue_full_leaves_the_trace_in_doubt(file_of, case):
     text, room = SHORTER_WITH_ROOM[case]
     found = check(file_of(text), status=1)["violation"]
     roomy = check(file_of(text), f"-Dfabric.{room}", status=1)["violation"]
-    assert (found["minimal"], found["depth"]) == (True, roomy["depth"])
+    assert roomy["depth"] < found["depth"] and found["doubt"] == "default_bound"
 
 
 def test_the_search_for_a_late_hang_forgets_no_full_bound(file_of):
@@ -253,10 +236,10 @@ def test_the_search_for_a_late_hang_forgets_no_full_bound(file_of):
             progress;
           }
         }""")
-    assert check(file, status=1)["violation"]["kind"] == "assertion"
+    assert check(file, status=1)["violation"]["doubt"] == "default_bound"
 
 
-def test_the_mixes_after_a_violation_have_a_budget(file_of):
+def test_queues_that_fill_at_any_size_leave_the_trace_in_doubt(file_of):
     file = file_of("""fabric { } host a { mem x: 0..9; } host b { mem y: bool; } qp q[i in 2]: a <-> b;
         service fill[i in 2] on a { loop { if (!has_room(q[i])) { poll(q[i]); } write(q[i], b.y, true); } }
         process w on a { for (i in 1..6) { x = i; mfence; } }

@@ -1,4 +1,4 @@
-"""A default size that a thread can see hides no violation at any larger size."""
+"""A default size that a thread can see decides no `safe`: if that queue fills, the job asks for its size."""
 import pytest
 from cli_support import run_json
 
@@ -7,6 +7,10 @@ def check(folder, text, *arguments, status):
     (folder / "a.ring").write_text(text)
     [result] = run_json("check", folder / "a.ring", *arguments, status=status)
     return result
+
+
+def asks_for(result, line):
+    return result["cause"] == "default_bound" and f"state it, as with `{line}`" in result["reason"]
 
 
 REUSES_ITS_SOURCE = """fabric { frees = ack; signaled = false; cpu = sc; }
@@ -20,7 +24,9 @@ REUSES_ITS_SOURCE = """fabric { frees = ack; signaled = false; cpu = sc; }
 
 @pytest.mark.parametrize("asks", [("", "has_room(link)"), ("await (has_room(link));", "true")])
 def test_has_room_lets_the_default_depth_protect_no_source(tmp_path, asks):
-    assert check(tmp_path, REUSES_ITS_SOURCE % asks, status=1)["violation"]["kind"] == "invariant"
+    assert asks_for(check(tmp_path, REUSES_ITS_SOURCE % asks, status=3), "depth = 4;")
+    deeper = check(tmp_path, REUSES_ITS_SOURCE % asks, "-Dfabric.depth=6", status=1)
+    assert deeper["violation"]["kind"] == "invariant"
     check(tmp_path, REUSES_ITS_SOURCE % asks, "-Dfabric.depth=4", status=0)
 
 
@@ -32,23 +38,43 @@ BATCH = """param BAD = 6; fabric { } host tx { } host rx { mem x: bool; } qp lin
     }"""
 
 
-@pytest.mark.parametrize("option", ["--exhaustive", "--reference", "-Dfabric.when_full=wait"])
-@pytest.mark.parametrize("bad", [4, 5, 7, 9])
-def test_each_depth_is_tried(tmp_path, bad, option):
-    result = check(tmp_path, BATCH % "assert(posted != BAD);", f"-DBAD={bad}", option, status=1)
-    assert result.get("raised", {}).get("posts.link[0]", 4) == bad
+@pytest.mark.parametrize("option", ["--exhaustive", "--reference", "--small-steps", "--all-kinds",
+                                    "-Dfabric.when_full=wait"])
+@pytest.mark.parametrize("bad", [5, 9])
+def test_a_bug_at_another_depth_is_not_called_safe(tmp_path, bad, option):
+    text = BATCH % "assert(posted != BAD);"
+    result = check(tmp_path, text, f"-DBAD={bad}", option, status=3)
+    assert asks_for(result, "depth = 4;") and "link[0]" in result["reason"] and "raised" not in result
+    check(tmp_path, text, f"-DBAD={bad}", f"-Dfabric.depth={bad}", option, status=1)
 
 
-def test_it_is_safe_once_has_room_never_says_no(tmp_path):
-    result = check(tmp_path, BATCH % "assert(posted >= 4);", status=0)
-    assert (result["raised"], result["bounds"]["waited"]) == ({"posts.link[0]": 10}, [])
+def test_a_violation_at_the_default_stands_but_another_size_may_have_a_shorter_one(tmp_path):
+    violation = check(tmp_path, BATCH % "assert(posted != 4);", status=1)["violation"]
+    assert (violation["minimal"], violation["doubt"]) == (False, "default_bound")
 
 
-def test_the_queue_pairs_keep_in_step(tmp_path):
-    second = """if (posted == 7) {
-        for (n in 1..7) { if (has_room(link[1])) { write(link[1], rx.x, true); posted -= 1; } }
-        assert(posted != 0); }"""
-    assert check(tmp_path, BATCH % second, status=1)["raised"]["posts.link[1]"] == 7
+def test_it_is_safe_if_has_room_never_says_no(tmp_path):
+    result = check(tmp_path, BATCH.replace("< 10", "< 4") % "assert(posted == 4);", status=0)
+    assert "raised" not in result and result["bounds"]["waited"] == []
+
+
+def test_a_large_job_asks_before_it_has_seen_all(tmp_path):
+    text = BATCH % "for (n in 1..40) { var bit: 0..1 = any(0, 1); sum = 2 * sum + bit; }"
+    text += "final tx.sum != 1 || tx.sum != 2;"
+    text = text.replace("tx { }", "tx { mem sum: mod 30000000; }")
+    result = check(tmp_path, text, "-Dfabric.cpu=sc", status=3)
+    assert asks_for(result, "depth = 4;") and result["states"] < 20_000_000
+
+
+def test_a_queue_that_only_a_short_length_fills_is_asked_for(tmp_path):
+    text = """param MESSAGES = 2; fabric { cpu = sc; } host tx { } host rx { mem x: bool; }
+        qp link: tx <-> rx; stream s: MESSAGES;
+        process p on tx {
+          if (MESSAGES == 1) { for (n in 1..5) { if (has_room(link)) { write(link, rx.x, true); } } }
+        }
+        process c on rx { for (n in 1..MESSAGES) { deliver(s, n); } }"""
+    assert asks_for(check(tmp_path, text, "-DMESSAGES=any", status=3), "depth = 4;")
+    check(tmp_path, text, "-DMESSAGES=any", "-Dfabric.depth=4", status=0)
 
 
 def test_a_sender_that_fills_any_queue_must_state_its_depth(tmp_path):
@@ -69,77 +95,10 @@ def test_a_hang_at_has_room_stands_but_none_at_a_waiting_post(tmp_path):
     assert "`depth = 4;`" in check(tmp_path, text % 1, status=3)["reason"]
 
 
-def test_each_number_of_receives_is_tried_where_a_notice_is_refused(tmp_path):
+def test_the_number_of_receives_is_asked_for_where_a_notice_is_refused(tmp_path):
     text = """fabric { rnr = fail; } host tx { } host rx { } qp link: tx <-> rx;
         process p on tx {
           for (n in 0..8) { send(link, 0); if (poll(link) != OK) { assert(n != 6); break; } }
         }"""
-    assert check(tmp_path, text, status=1)["raised"]["notices.link"] == 6
-
-
-def test_the_other_ends_of_an_adapter_make_no_receives_endless(tmp_path):
-    text = """fabric { } host tx { } host rx { }
-        qp link[5]: tx <-> rx { transport = srd; } qp other: tx <-> rx { path = 1; }
-        process p on tx {
-          for (i in 1..4) { send(link[i], 0); poll(link[i]); }
-          for (n in 1..8) { send(link[0], 0); poll(link[0]); }
-          send(other, 0);
-        }
-        process c on rx { recv(other); for (i in 0..4) { recv(link[i]); } }"""
-    assert check(tmp_path, text, status=0)["raised"]["notices.link[0]"] == 8
-
-
-TWO_BATCHES = """fabric { } host tx { mem short: bool; } host rx { mem x: bool; } qp link[2]: tx <-> rx;
-    cover "a short batch": tx.short;
-    process p on tx {
-      var posted[2]: 0..6;
-      for (i in 0..1) {
-        while (posted[i] < 6 && has_room(link[i])) { write(link[i], rx.x, true); posted[i] += 1; }
-      }
-      %s
-    }"""
-
-
-@pytest.mark.parametrize("sizes", [(4, 5), (6, 4), (5, 6), (6, 5)])
-def test_each_mix_of_depths_is_tried(tmp_path, sizes):
-    result = check(tmp_path, TWO_BATCHES % "assert(posted[0] != %d || posted[1] != %d);" % sizes, status=1)
-    assert tuple(result["raised"].get(f"posts.link[{i}]", 4) for i in (0, 1)) == sizes
-
-
-def test_a_queue_that_fills_only_beside_a_larger_one_is_tried_from_4(tmp_path):
-    second = """if (posted == 7) {
-        for (n in 1..5) { assert(has_room(link[1])); write(link[1], rx.x, true); } }"""
-    assert check(tmp_path, BATCH % second, status=1)["raised"] == {"posts.link[0]": 7}
-
-
-@pytest.mark.parametrize("fails_at, status", [(2, 0), (1, 1)])
-def test_a_queue_that_fills_only_beside_a_full_one_is_decided(tmp_path, fails_at, status):
-    """The last mix finds only the first queue full, which an earlier mix has given more room."""
-    text = """fabric { } host tx { } host rx { mem x: bool; } qp link[2]: tx <-> rx;
-        process p on tx {
-          for (i in 0..1) {
-            for (n in 1..4) { write(link[i], rx.x, true); }
-            if (has_room(link[i])) { assert(i != %d); break; }
-          }
-        }"""
-    assert check(tmp_path, text % fails_at, status=status)["raised"] == {"posts.link[1]": 5}
-
-
-def test_what_only_a_smaller_mix_reaches_is_covered(tmp_path):
-    text = TWO_BATCHES % "if (posted[0] == 5 && posted[1] == 4) { short = true; }"
-    result = check(tmp_path, text, status=0)
-    assert result["coverage"]["covers"][0]["reached"]
-    assert result["coverage"]["unreached_statements"] == []
-    assert result["bounds"]["waited"] == []
-
-
-def test_a_larger_size_makes_up_for_no_undecided_one(tmp_path):
-    """Only a queue of four leads to the heartbeat, and so no search sees all of that size."""
-    text = """fabric { cpu = sc; } host tx { } host rx { mem x: bool; mem beat: bool; }
-        qp link: tx <-> rx; qp side: tx <-> rx;
-        service p on tx {
-          for (n in 1..4) { write(link, rx.x, true); }
-          if (!has_room(link)) { loop { write(side, rx.beat, true); poll(side); } }
-        }
-        process c on rx { var seen: bool = beat; x = seen; }"""
-    assert "`unplaced = " in check(tmp_path, text, "--max-states=5000", status=3)["reason"]
+    assert asks_for(check(tmp_path, text, status=3), "notices = 4;")
+    check(tmp_path, text, "-Dfabric.notices=6", status=1)

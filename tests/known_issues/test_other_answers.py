@@ -58,17 +58,6 @@ def test_a_hang_that_rests_on_order_beside_a_heartbeat_is_stuck(tmp_path):
     expect(check(tmp_path, text, "--max-states=5000")["verdict"], right="violation", known="incomplete")
 
 
-@known_bug("verdicts-new-too-many-mixes-of-sizes")
-def test_many_queue_pairs_that_each_fill_get_a_verdict(tmp_path):
-    text = """fabric { cpu = sc; } host tx { } host rx { } qp link[9]: tx <-> rx;
-        process sender on tx {
-          var i: 0..8 = any(0, 8);
-          for (n in 1..5) { if (has_room(link[i])) { flush(link[i]); } }
-        }"""
-    assert check(tmp_path, text, "-Dfabric.depth=4")["verdict"] == "safe"
-    expect(check(tmp_path, text)["verdict"], right="safe", known="incomplete")
-
-
 @known_bug("050-12-fresh-connection-keeps-order")
 def test_no_write_falls_within_an_atomic_of_its_own_old_connection(tmp_path):
     text = """fabric { reuse = fresh; } host tx { mem old: 0..5; } host rx { mem x: 0..5; } qp q: tx <-> rx;
