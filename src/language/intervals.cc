@@ -126,7 +126,7 @@ Type range_of(const Expr& expr, const Type& a, const Type& b, const Type& c) {
     case Op::kConst:
       return {expr.value, expr.value};
     case Op::kLength:
-      return {1, limits::kMessages};
+      return {1, limits::kLongestLength};
     case Op::kIndex:
       return clamp(a, {0, expr.value - 1});
     case Op::kFit:

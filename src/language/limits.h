@@ -28,6 +28,8 @@ inline constexpr int64_t kUnplaced = 4 * kDepth;  // And `notices` and `stale`, 
 inline constexpr int64_t kStores = 255;
 inline constexpr int64_t kFaults = 255;  // Of each kind.
 inline constexpr int64_t kMessages = 1'000'000'000;
+// Range analysis takes a length of `any` to be so long at most. A count therefore fits no narrower type.
+inline constexpr int64_t kLongestLength = int64_t{1} << 62;
 inline constexpr int64_t kUnorderedMessages = 16'384;
 inline constexpr int64_t kArms = 4096;          // Of one `choose`.
 inline constexpr int64_t kAnyValues = 1 << 24;  // Checked here only if both bounds are constant.

@@ -122,12 +122,34 @@ TEST(AnyLength, RefusesAStatementWithItsLineAndWhy) {
   }
 }
 
+TEST(AnyLength, RefusesWhatOnlyAVeryLongStreamBreaks) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"var u: 0..0x7FFFFFFF = s;", "'u' holds no count past 2147483647"},
+      {"var u: 0..0xFFFFFFFFFFFF = s + 1;", "'u' holds no count past 281474976710655"},
+      {"var u: mod 0x100000000 = s; assert(u >= small);", "repeat only after"},
+      {"assert(s < 0x80000000);", "away from 0"},
+      {"assert(N != 0x100000000);", "away from 0"},
+      {"assert(s >> 32 == 0);", "divides a count"},
+      {"assert(s / 0x80000000 % 2 == 0);", "repeat only after"},
+      {"assert(min(s, 0x7FFFFFFF) == s);", "away from 0"}};
+  for (const auto& [statements, why] : cases)
+    EXPECT_THAT(refusal("", statements), HasSubstr(why)) << statements;
+}
+
+TEST(AnyLength, TakesADistanceOfAnyWidthAndACountOf64Bits) {
+  for (const char* statements :
+       {"var d: -0x80000000..0x7FFFFFFF = s - t; assert(d > 0);",
+        "var d: 0..0xFFFFFFFF = s - t; assert(d > 0);", "var u: 0..0x7FFFFFFFFFFFFFFF = s; assert(u > t);"}) {
+    EXPECT_EQ(refusal("", statements), "accepted") << statements;
+  }
+}
+
 // Native code would read the large number as a count of another level.
 TEST(AnyLength, RefusesALargeNumberWhereverItCanMeetACount) {
   const std::string declarations =
       "host x { mem big: 0..BIG; } host y { } completions cq on x: 8; qp r[2]: x <-> y { completions = cq; } "
-      "stream two[i in 2]: i == 0 ? N : BIG; service c on y { var k: 0..0xFFFFFFFF; RECEIVES } "
-      "service d on x { var k: 0..0xFFFFFFFF; for (n in 1..N) { POSTS } }";
+      "stream two[i in 2]: i == 0 ? N : BIG; service c on y { var k: 0..0x7FFFFFFFFFFFFFFF; RECEIVES } "
+      "service d on x { var k: 0..0x7FFFFFFFFFFFFFFF; for (n in 1..N) { POSTS } }";
   const std::pair<const char*, const char*> cases[] = {
       {"send(r[0], 0, id = n); send(r[1], 0, id = BIG); poll(cq, k); assert(k <= N);", ""},
       {"send(r[0], 0, id = n); send(r[n % 2], 0, id = BIG);", ""},

@@ -9,7 +9,7 @@
 namespace ringcheck::language {
 namespace {
 
-// Within these, no constant overflows at any length.
+// Within these, no constant overflows at a length that a search can be given.
 constexpr int64_t kMostOffset = int64_t{1} << 60;
 constexpr int64_t kMostLengths = int64_t{1} << 30;
 constexpr int64_t kMostShorterLengths = 256;
@@ -106,7 +106,7 @@ Type LengthFolds::range_to(int64_t low, Linear high, Location where) {
 
 Type type_to_length(int64_t low, int64_t excess) {
   return {.low = low,
-          .high = std::max(low, limits::kMessages + excess),
+          .high = std::max(low, limits::kLongestLength + excess),
           .sequence = 0,
           .excess = static_cast<int32_t>(excess)};
 }

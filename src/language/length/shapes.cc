@@ -161,7 +161,14 @@ Shape Shapes::either(const Shape& a, const Shape& b) {
 
 Shape Shapes::check_range(Expr expr) {
   if (expr.op == Op::kIndex || expr.range.sequence == kNone) {
-    const Shape a = value(expr.a);
+    Shape a = value(expr.a);
+    if (expr.op == Op::kFit && a.is_wide() && expr.range.high > kMostPlain) {
+      if (!is_difference(a)) {
+        refuse(expr.where, fmt::format("{} holds no count past {}; end its type at {}", expr.subject,
+                                       expr.range.high, length_name(program_)));
+      }
+      a = near(a);
+    }
     tell_apart(a, expr.op == Op::kIndex ? Type{0, expr.value - 1} : expr.range, expr.where);
     expr.a = a.id;
     return emit(std::move(expr));
