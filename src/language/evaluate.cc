@@ -76,6 +76,7 @@ class Evaluator {
       return 0;
     }
     const std::optional<int64_t> value = apply(expr.op, a, b);
+    if (value && expr.remainder != kNone) environment_.took_remainder(expr, a, b);
     return value ? *value : fail(expr, why_undefined(expr.op, b));
   }
 

@@ -37,6 +37,8 @@ class Environment {
   virtual int64_t variable(uint32_t variable, uint32_t element) const = 0;
   // `address` is Array::first plus the element.
   virtual int64_t word(uint32_t address) const = 0;
+  // Told the operands of each of Points::remainders.
+  virtual void took_remainder(const Expr& /*remainder*/, int64_t /*a*/, int64_t /*b*/) const {}
 };
 
 struct Evaluation {

@@ -70,6 +70,7 @@ Program analysed(const Variant& variant) {
     program = lowered(variant, true);
     program.points.mods = std::move(mods);
   }
+  place_remainders(program);
   find_avoidable_ends(program);
   find_excuses(program);
   find_strays(program);

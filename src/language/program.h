@@ -37,6 +37,8 @@ struct Location {
   uint32_t file = 0;  // Index in Variant::files.
   uint32_t line = 0;
   uint32_t column = 0;
+
+  auto operator<=>(const Location&) const = default;
 };
 
 struct Type {
@@ -87,8 +89,9 @@ struct Expr {
   Type range;             // Holds every value that it can give.
   bool may_fail = false;  // It or an operand can be a range violation.
   Location where;
-  std::string subject;   // What a kIndex or kFit guards, for messages: "'slot'".
-  uint32_t mod = kNone;  // What a kWrap stores to, as in Type.
+  std::string subject;         // What a kIndex or kFit guards, for messages: "'slot'".
+  uint32_t mod = kNone;        // What a kWrap stores to, as in Type.
+  uint32_t remainder = kNone;  // Of a kMod or kBitAnd that the text has: its index in Points::remainders.
 };
 
 inline constexpr std::string_view kHostsLock = "(lock)";
@@ -476,6 +479,13 @@ struct Points {
     std::vector<uint32_t> lowered_at;  // The points of the statements that may wrap it by hand.
   };
 
+  // A `%` of the text, or an `&` with a mask of low bits, whichever thread takes it.
+  struct Remainder {
+    Location where;
+    Op op = Op::kMod;
+    uint32_t statement = kNone;  // Its statement's point. kNone if constants keep every thread from it.
+  };
+
   // An `assume`, once for each thread and call that has it.
   struct Assumption {
     Location where;
@@ -492,6 +502,7 @@ struct Points {
   uint32_t first_assumed = 0;
   std::vector<Assumption> assumptions;
   std::vector<Mod> mods;
+  std::vector<Remainder> remainders;
   std::vector<Statement> statements;  // One for each statement of the source, whichever thread reaches it.
   std::vector<Goal> goals;            // The user's covers.
   // Under `arm`, by line: hardware can run a load or a test out of order in more ways than were tried.

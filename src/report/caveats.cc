@@ -118,6 +118,17 @@ void note_mods(const json& coverage, Sentences& out) {
   }
 }
 
+void note_remainders(const json& coverage, Sentences& out) {
+  Sentences places;
+  for (const json& one : coverage.value("unwrapped", json::array())) {
+    const auto place = fmt::format("the `{}` at {}:{}", one.at("operator").get<std::string>(),
+                                   one.at("file").get<std::string>(), one.at("line").dump());
+    if (std::ranges::count(places, place) == 0) places.push_back(place);
+  }
+  if (!places.empty())
+    out.push_back(fmt::format("No value was seen to wrap in {}.", listed(places, kMostNamed)));
+}
+
 // Whether a search that raised this bound has cleared it, or has found a violation.
 bool is_answered(const json& larger_bounds, const std::string& bound) {
   return std::ranges::any_of(larger_bounds, [&](const json& larger) {
@@ -238,6 +249,7 @@ std::vector<std::string> caveats(const json& result) {
   note_statements(coverage, out);
   note_reuse(coverage, out);
   if (is_known("mods")) note_mods(coverage, out);
+  note_remainders(coverage, out);
   note_bounds(result.at("bounds").at("waited"), larger_bounds, out);
   note_receives(result, out);
   if (coverage.at("drained_true") == true) {

@@ -5,14 +5,15 @@
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 
 #include "language/frontend.h"
 #include "language/tables/settings.h"
 #include "merge/usage.h"
+#include "reference/checker/remainders.h"
 #include "reference/checker/reuse.h"
 #include "reference/fabric/names.h"
-
 #include "report/model_limits.h"
 #include "report/verdict.h"
 #include "report/words.h"
@@ -106,6 +107,21 @@ void add_mods(const Program& program, const std::vector<bool>& reached, json& co
   }
   if (any_wrapped == false && std::ranges::any_of(program.points.mods, may_wrap_by_hand))
     any_wrapped = nullptr;
+}
+
+void add_unwrapped_remainders(const Program& program, const std::vector<bool>& reached, json& coverage) {
+  const std::set<uint32_t> wrapping = wrapping_remainders(program);
+  std::map<Location, Op> unwrapped;
+  for (uint32_t index = 0; index < program.points.remainders.size(); ++index) {
+    const auto [where, op, statement] = program.points.remainders[index];
+    if (statement != kNone && reached[statement] && !wrapping.contains(index)) unwrapped[where] = op;
+  }
+  for (const auto& [where, op] : unwrapped | std::views::take(kMostStatementsListed)) {
+    coverage["unwrapped"].push_back({{"file", program.variant.files[where.file].name},
+                                     {"line", where.line},
+                                     {"column", where.column},
+                                     {"operator", op == Op::kMod ? "%" : "&"}});
+  }
 }
 
 struct Assumed {
@@ -211,6 +227,7 @@ json coverage_json(const Program& program, const std::vector<bool>& reached, boo
   if (program.crashes == 0 && std::ranges::any_of(program.arrays, &Array::is_crash_mark))
     coverage["lacks_crashes"] = true;
   add_mods(program, reached, coverage);
+  if (complete) add_unwrapped_remainders(program, reached, coverage);
   return coverage;
 }
 

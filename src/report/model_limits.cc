@@ -44,6 +44,8 @@ class ModelLimits {
            "a timer that `outlasts` another also outlasts the thread that stops that one");
     add_if(!program_.armed_queues.empty(),
            "an armed queue gives its event at once and only for a new entry, and holds one at most");
+    add_if(std::ranges::any_of(program_.armed_queues, &ArmedQueue::of_notices),
+           "every notice can give an event: no queue is armed for solicited ones only");
     add_if(!program_.timers.empty(),
            "no timer expires while another thread's `start` or `stop` of it, or of one that held it back, is "
            "behind a buffered store");

@@ -42,6 +42,50 @@ TEST(Grounds, NoOrderIsAssumedThatTheModelDoesNotKeep) {
               HasSubstr("before later requests, but for what can overtake on q"));
 }
 
+TEST(Grounds, SolicitedEventsAreNamedBesideAQueueThatIsArmedForNotices) {
+  EXPECT_THAT(assumed_of(two_hosts_with("", "arm(q, notices); get_event(q, notices);")),
+              HasSubstr("solicited"));
+  EXPECT_THAT(assumed_of(two_hosts_with("", "arm(q); get_event(q);")), Not(HasSubstr("solicited")));
+}
+
+std::string unwrapped_in(const std::string& fabric, const std::string& code) {
+  const Program program = two_hosts_with(fabric, code);
+  const nlohmann::json coverage = coverage_json(program, std::vector<bool>(program.points.count, true), true);
+  std::string operators;
+  for (const auto& one : coverage.value("unwrapped", nlohmann::json::array()))
+    operators += one.at("operator").get<std::string>();
+  return operators;
+}
+
+TEST(Grounds, ARemainderIsNamedUnlessARunWrapsIt) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"send(q, n % 8);", ""},
+      {"send(q, n % 16);", "%"},
+      {"send(q, n & 7);", ""},
+      {"send(q, n & 0xFFFF); send(q, 0xFF & n);", "&&"},
+      {"send(q, n & 4);", ""},
+      {"send(q, (n + 1) % 0xFFFFFFFF);", "%"},
+      {"send(q, n / 16 % 2);", "%"},
+      {"send(q, n / 4 % 2);", ""},
+      {"send(q, (n - v + 16) % 16); v = n;", "%"},
+      {"v = (v + 1) % 20; send(q, v);", "%"},
+      {"v = (v + 1) % 5; send(q, v);", ""},
+      {"var a[4]: bool; a[n % 4] = true; assert(a[0] || n > 0);", ""},
+      {"if (false) { send(q, n % 16); }", ""}};
+  for (const auto& [statements, operators] : cases) {
+    const std::string code = fmt::format(
+        "var v: 0..99; for (n in 0..9) {{ {} while (has_completion(q)) {{ poll(q); }} }}", statements);
+    EXPECT_EQ(unwrapped_in("depth = 32;", code), operators) << statements;
+  }
+}
+
+TEST(Grounds, ARemainderWrapsBehindALateFault) {
+  EXPECT_EQ(
+      unwrapped_in("link_failures = 1;",
+                   "for (n in 0..199) { write(q, b.x, 1); if (poll(q) != OK) { y = n % 64 / 16; return; } }"),
+      "");
+}
+
 TEST(Grounds, ArmAssumesADependencyAndNoFenceInALock) {
   const auto assumed_with = [](const std::string& code) {
     return assumed_of(build_program({{{"t.ring",

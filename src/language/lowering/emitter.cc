@@ -61,6 +61,20 @@ ExprId Emitter::operation(Op op, Location where, ExprId a, ExprId b, ExprId c) {
   return add({.op = op, .a = a, .b = b, .c = c, .where = where});
 }
 
+ExprId Emitter::written_operation(Op op, Location where, ExprId a, ExprId b, ExprId c) {
+  const auto is_low_mask = [&](ExprId operand) {
+    const int64_t mask = constant_of(operand).value_or(0);
+    return mask > 0 && mask < INT64_MAX && (mask & (mask + 1)) == 0;
+  };
+  if (op == Op::kBitAnd && is_low_mask(a)) std::swap(a, b);
+  const ExprId result = operation(op, where, a, b, c);
+  const bool is_remainder = op == Op::kMod ? constant_of(b) != 1 : op == Op::kBitAnd && is_low_mask(b);
+  if (is_remainder && !constant_of(a)) {
+    builder_.program.exprs[result].remainder = builder_.remainder_at(op, where);
+  }
+  return result;
+}
+
 ExprId Emitter::truth(ExprId value, Location where) {
   return operation(Op::kNe, where, value, constant(0, where));
 }

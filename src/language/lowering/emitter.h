@@ -21,6 +21,8 @@ class Emitter {
   ExprId read(uint32_t variable, Location where, ExprId index = kNone);
   ExprId word(const WordRef& word, Location where);
   ExprId operation(Op op, Location where, ExprId a, ExprId b = kNone, ExprId c = kNone);
+  // Likewise, for an operator that the text has.
+  ExprId written_operation(Op op, Location where, ExprId a, ExprId b = kNone, ExprId c = kNone);
   ExprId truth(ExprId value, Location where);
   // `subject` says in a range violation what was indexed or stored to.
   ExprId checked_index(ExprId index, uint32_t size, std::string subject, Location where);

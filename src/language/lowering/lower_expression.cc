@@ -107,7 +107,7 @@ ExprId Lowering::operation(const Node& node) {
   }
   const ExprId b = operands.size() > 1 ? value(operands[1]) : kNone;
   const ExprId c = operands.size() > 2 ? value(operands[2]) : kNone;
-  return out_.operation(node.op, node.where, a, b, c);
+  return out_.written_operation(node.op, node.where, a, b, c);
 }
 
 // One that takes no step. Halving keeps the expression shallow.

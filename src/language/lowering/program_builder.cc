@@ -228,6 +228,13 @@ Type ProgramBuilder::stored_type(const TypeSyntax& syntax, const Scope& scope, s
   return stored;
 }
 
+uint32_t ProgramBuilder::remainder_at(Op op, Location where) {
+  std::vector<Points::Remainder>& remainders = program.points.remainders;
+  const auto [known, is_new] = remainders_.try_emplace(where, remainders.size());
+  if (is_new) remainders.push_back({where, op});
+  return known->second;
+}
+
 std::vector<uint32_t> ProgramBuilder::shape(const Binding& binding, const Scope& scope, int64_t& total) {
   std::vector<uint32_t> dimensions;
   dimensions.reserve(binding.shape.size());

@@ -51,6 +51,7 @@ class ProgramBuilder {
   Type type(const TypeSyntax& syntax, const Scope& scope);
   // Likewise, for something that a run stores to. A result tells by that name whether it wrapped.
   Type stored_type(const TypeSyntax& syntax, const Scope& scope, std::string name);
+  uint32_t remainder_at(Op op, Location where);  // Its index in Points::remainders.
   // An array's dimensions. Adds its elements to `total`, which has a limit.
   std::vector<uint32_t> shape(const Binding& binding, const Scope& scope, int64_t& total);
 
@@ -96,6 +97,7 @@ class ProgramBuilder {
   int64_t instructions_ = 0;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> statement_marks_;
   std::map<std::tuple<uint32_t, uint32_t, uint32_t>, uint32_t> mods_;
+  std::map<Location, uint32_t> remainders_;
   std::map<std::string, uint32_t> goal_marks_;
 };
 

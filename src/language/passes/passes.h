@@ -38,6 +38,9 @@ void simplify_flow(const Program& program, Thread& thread);
 // Sets Points::Mod::is_computed. The flow must be simplified.
 void find_computed_mods(Program& program);
 
+// Sets Points::Remainder::statement. The flow must be simplified.
+void place_remainders(Program& program);
+
 // Sets Points::Mod::lowered_at. The flow must be simplified.
 void find_hand_wraps(Program& program);
 

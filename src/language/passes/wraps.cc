@@ -57,4 +57,19 @@ void find_computed_mods(Program& program) {
   }
 }
 
+void place_remainders(Program& program) {
+  const std::vector<Points::Statement>& statements = program.points.statements;
+  const auto place = [&](const Expr& part) {
+    if (part.remainder == kNone) return;
+    const auto next = std::ranges::upper_bound(statements, part.where, {}, &Points::Statement::where);
+    if (next != statements.begin())
+      program.points.remainders[part.remainder].statement = std::prev(next)->point;
+  };
+  for (const Thread& thread : program.threads) {
+    for (const Instruction& at : thread.code) {
+      for_each_operand(at, [&](ExprId operand) { for_each_part(program, operand, place); });
+    }
+  }
+}
+
 }  // namespace ringcheck::language

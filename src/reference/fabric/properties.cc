@@ -16,17 +16,21 @@ using rules::Wait;
 
 class StateEnvironment final : public Environment {
  public:
-  StateEnvironment(const Fabric& fabric, const State& state, uint32_t thread)
-      : fabric_(fabric), state_(state), thread_(thread) {}
+  StateEnvironment(const Fabric& fabric, const State& state, uint32_t thread, Observer* observer)
+      : fabric_(fabric), state_(state), thread_(thread), observer_(observer) {}
   int64_t variable(uint32_t variable, uint32_t element) const override {
     return state_.threads[thread_].variables[fabric_.offset_of(thread_, variable) + element];
   }
   int64_t word(uint32_t address) const override { return state_.memory[address]; }
+  void took_remainder(const Expr& remainder, int64_t a, int64_t b) const override {
+    if (observer_ != nullptr) observer_->took_remainder(remainder, a, b);
+  }
 
  private:
   const Fabric& fabric_;
   const State& state_;
   uint32_t thread_;
+  Observer* observer_;
 };
 
 // Notes the words that a property reads.
@@ -89,8 +93,9 @@ void observe_wait(const Program& program, EndId end, Wait wait, Observer& observ
 
 }  // namespace
 
-Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr) {
-  return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread));
+Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr,
+                              Observer* observer) {
+  return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread, observer));
 }
 
 bool Fabric::owes_nothing(const State& state) const {

@@ -44,7 +44,8 @@ Item take_oldest(std::vector<Item>& queue) {
 }
 
 // Evaluates an expression of `thread`, or a property if that is kNone.
-Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr);
+Evaluation evaluate_in(const Fabric& fabric, const State& state, uint32_t thread, ExprId expr,
+                       Observer* observer = nullptr);
 
 bool holds(const Fabric& fabric, const State& state, uint32_t thread, EndId end, Condition condition);
 Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread);

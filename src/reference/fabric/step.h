@@ -59,6 +59,7 @@ class Observer {
   virtual void reached(uint32_t /*point*/) {}  // One of Program::points.
   virtual void gave(int64_t /*value*/) {}      // The result of a thread's load, call, test or `any`.
   virtual void wrote(uint32_t /*address*/, int64_t /*value*/) {}  // To memory, changed or not.
+  virtual void took_remainder(const Expr& /*remainder*/, int64_t /*a*/, int64_t /*b*/) {}  // As Environment.
 };
 
 // A flag for each of Program::points.

@@ -427,7 +427,7 @@ class ThreadRun {
   }
 
   int64_t value(ExprId expr) {
-    Evaluation result = evaluate_in(move_.fabric, state_, index_, expr);
+    Evaluation result = evaluate_in(move_.fabric, state_, index_, expr, move_.observer);
     if (result.failure) {
       move_.violate(ViolationKind::kRange, std::move(result.failure->message), result.failure->where);
     }
@@ -437,7 +437,12 @@ class ThreadRun {
     return result.value;
   }
 
-  uint32_t address(const WordRef& word) const { return move_.fabric.address(state_, index_, word); }
+  uint32_t address(const WordRef& word) const {
+    if (word.index != kNone && move_.observer != nullptr) {
+      evaluate_in(move_.fabric, state_, index_, word.index, move_.observer);  // Tells it of remainders.
+    }
+    return move_.fabric.address(state_, index_, word);
+  }
 
   void give(const Instruction& at, int64_t result) {
     if (move_.observer != nullptr) {
