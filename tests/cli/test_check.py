@@ -69,7 +69,7 @@ def test_a_weak_safe_says_so_right_under_the_verdict(engine):
     lines = run("check", WEAK_SAFE, *engine, status=0).stdout.split("\n\n")[0].splitlines()
     assert lines[0].startswith("safe: ")
     wanted = ['"third slot" was never reached', "No fault fired", "1 of 5 statements", "No slot was reused",
-              "No `mod` value wrapped"]
+              "No `mod` value wrapped", "No value was seen to wrap"]
     if engine:  # The reference checker tries no larger bound.
         wanted.append("`unplaced = 1` made a step wait")
     assert len(lines) == 1 + len(wanted)
