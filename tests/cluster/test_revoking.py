@@ -2,6 +2,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -48,6 +49,12 @@ def revoke(cluster, *arguments):
     return done.stdout
 
 
+def counters(cluster):
+    text = cluster.exchange(0, "/metrics")[1].decode()
+    found = re.findall(r"^ringcheck_((?:elections|jobs_\w+|states)_total\S*) (\d+)$", text, re.MULTILINE)
+    return {name: int(value) for name, value in found}
+
+
 def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp_path):
     """It is the only worker at first, so a verdict can only be its own."""
     cluster = start_cluster(1)
@@ -60,7 +67,10 @@ def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp
     assert reused["reused_from"] == first["job"]
     assert first["searched_by"] == broken["searched_by"] == reused["searched_by"] == [own]
 
+    counted = counters(cluster)
+    assert counted['jobs_finished_total{verdict="safe"}'] == 3 and counted["states_total"] > 0
     assert "3 jobs lost a `safe`" in revoke(cluster, "worker-0")
+    assert all(now >= counted[name] for name, now in counters(cluster).items())
     later = cluster.submit(0, ring_job(1), ring_job(3))
     eventually(lambda: state_of(cluster, "worker-0") == "revoked")
     for index in COORDINATORS:
@@ -76,6 +86,7 @@ def test_its_safes_are_void_until_another_worker_has_run_them(start_cluster, tmp
         cluster.start_coordinator(index)
     cluster.await_ready()
     start_worker(cluster, "sound")
+    assert counted["elections_total"] <= counters(cluster)["elections_total"] < 100
     everything = cluster.call(0, "/jobs")["jobs"]
     assert len(everything) == 6  # The night's job is among them.
     for one in everything:

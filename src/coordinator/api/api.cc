@@ -343,7 +343,8 @@ Response Api::metrics(const Request& request) {
     summary = fleet = nullptr;
     cluster.update({{"ready", false}, {"leader", nullptr}});
   }
-  return {.content_type = "text/plain; version=0.0.4", .body = metrics_text(cluster, summary, fleet)};
+  const StoreTotals totals = log_.read([](const JobIndex& index) { return index.totals(); });
+  return {.content_type = "text/plain; version=0.0.4", .body = metrics_text(cluster, summary, fleet, totals)};
 }
 
 }  // namespace ringcheck::coordinator

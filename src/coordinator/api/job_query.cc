@@ -48,11 +48,6 @@ std::string_view state_of(const Job& job, const RunningJobs& running) {
   return running.contains(job.submission.job) ? "running" : "queued";
 }
 
-// A rung that was never searched is no failure to decide, and a ladder can have dozens.
-std::string_view counted_as(const SavedResult& ending) {
-  return ending.not_reached ? "not_reached" : std::string_view(ending.verdict);
-}
-
 using UsersRun = std::pair<std::string_view, std::string_view>;
 
 UsersRun run_of(const Submission& job) {

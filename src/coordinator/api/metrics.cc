@@ -63,7 +63,8 @@ void add_fleet_metrics(MetricsPage& page, const json& fleet) {
 
 }  // namespace
 
-std::string metrics_text(const json& cluster, const json& summary, const json& fleet) {
+std::string metrics_text(const json& cluster, const json& summary, const json& fleet,
+                         const StoreTotals& totals) {
   MetricsPage page;
   std::map<std::string, uint64_t> coordinators = {
       {"ready", 0}, {"catching up", 0}, {"at the gate", 0}, {"unreachable", 0}};
@@ -74,17 +75,15 @@ std::string metrics_text(const json& cluster, const json& summary, const json& f
   page.add("coordinators", "Coordinators, as this one sees them.", "state", coordinators);
   page.add("troubles", "Lasting failures on this coordinator.", cluster.at("troubles").size());
   if (cluster.at("token").is_null()) return page.text;
-  page.add("elections_total", "Schedulers elected so far.", cluster.at("token"));
+  page.add("elections_total", "Schedulers elected so far.", totals.elections);
   page.add("store_bytes", "Size of the job store.", cluster.at("store_bytes"));
   page.add("store_quota_bytes", "New jobs are refused at three quarters of this.",
            cluster.at("store_quota_bytes"));
   if (!summary.is_null()) {
     page.add("jobs", "Unfinished jobs.", "state", picked(summary, {"queued", "running"}));
     page.add("jobs_submitted_total", "Jobs saved.", summary.at("jobs"));
-    std::map<std::string, uint64_t> finished = picked(summary, {"safe", "violation", "incomplete"});
-    finished["not_reached"] = summary.at("not_reached");
-    page.add("jobs_finished_total", "Results saved.", "verdict", finished);
-    page.add("states_total", "States of the finished jobs.", summary.at("states"));
+    page.add("jobs_finished_total", "Results saved.", "verdict", totals.endings);
+    page.add("states_total", "States of the saved results.", totals.states);
   }
   if (!fleet.is_null()) add_fleet_metrics(page, fleet);
   return page.text;

@@ -47,6 +47,7 @@ void JobIndex::apply(Change change) {
   for (const Tenure& tenure : change.tenures) {
     ensure(tenure.token > tenure_.token, "scheduler tokens rise");
     tenure_ = tenure;
+    totals_.elections += change.restores.empty() ? 1 : 0;
     if (!tenure.list_key.empty()) list_keys_.insert(tenure.list_key);
   }
   revocation_count_ += change.revocations.size() + change.restores.size() + change.revoked_workers.size();
@@ -106,6 +107,8 @@ void JobIndex::end(SavedResult ending) {
     ending.trace = job.early->trace;
     ending.cut_short = true;
   }
+  ++totals_.endings[std::string(counted_as(ending))];
+  totals_.states += ending.states;
   if (!ending.trace.empty()) blobs_.insert(ending.trace);
   if (!ending.cut_short) job.early.reset();
   const Job* source = find(ending.reused_from);

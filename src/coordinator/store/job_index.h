@@ -79,6 +79,19 @@ struct RunName {
   }
 };
 
+// A rung that was never searched is no failure to decide, and a ladder can have dozens.
+inline std::string_view counted_as(const SavedResult& ending) {
+  return ending.not_reached ? "not_reached" : std::string_view(ending.verdict);
+}
+
+// Over the life of the store. None of these falls, not even when a `safe` is voided.
+struct StoreTotals {
+  uint64_t elections = 0;
+  std::map<std::string, uint64_t> endings = {
+      {"safe", 0}, {"violation", 0}, {"incomplete", 0}, {"not_reached", 0}};
+  uint64_t states = 0;
+};
+
 class JobIndex {
  public:
   // The first ending of a job stands, unless it is a `safe` and one of its workers is revoked, before or
@@ -130,6 +143,7 @@ class JobIndex {
   // The jobs that have had to run again, in the order in which that came about. It only grows.
   const std::vector<JobId>& reopened() const { return reopened_; }
 
+  const StoreTotals& totals() const { return totals_; }
   const Tenure& tenure() const { return tenure_; }
   const std::set<std::string>& list_keys_before_restore() const { return list_keys_before_restore_; }
   int64_t revoked_before_ms(const std::string& user) const;
@@ -170,6 +184,7 @@ class JobIndex {
   std::vector<JobId> reopened_;
   int64_t last_bar_ms_ = 0;
   uint64_t revocation_count_ = 0;
+  StoreTotals totals_;
   Tenure tenure_;
   std::set<std::string> list_keys_;
   std::set<std::string> list_keys_before_restore_;
