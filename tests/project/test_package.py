@@ -67,6 +67,11 @@ def test_a_unit_passes_only_flags_that_its_command_has(usr, node):
     assert flags and set(flags) <= set(output(usr / "bin" / "ringcheck", node, "--help").split())
 
 
+@pytest.mark.parametrize("node", ["coordinator", "worker"])
+def test_a_unit_outlasts_a_child_that_the_kernel_kills(usr, node):
+    assert "\nOOMPolicy=continue\n" in (usr / f"lib/systemd/system/ringcheck-{node}@.service").read_text()
+
+
 @pytest.mark.parametrize("typed, completed", [("sub", "submit"), ("check --refe", "--reference")])
 def test_bash_completes(usr, typed, completed):
     script = 'source "$0"; COMP_WORDS=(ringcheck "$@"); COMP_CWORD=$#; _ringcheck; echo "${COMPREPLY[@]}"'
