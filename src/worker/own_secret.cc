@@ -29,6 +29,14 @@ std::string start_of(const std::filesystem::path& path) {
   return bytes;
 }
 
+// All of an Ethernet address. An InfiniBand one ends in its port's GUID, and begins with numbers that change.
+std::string lasting_address(const std::filesystem::path& card) {
+  constexpr size_t kGuidCharacters = 23;
+  std::string address;
+  std::ifstream(card / "address") >> address;
+  return address.substr(address.size() - std::min(address.size(), kGuidCharacters));
+}
+
 void keep_for_id(const std::filesystem::path& path, const std::string& bytes) {
   try {
     write_durably(path, bytes, 0600);
@@ -112,15 +120,15 @@ Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {
 
 }  // namespace
 
-HostMachine this_machine() {
+HostMachine this_machine(const std::filesystem::path& cards) {
   std::array<char, 256> host{};
   gethostname(host.data(), host.size() - 1);
   std::set<std::string> marks;
   std::error_code ignored;
-  for (const auto& card : std::filesystem::directory_iterator("/sys/class/net", ignored)) {
+  for (const auto& card : std::filesystem::directory_iterator(cards, ignored)) {
     const bool is_permanent = start_of(card.path() / "addr_assign_type") == "0\n";
     if (is_permanent && std::filesystem::exists(card.path() / "device", ignored))
-      marks.insert(start_of(card.path() / "address"));
+      marks.insert(lasting_address(card));
   }
   if (!marks.empty()) marks.insert(start_of("/etc/machine-id"));  // Containers often share that.
   HostMachine machine{host.data(), "", start_of("/proc/sys/kernel/random/boot_id")};

@@ -13,7 +13,7 @@ struct HostMachine {
   std::string marks;
   std::string boot{};  // The same for all containers of a machine, until that restarts.
 };
-HostMachine this_machine();
+HostMachine this_machine(const std::filesystem::path& cards = "/sys/class/net");
 
 struct OwnSecret {
   std::string present;

@@ -201,6 +201,18 @@ std::string secret_of(const std::filesystem::path& dir, const HostMachine& machi
   return own_secret(dir, machine).present;
 }
 
+TEST_F(RealFolder, AnInfiniBandCardIsKnownByItsPort) {
+  const auto marks_with = [&](const std::string& queue_pair, const std::string& port) {
+    std::filesystem::create_directories(dir / "ib0/device");
+    std::ofstream(dir / "ib0/addr_assign_type") << "0\n";
+    std::ofstream(dir / "ib0/address")
+        << "80:00:02:" << queue_pair << ":fe:80:00:00:00:00:00:00:00:02:c9:03:00:31:78:" << port << "\n";
+    return this_machine(dir).marks;
+  };
+  EXPECT_NE(marks_with("08", "f1"), marks_with("08", "f2"));
+  EXPECT_EQ(marks_with("08", "f1"), marks_with("4a", "f1"));
+}
+
 TEST_F(RealFolder, AWorkerKeepsItsSecretButACopyOfItsFolderHasAnother) {
   std::filesystem::create_directories(dir / "a");
   const std::string secret = secret_of(dir / "a");
