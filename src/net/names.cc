@@ -43,12 +43,27 @@ void begin_to_ask(const std::shared_ptr<KnownHost>& host, const Address& address
 
 }  // namespace
 
+boost::system::error_code look_up_error(int failure) {
+  switch (failure) {
+    case EAI_AGAIN:
+      return asio::error::host_not_found_try_again;
+    case EAI_FAIL:
+      return asio::error::no_recovery;
+    case EAI_MEMORY:
+      return asio::error::no_memory;
+    case EAI_SYSTEM:
+      return {errno != 0 ? errno : EIO, boost::system::system_category()};
+    default:
+      return asio::error::host_not_found;
+  }
+}
+
 FoundHost ask_name_servers(const Address& address) {
   const std::string port = std::to_string(address.port);
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
-  if (getaddrinfo(address.host.c_str(), port.c_str(), &hints, &list) != 0)
-    return {{}, asio::error::host_not_found};
+  if (const int failure = getaddrinfo(address.host.c_str(), port.c_str(), &hints, &list))
+    return {{}, look_up_error(failure)};
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owned(list, freeaddrinfo);
   return {tcp::resolver::results_type::create(list, address.host, port), {}};
 }

@@ -12,6 +12,9 @@ struct FoundHost {
   boost::system::error_code error;  // If there are none.
 };
 
+// What that result of getaddrinfo() means. It may read `errno`.
+boost::system::error_code look_up_error(int failure);
+
 // It blocks for as long as the name servers take.
 FoundHost ask_name_servers(const Address& address);
 

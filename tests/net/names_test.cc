@@ -18,6 +18,13 @@ FoundHost ask_fake_server(const Address& address) {
   return ask_name_servers({"127.0.0.1", address.port});
 }
 
+TEST(Names, ANameServerThatIsDownIsNoUnknownHost) {
+  EXPECT_EQ(look_up_error(EAI_NONAME), asio::error::host_not_found);
+  EXPECT_EQ(look_up_error(EAI_AGAIN), asio::error::host_not_found_try_again);
+  errno = EMFILE;
+  EXPECT_EQ(look_up_error(EAI_SYSTEM), asio::error::no_descriptors);
+}
+
 TEST(Names, OneThatGetsNoAnswerHoldsUpNoOtherAndKeepsItsLast) {
   asio::io_context io;
   std::vector<std::string> found;
