@@ -1,3 +1,10 @@
+// Two disks have forked if each lacks the other's last entry, or if the better log lacks the other's. If one
+// holds all that any has saved, the other counts as empty. If it lacks only the bookmark that exposed the
+// other, the gate asks for a restore from it. If it holds less, the gate obeys no `restore` until the
+// operator has taken one history away.
+//
+// An entry that is only in a lost disk's Raft log may have been confirmed by the other two, or by nobody. So
+// that disk's data is kept, but it exposes no other.
 #include "coordinator/gate/forks.h"
 
 #include <algorithm>

@@ -1,3 +1,19 @@
+// The best log is the one whose last entry has the highest Raft term, and then the highest index. Every round
+// is noted by both other members before it starts a third.
+//
+// A disk that was empty, a copy, an exposed image or without notes is in doubt until it has caught up. With
+// two in doubt a job may be gone, so the gate asks for a restore. So it does if no log reaches the furthest
+// note (witness.h). Three copies count as a cluster that was moved, unless one has seen another go further,
+// or the operator has asked for a restore. A damaged disk is never one of the best two. Its data is set aside
+// in the warm round, once both others hold everything.
+//
+// Job ids jump after every cold round. None is used again if the clock is right, and the cluster averaged
+// under 1,000 jobs a second.
+//
+// `found` leaves its word in one empty folder, and that founding counts as a restore. `credentials` and `up`
+// leave a word beside new keys, which counts only if all three coordinators see that very file, and may
+// delete it. A round that finds the operator's word and needs no restore still has one recorded: a cold one
+// always, and a warm one if both others have restarted since the word.
 #include "coordinator/gate/gate.h"
 
 #include <algorithm>

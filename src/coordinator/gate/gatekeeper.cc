@@ -1,3 +1,19 @@
+// A copy of a folder is known by the inode and the time of birth of a file in it, which no program that
+// copies files can keep. That file is made anew whenever etcd starts; etcd/tally.h covers a copy that is
+// written over the folder. A coordinator that runs as root gives both files to the folder's owner, and one
+// that may not read them does not start. A copy of the file that `restore` leaves is ignored.
+//
+// A disk counts as damaged in these cases:
+//
+//   - A record of its log is bad, other than a torn last one, or the log ends before its high-water mark or
+//     before the last entry that its database has applied.
+//   - It has a log, and neither a mark nor a readable database to show how far that went.
+//   - Twice in a row, etcd fails on it and yet starts on an empty folder. While the gate is shut, such a disk
+//     gets another try after each 10 s.
+//   - Its etcd follows Raft and both others are ready, but for 10 s its answers are wrong or missing.
+//
+// A log that this user may not read is not damaged. The others go on without it if they hold all that it has
+// vouched for.
 #include "coordinator/gate/gatekeeper.h"
 
 #include <fmt/format.h>

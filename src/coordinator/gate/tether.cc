@@ -1,3 +1,10 @@
+// A panel has up to five workers, and one that loses a worker is replaced within seconds. Whatever bars
+// `rejoin` bars a start on a tether too, as does any sign of a copy or an old image, since a round ends a
+// tether without telling the panel. A new tether ends all earlier ones, also those that its disk does not
+// know. If both tied members restart, job ids jump.
+//
+// Workers are on the path of no write, and the loss of one coordinator never waits for them. But if C goes as
+// A returns, B serves only once half of its panel has answered, or after `rejoin`.
 #include "coordinator/gate/tether.h"
 
 namespace ringcheck::coordinator {

@@ -1,3 +1,6 @@
+// A bookmark names the log's first entry, its last restore, and the number and id of the last entry that
+// saved anything for a user. Workers get one each second, and commands with each answer. One of a log with
+// another first entry counts only if that log was founded or restored later.
 #include "coordinator/store/bookmarks.h"
 
 #include <fmt/format.h>

@@ -1,3 +1,13 @@
+// For a fresh read, this member and one peer each read the new entries in a transaction that goes through
+// Raft, because etcd 3.4.23's own linearizable reads can be stale. A write begins with such a read. If that
+// fails, nothing has been proposed, so the refusal is final. Any later failure is reported as an unknown
+// fate. Where two members disagree and the third is away, requests are refused.
+//
+// A coordinator that starts 1,024 entries or more behind takes them from its database's file, which is
+// quicker. It believes that chain once two members hold its last entry.
+//
+// etcd keeps its last 15,000 writes in memory, whatever their size. So large writes are spaced out with empty
+// ones, to 16 KiB on average.
 #include "coordinator/store/job_log.h"
 
 #include <fmt/format.h>
