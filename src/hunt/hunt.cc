@@ -42,8 +42,8 @@ Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits
       clock_(clock),
       started_us_(clock.now_us()),
       cost_(*model_),
-      pack_(*model_),
-      runs_(*model_, pack_, {}),
+      runner_(*model_),
+      runs_(runner_, {}),
       ended_(model_->initial_violation().has_value()),
       free_work_(kFindingWork),
       quiet_until_us_(started_us_ + kQuietUs) {}
@@ -53,20 +53,20 @@ bool Hunt::may_work(uint64_t searched_states) const {
   const double searched = work_of(searched_states);
   const double earned = std::min({searched * kEarlyShare, kEarlyWork + searched * kLateShare,
                                   work_of(std::max(searched_states, states_at_limit_)) * kLimitShare});
-  return !ended_ && (pack_.work() < free_work_ || static_cast<double>(pack_.work()) < earned);
+  return !ended_ && (runner_.work() < free_work_ || static_cast<double>(runner_.work()) < earned);
 }
 
 void Hunt::advance() {
   try {
-    if (cost_.work() * kSamplingShare < pack_.work()) {
-      cost_.sample(pack_.positions[cost_.samples() % hunt::Pack::kRuns].state);
+    if (cost_.work() * kSamplingShare < runner_.work()) {
+      cost_.sample(runs_.state());
     } else if (shrinker_) {
       shrinker_->work();
     } else if (!traces_) {
       has_alarm_ = runs_.work().has_value();
     } else if (std::optional<hunt::Bug> bug = runs_.work()) {
-      shrinker_.emplace(*model_, pack_, *std::move(bug));
-      free_work_ = pack_.work() + kShrinkingWork;
+      shrinker_.emplace(runner_, *std::move(bug));
+      free_work_ = runner_.work() + kShrinkingWork;
     }
     ended_ = has_alarm_ || (shrinker_ && shrinker_->ended());
   } catch (const InputError&) {
@@ -81,7 +81,7 @@ bool Hunt::work(uint64_t searched_states) {
   const uint64_t before_us = clock_.now_us();
   const uint64_t age_us = before_us - started_us_;
   if (age_us < kWaitUs || worked_us_ > (shrinker_ ? 2 : 1) * kFreeUs + age_us / kTimeShare) return false;
-  for (const uint64_t end = pack_.work() + kSliceWork; pack_.work() < end && may_work(searched_states);)
+  for (const uint64_t end = runner_.work() + kSliceWork; runner_.work() < end && may_work(searched_states);)
     advance();
   worked_us_ += clock_.now_us() - before_us;
   return true;
@@ -90,7 +90,7 @@ bool Hunt::work(uint64_t searched_states) {
 // Each costs a replay and a write, so while it shrinks, only a gain of a fifth is news.
 std::optional<FoundViolation> Hunt::take_news() {
   if (!shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
-  const bool ripe = ended_ || (pack_.work() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
+  const bool ripe = ended_ || (runner_.work() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
   if (!ripe || clock_.now_us() < quiet_until_us_) return std::nullopt;
   shown_depth_ = shrinker_->depth();
   return shrinker_->violation();
@@ -109,9 +109,9 @@ std::optional<SearchOutcome> Hunt::alarm() const {
 bool Hunt::finish(SearchOutcome& outcome) {
   if (!traces_ && (outcome.violation || outcome.unordered)) return true;
   if (outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
-  for (const uint64_t end = pack_.work() + kSliceWork;
+  for (const uint64_t end = runner_.work() + kSliceWork;
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
-    if (pack_.work() >= end) return false;
+    if (runner_.work() >= end) return false;
   }
   if (has_alarm_) outcome = alarm().value();
   // Small steps can meet a hang sooner than pulled ones do.

@@ -51,7 +51,7 @@ class Hunt {
   uint64_t worked_us_ = 0;
 
   hunt::StateCost cost_;
-  hunt::Pack pack_;
+  hunt::Runner runner_;
   hunt::RandomRuns runs_;
   std::optional<hunt::Shrinker> shrinker_;
   bool has_alarm_ = false;

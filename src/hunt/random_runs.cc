@@ -1,110 +1,141 @@
 #include "hunt/random_runs.h"
 
-#include <xxhash.h>
+#include <algorithm>
+#include <bit>
+#include <functional>
 
-#include <utility>
+#include "merge/lanes.h"
 
 namespace ringcheck::hunt {
 namespace {
 
-constexpr size_t kTrunks = 20;  // The first places of the pack. The others are for probes.
-constexpr uint32_t kTrunkPatience = 9;
-constexpr uint32_t kProbePatience = 6;
-constexpr uint64_t kMostIdleSteps = 32;
-constexpr uint64_t kJudgingOdds = 32;
-constexpr int64_t kSeenPenalty = int64_t{1} << 60U;
+using walking::Dice;
+using Leftovers = walking::Schedule::Leftovers;
 
-uint64_t hash_of(std::span<const uint64_t> state) { return XXH3_64bits(state.data(), state.size_bytes()); }
+constexpr uint64_t kMeasuredRuns = 8;
+constexpr uint64_t kLikelyStepsOfAMessage = 8;
+constexpr uint64_t kLeastLength = 8;
+constexpr uint64_t kMostFaults = 16;
+constexpr uint64_t kMostIdleSteps = 32;
+constexpr uint64_t kProbeOdds = 64;
+
+uint64_t faults_in(const Model& model) {
+  uint64_t faults = 0;
+  for (const BitField& field : model.fault_fields())
+    faults += model.initial_state()[field.word] >> field.shift & ~uint64_t{0} >> (64 - field.bits);
+  return std::min(faults, kMostFaults);
+}
+
+uint64_t likely_length(const Model& model) {
+  uint64_t messages = 0;
+  for (size_t field = 0; field < model.progress_fields().size(); ++field)
+    messages += model.most_progress(field);
+  return kLikelyStepsOfAMessage * messages;
+}
+
+std::vector<uint64_t> moments(Dice& dice, uint64_t count, uint64_t length) {
+  std::vector<uint64_t> all;
+  // Some follow the one before them closely.
+  while (all.size() < count)
+    all.push_back(!all.empty() && dice.one_in(4) ? all.back() + dice.any_scale(0, 10) : dice.below(length));
+  std::ranges::sort(all, std::greater());
+  return all;
+}
 
 }  // namespace
 
-RandomRuns::RandomRuns(const Model& model, Pack& pack, const RunOptions& options)
-    : model_(model),
-      pack_(pack),
-      positions_(pack.positions),
-      options_(options),
-      dice_(options.seed),
-      runs_(Pack::kRuns, {Temper(0, kProbePatience)}) {
-  for (size_t place = 0; place < runs_.size(); ++place) begin(place);
+void RandomRuns::begin_trunk() {
+  Dice dice(walking::mix(options_.seed, counts_.started++));
+  path_.clear();
+  Run& run = trunk_.emplace(Run{.walk = runner_.walker.start(runner_.start(), dice.roll()),
+                                .most_steps = options_.max_steps,
+                                .judging_odds = dice.any_scale(8, 13)});
+  uint64_t length = lengths_.empty() ? likely_length(runner_.model) : lengths_[dice.below(lengths_.size())];
+  length = std::min(length + kLeastLength, options_.max_steps);  // A fault may have cut that run short.
+  // Some bugs need no lap, and runs that never end must not take all the time.
+  if (length == options_.max_steps ? !dice.one_in(8) : dice.one_in(6)) {
+    length = std::min(length, dice.any_scale(3, std::max<uint64_t>(std::bit_width(length), 4)));
+    run.most_steps = std::min(run.most_steps, 4 * length + 1024);
+  }
+  run.changes = moments(dice, dice.any_scale(0, 5), length);
+  // Some faults have no budget, and some bugs need one to be left unspent.
+  const uint64_t budget = faults_in(runner_.model);
+  run.faults = moments(dice, dice.one_in(4) ? dice.below(budget + 4) : budget, length);
+  run.judging_odds = std::min(run.judging_odds, 1 + dice.below(length));
+  if (dice.one_in(2)) run.probe_odds = std::min(kProbeOdds, 1 + length / 4);
 }
 
-std::vector<StepId> RandomRuns::Run::whole_path() const {
-  std::vector<StepId> whole;
-  if (trunk != nullptr) whole.assign(trunk->begin(), trunk->begin() + static_cast<ptrdiff_t>(branch));
-  whole.insert(whole.end(), path->begin(), path->end());
-  return whole;
+void RandomRuns::begin_probe() {
+  Dice dice(trunk_->walk.dice.roll());
+  const uint64_t burst = dice.any_scale(0, 6);
+  Run& run = probe_.emplace(
+      Run{.walk = runner_.walker.branch(trunk_->walk, dice.roll()),
+          .most_steps = std::min(burst + dice.any_scale(2, 7), trunk_->most_steps - trunk_->steps),
+          .judging_odds = trunk_->judging_odds,
+          .releases_until = burst});
+  if (dice.one_in(2)) run.walk.schedule.draw(dice);
+  if (!trunk_->has_failed || dice.one_in(4)) run.faults = {0};
+  if (dice.one_in(2)) run.changes = moments(dice, dice.any_scale(0, 3), 4 * trunk_->probe_odds);
+  run.walk.schedule.leftovers = dice.one_in(4) ? Leftovers::kAsUsual : Leftovers::kFirst;
 }
 
-void RandomRuns::begin(size_t place) {
-  positions_[place].judged = true;
-  Run& run =
-      runs_[place] = {.temper = Temper(dice_.roll(), place < kTrunks ? kTrunkPatience : kProbePatience),
-                      .path = std::make_shared<std::vector<StepId>>()};
-  std::vector<uint64_t>& state = positions_[place].state;
-  state.clear();
-  if (place >= kTrunks) {
-    const size_t parent = dice_.below(kTrunks);
-    const Run& trunk = runs_[parent];
-    state = positions_[parent].state;
-    run.trunk = trunk.path;
-    run.branch = trunk.path->size();
-    run.steps_left = std::min(dice_.any_scale(3, 7), trunk.steps_left);
-  } else if (counts_.started < options_.runs) {
-    ++counts_.started;
-    state.assign(model_.initial_state().begin(), model_.initial_state().end());
-    // Each length gets its share of the pack, so that runs which never end cannot take it all.
-    constexpr std::array<uint64_t, 4> kLengths = {UINT64_MAX, 16384, 4096, 1024};
-    run.steps_left = std::min(kLengths[place % kLengths.size()], options_.max_steps);
+void RandomRuns::end_run() {
+  if (probe_) {
+    path_.resize(trunk_->steps);
+    probe_.reset();
+    return;
   }
+  counts_.done += trunk_->was_done ? 1 : 0;
+  counts_.aborted += trunk_->walk.could_abort ? 1 : 0;
+  if (counts_.started <= kMeasuredRuns && trunk_->most_steps == options_.max_steps)
+    lengths_.push_back(trunk_->fresh_steps);
+  trunk_.reset();
 }
 
-// Gives false if the run is over.
-bool RandomRuns::step(Run& run, Position& position) {
-  if (run.trunk == nullptr) {
-    counts_.done += position.done && !std::exchange(run.done, true) ? 1 : 0;
-    counts_.aborted += position.aborts && !std::exchange(run.aborted, true) ? 1 : 0;
+std::optional<ViolationKind> RandomRuns::step(Run& run) {
+  auto& walk = run.walk;
+  run.was_done |= walk.at.is_done();
+  walking::Move move;
+  if (run.steps < run.most_steps && walk.idle <= kMostIdleSteps)
+    move = runner_.walker.step(walk, !run.faults.empty() && run.faults.back() <= run.steps);
+  if (move.step == 0) {
+    // A fault whose moment has not come may still move it.
+    run.is_over = run.faults.empty() || run.faults.back() <= run.steps;
+    if (!run.is_over) std::tie(run.faults.back(), walk.idle) = std::pair(0, 0);
+    runner_.ask(walk.at);
+    return {};
   }
-  if (position.steps.empty() || run.steps_left == 0 || run.idle > kMostIdleSteps) return false;
-  // A poll that finds nothing must not keep the rest of the run waiting.
-  int64_t best = INT64_MIN;
-  size_t chosen = 0;
-  uint64_t chosen_hash = 0;
-  const auto mark = [&](uint64_t hash) -> uint32_t& { return run.seen[hash % run.seen.size()]; };
-  for (size_t option = 0; option < position.steps.size(); ++option) {
-    int64_t score = run.temper.score(position.steps[option]);
-    if (score <= best) continue;
-    const uint64_t hash = hash_of(position.successor(option));
-    if (mark(hash) == hash >> 32U) score = static_cast<int64_t>(dice_.below(1024)) - kSeenPenalty;
-    if (score <= best) continue;
-    best = score;
-    chosen = option;
-    chosen_hash = hash;
-  }
-  run.idle = std::exchange(mark(chosen_hash), chosen_hash >> 32U) == chosen_hash >> 32U ? run.idle + 1 : 0;
-  run.temper.took(run.path->emplace_back(position.steps[chosen]));
-  --run.steps_left;
+  path_.push_back(move.step);
   ++counts_.steps;
-  position.take(chosen);
-  position.judged = run.idle == 1 || run.idle == kMostIdleSteps || dice_.one_in(kJudgingOdds);
-  return true;
+  ++run.steps;
+  if (move.violation) return move.violation;
+  if (walk.idle == 0) run.fresh_steps = run.steps;
+  if (is_fault(kind_of(move.step))) run.faults.pop_back();
+  run.has_failed |= is_fault(kind_of(move.step)) || is_time_out(kind_of(move.step));
+  for (; !run.changes.empty() && run.changes.back() <= run.steps; run.changes.pop_back())
+    walk.schedule.change(walk.dice);
+  if (run.steps == run.releases_until) walk.schedule.leftovers = Leftovers::kHeld;
+  if (walk.at.is_done() || walk.idle % 8 == 1 || walk.dice.one_in(run.judging_odds)) runner_.ask(walk.at);
+  if (run.probe_odds != 0 && walk.dice.one_in(run.has_failed ? run.probe_odds : 2 * run.probe_odds))
+    begin_probe();
+  return {};
 }
 
 std::optional<Bug> RandomRuns::work() {
-  if (!pack_.advance()) return std::nullopt;
-  std::optional<Bug> shortest;
-  for (size_t place = 0; place < runs_.size(); ++place) {
-    Position& position = positions_[place];
-    if (position.finding) {
-      Bug bug = position.bug(runs_[place].whole_path());
-      if (!shortest || bug.path.size() < shortest->path.size()) shortest = std::move(bug);
+  std::optional<ViolationKind> found;
+  for (const uint64_t end = runner_.end_of_slice(); runner_.judge(end, found) && !found;) {
+    if (runner_.work() >= end || ended()) break;
+    if (!trunk_) {
+      begin_trunk();
+      found = trunk_->walk.at.violation();
+      if (counts_.started == 1) runner_.ask(trunk_->walk.at);
+    } else if (Run& run = probe_ ? *probe_ : *trunk_; run.is_over) {
+      end_run();
+    } else {
+      found = step(run);
     }
-    if (position.state.empty() || !step(runs_[place], position)) begin(place);
   }
-  return shortest;
-}
-
-bool RandomRuns::ended() const {
-  return std::ranges::all_of(positions_, [](const Position& position) { return position.state.empty(); });
+  return found ? std::optional(Bug{*found, path_}) : std::nullopt;
 }
 
 }  // namespace ringcheck::hunt

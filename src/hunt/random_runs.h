@@ -1,17 +1,17 @@
 // Seeded random runs of a model's steps. They can find a deep bug quickly, but never show that there is none.
 //
-// A late packet does harm only if it lands within a few steps of one moment. So part of the pack is probes:
-// short runs that branch off a long one with another temper, and so try each moment without paying for the
-// way to it. The same model and options always give the same runs. Not thread-safe.
+// A run changes its schedule and spends its faults at a few moments, which are spread evenly over the length
+// of one of the first few runs. So each run depends only on the model, the seed and its number.
+//
+// A late packet does harm only if it lands within a few steps of one moment. So a run has probes: short runs
+// that branch off it, and let go what it holds back, spend a fault early or change its schedule. They try
+// each moment without paying for the way to it. Not thread-safe.
 #pragma once
 
-#include <array>
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "hunt/pack.h"
-#include "hunt/temper.h"
+#include "hunt/runner.h"
 
 namespace ringcheck::hunt {
 
@@ -30,40 +30,48 @@ struct RunCounts {
 
 class RandomRuns {
  public:
-  // Puts its runs in the pack. The model and the pack must outlive it.
-  RandomRuns(const Model& model, Pack& pack, const RunOptions& options);
+  // The runner must outlive it.
+  RandomRuns(Runner& runner, const RunOptions& options) : runner_(runner), options_(options) {}
 
-  // As Pack::advance(), and moves the runs after a round. Gives the shortest violation that it has shown.
+  // Works for about a millisecond at most. After a violation it must not be called again. Throws as
+  // Expander::expand() does.
   std::optional<Bug> work();
 
-  bool ended() const;
+  bool ended() const { return !trunk_ && counts_.started >= options_.runs; }
   const RunCounts& counts() const { return counts_; }
+  // The latest that a run has reached.
+  std::span<const uint64_t> state() const {
+    return trunk_ ? trunk_->walk.at.state : runner_.model.initial_state();
+  }
 
  private:
   struct Run {
-    Temper temper;
-    // A probe's path is the first `branch` steps of `trunk`, and then its own.
-    std::shared_ptr<const std::vector<StepId>> trunk;
-    size_t branch = 0;
-    std::shared_ptr<std::vector<StepId>> path;
-    uint64_t steps_left = 0;
-    uint64_t idle = 0;  // Steps since it last reached a state that was new to it.
-    bool done = false;
-    bool aborted = false;
-    std::array<uint32_t, 512> seen{};  // Hashes of some of its states.
-
-    std::vector<StepId> whole_path() const;
+    walking::Walk walk;
+    uint64_t most_steps = 0;
+    uint64_t judging_odds = 0;
+    uint64_t steps = 0;
+    uint64_t fresh_steps = 0;  // Up to the last one that reached a new state.
+    bool is_over = false;
+    // The moments that are still to come, the latest first.
+    std::vector<uint64_t> changes;
+    std::vector<uint64_t> faults;
+    uint64_t probe_odds = 0;  // Or 0 if it has none.
+    bool has_failed = false;
+    bool was_done = false;
+    uint64_t releases_until = 0;  // Of a probe.
   };
 
-  void begin(size_t place);
-  bool step(Run& run, Position& position);
+  void begin_trunk();
+  void begin_probe();
+  void end_run();
+  std::optional<ViolationKind> step(Run& run);
 
-  const Model& model_;
-  Pack& pack_;
-  std::vector<Position>& positions_;
+  Runner& runner_;
   const RunOptions options_;
-  Dice dice_;
-  std::vector<Run> runs_;
+  std::vector<uint64_t> lengths_;  // Of the first runs.
+  std::optional<Run> trunk_;
+  std::optional<Run> probe_;
+  std::vector<StepId> path_;
   RunCounts counts_;
 };
 

@@ -1,6 +1,8 @@
 #include "hunt/shrinker.h"
 
 #include <bit>
+#include <tuple>
+#include <utility>
 
 #include "base/error.h"
 #include "merge/lanes.h"
@@ -9,13 +11,9 @@ namespace ringcheck::hunt {
 namespace {
 
 constexpr uint64_t kMostFruitlessTries = 1024;
+constexpr size_t kWaypoints = 16;  // At most 4 MiB, which fit in the margin of any limit on memory.
 
 }  // namespace
-
-Shrinker::Shrinker(const Model& model, Pack& pack, Bug bug)
-    : model_(model), pack_(pack), positions_(pack.positions), best_(std::move(bug)) {
-  for (size_t place = 0; place < tries_.size() && !ended(); ++place) begin(place);
-}
 
 bool Shrinker::ended() const { return best_.path.empty() || fruitless_ >= kMostFruitlessTries; }
 
@@ -45,55 +43,66 @@ void Shrinker::edit(std::vector<StepId>& script) {
   }
 }
 
-void Shrinker::begin(size_t place) {
-  Try& attempt = tries_[place];
-  attempt = {.script = best_.path,
-             .patience = dice_.one_in(2) ? 0 : dice_.any_scale(1, 7),
-             .loose = dice_.one_in(4)};
+void Shrinker::begin() {
+  Try& attempt = try_.emplace(Try{.script = best_.path,
+                                  .patience = dice_.one_in(2) ? 0 : dice_.any_scale(1, 7),
+                                  .loose = dice_.one_in(4)});
   do {
     edit(attempt.script);
   } while (dice_.one_in(3));
-  positions_[place].state.assign(model_.initial_state().begin(), model_.initial_state().end());
-  positions_[place].judged = best_.kind == ViolationKind::kStuck;
+  attempt.unedited = std::ranges::mismatch(attempt.script, best_.path).in1 - attempt.script.begin();
+  if (waypoints_.empty()) waypoints_[0] = runner_.start();
+  std::tie(attempt.first, attempt.at) = *std::prev(waypoints_.upper_bound(attempt.unedited));
+  attempt.path.assign(best_.path.begin(), best_.path.begin() + static_cast<ptrdiff_t>(attempt.first));
+  runner_.walker.stepper().count_work(2 * best_.path.size() + attempt.at.state.size());
+  ++fruitless_;
 }
 
-// Gives false if it can take no step of its script.
-bool Shrinker::follow(Try& attempt, Position& position) {
+// Takes the first step of its script that it can.
+std::optional<ViolationKind> Shrinker::follow(Try& attempt) {
+  const size_t taken = attempt.path.size();
+  if (taken <= attempt.unedited && taken > waypoints_.rbegin()->first + best_.path.size() / kWaypoints)
+    waypoints_[taken] = attempt.at;
   for (size_t index = attempt.first; index < attempt.script.size(); ++index) {
-    const StepId wanted = attempt.script[index];
-    if (wanted == 0) continue;
-    auto found = std::ranges::find(position.steps, wanted);
-    if (found == position.steps.end() && attempt.loose)
-      found = std::ranges::find(position.steps, lane_of(wanted), lane_of);
-    if (found == position.steps.end()) continue;
+    runner_.walker.stepper().count_work(2);
+    if (attempt.script[index] == 0) continue;
+    const walking::Move move = runner_.walker.follow(attempt.at, attempt.script[index], attempt.loose);
+    if (move.step == 0) continue;
     attempt.script[index] = 0;
     attempt.first = std::max(attempt.first, index - std::min(index, attempt.patience));
-    attempt.path.push_back(*found);
-    position.take(found - position.steps.begin());
-    return true;
+    while (attempt.first < attempt.script.size() && attempt.script[attempt.first] == 0) ++attempt.first;
+    attempt.path.push_back(move.step);
+    if (!move.violation && best_.kind == ViolationKind::kStuck && taken >= attempt.unedited)
+      runner_.ask(attempt.at);
+    return move.violation;
   }
-  return false;
+  attempt.is_over = true;
+  runner_.ask(attempt.at);
+  return {};
+}
+
+// One of the same length is kept too, since it may shrink where the last would not.
+void Shrinker::keep(Bug bug) {
+  if (bug.path.size() < best_.path.size()) fruitless_ = 0;
+  const size_t shared = std::ranges::mismatch(bug.path, best_.path).in1 - bug.path.begin();
+  waypoints_.erase(waypoints_.upper_bound(shared), waypoints_.end());
+  best_ = std::move(bug);
 }
 
 void Shrinker::work() {
   try {
-    if (!pack_.advance()) return;
+    std::optional<ViolationKind> found;
+    for (const uint64_t end = runner_.end_of_slice(); runner_.judge(end, found);) {
+      if (found) {
+        keep({*std::exchange(found, {}), std::move(try_.value().path)});
+        try_.reset();
+      }
+      if (runner_.work() >= end || ended()) return;
+      if (!try_ || try_->is_over) begin();
+      found = follow(try_.value());
+    }
   } catch (const InputError&) {
     fruitless_ = kMostFruitlessTries;
-  }
-  for (size_t place = 0; place < tries_.size() && !ended(); ++place) {
-    Try& attempt = tries_[place];
-    Position& position = positions_[place];
-    if (position.finding) {
-      Bug bug = position.bug(attempt.path);
-      if (bug.path.size() < best_.path.size()) fruitless_ = 0;
-      // One of the same length is kept too, since it may shrink where the last would not.
-      if (bug.path.size() <= best_.path.size()) best_ = std::move(bug);
-    } else if (attempt.path.size() < best_.path.size() && follow(attempt, position)) {
-      continue;
-    }
-    ++fruitless_;
-    if (!ended()) begin(place);
   }
 }
 

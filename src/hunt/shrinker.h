@@ -5,19 +5,20 @@
 // for the search. The same model and bug always give the same tries. Not thread-safe.
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "hunt/pack.h"
+#include "hunt/runner.h"
 #include "search/outcome.h"
 
 namespace ringcheck::hunt {
 
 class Shrinker {
  public:
-  // Puts its runs in the pack. The model and the pack must outlive it.
-  Shrinker(const Model& model, Pack& pack, Bug bug);
+  // The runner must outlive it.
+  Shrinker(Runner& runner, Bug bug) : runner_(runner), best_(std::move(bug)) {}
 
-  // As Pack::advance(), and moves the tries after a round.
+  // Works for about a millisecond at most.
   void work();
 
   // Many tries in a row have gained nothing, or one has passed a limit of the language.
@@ -32,18 +33,22 @@ class Shrinker {
     size_t patience = 0;         // How many later steps may pass one that has to wait.
     bool loose = false;          // Another choice of the same lane may stand in for a step.
     std::vector<StepId> path;
+    walking::Position at;
+    size_t unedited = 0;  // So many steps of the script are those of the best run.
+    bool is_over = false;
   };
 
-  void begin(size_t place);
+  void begin();
   void edit(std::vector<StepId>& script);
-  static bool follow(Try& attempt, Position& position);
+  std::optional<ViolationKind> follow(Try& attempt);
+  void keep(Bug bug);
 
-  const Model& model_;
-  Pack& pack_;
-  std::vector<Position>& positions_;
+  Runner& runner_;
   Bug best_;
-  Dice dice_{0};
-  std::vector<Try> tries_{Pack::kRuns};
+  // Positions of the best run, after so many steps. A try begins at the last one before its first edit.
+  std::map<size_t, walking::Position> waypoints_;
+  walking::Dice dice_{0};
+  std::optional<Try> try_;
   uint64_t fruitless_ = 0;
 };
 

@@ -10,23 +10,23 @@ constexpr uint64_t kMostShrinkingWork = 2'000'000'000;
 }  // namespace
 
 Simulation simulate(const Model& model, const hunt::RunOptions& options, const StopSimulation& should_stop) {
-  hunt::Pack pack(model);
-  hunt::RandomRuns runs(model, pack, options);
+  hunt::Runner runner(model);
+  hunt::RandomRuns runs(runner, options);
   const auto stops = [&](bool shrinking) { return should_stop && should_stop(runs.counts(), shrinking); };
   std::optional<hunt::Bug> bug;
   if (const std::optional<ViolationKind> kind = model.initial_violation()) bug = {*kind};
   while (!bug && !runs.ended() && !stops(false)) bug = runs.work();
   SearchOutcome outcome{.transitions = runs.counts().steps,
-                        .coverage = {pack.coverage().begin(), pack.coverage().end()},
+                        .coverage = {runner.coverage().begin(), runner.coverage().end()},
                         .workers = 1};
   if (!bug) {
     outcome.cause = Cause::kStopped;
     outcome.reason = "no random run met a violation, but only `ringcheck check` can show that there is none";
     return {outcome, runs.counts()};
   }
-  hunt::Shrinker shrinker(model, pack, *std::move(bug));
-  for (const uint64_t end = pack.work() + kMostShrinkingWork;
-       !shrinker.ended() && pack.work() < end && !stops(true);) {
+  hunt::Shrinker shrinker(runner, *std::move(bug));
+  for (const uint64_t end = runner.work() + kMostShrinkingWork;
+       !shrinker.ended() && runner.work() < end && !stops(true);) {
     shrinker.work();
   }
   outcome.verdict = Verdict::kViolation;

@@ -8,7 +8,7 @@
 #include "base/error.h"
 #include "compiler/compile.h"
 #include "compiler/profile/fullness.h"
-#include "hunt/dice.h"
+#include "compiler/walk/dice.h"
 #include "job/filling_runs.h"
 
 namespace ringcheck {
@@ -109,7 +109,7 @@ class PilotRuns {
   const Model& model_;
   const std::unique_ptr<Expander> expander_;
   const Words initial_;
-  hunt::Dice dice_{0};
+  walking::Dice dice_{0};
   Filling filling_;
   std::unordered_set<uint64_t> seen_;
   std::unordered_set<uint64_t> passed_;  // By this run.

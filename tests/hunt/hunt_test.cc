@@ -54,7 +54,7 @@ class Litmus : public testing::TestWithParam<Expectation> {};
 
 TEST_P(Litmus, RandomRunsFindItsViolation) {
   const Program program = build_program(load_variant(GetParam().file, GetParam().defines));
-  const Simulation simulation = simulate(*compile(program), {.runs = 20'000});
+  const Simulation simulation = simulate(*compile(program), {.runs = 500'000});
   ASSERT_TRUE(simulation.outcome.violation);
   EXPECT_TRUE(GetParam().allows(replayed(program, *simulation.outcome.violation).violation.kind));
 }
@@ -95,7 +95,7 @@ TEST(Simulate, CountsRunsAndStopsWhenAsked) {
   EXPECT_EQ(counted.outcome.coverage[Points::kLinkFailure], 1);
   const Simulation stopped =
       simulate(*model, {}, [](const hunt::RunCounts& runs, bool) { return runs.started > 100; });
-  EXPECT_THAT(stopped.runs.started, testing::AllOf(testing::Gt(100), testing::Le(100 + hunt::Pack::kRuns)));
+  EXPECT_THAT(stopped.runs.started, testing::AllOf(testing::Gt(100), testing::Lt(200)));
 }
 
 TEST(Simulate, SamplesAllOfAWideChoice) {
@@ -113,13 +113,13 @@ TEST(Shrinker, DropsWhatTheViolationDoesNotNeed) {
   const size_t least = check_reference(*merged_semantics(program)).traces.at(0).depth();
   size_t longest = 0;
   for (uint64_t seed = 1; seed <= 5; ++seed) {
-    hunt::Pack pack(*model);
-    hunt::RandomRuns runs(*model, pack, {.seed = seed, .runs = 1});
+    hunt::Runner runner(*model);
+    hunt::RandomRuns runs(runner, {.seed = seed, .runs = 1});
     std::optional<hunt::Bug> bug;
     while (!bug && !runs.ended()) bug = runs.work();
     if (!bug) continue;
     longest = std::max(longest, bug->path.size());
-    hunt::Shrinker shrinker(*model, pack, *bug);
+    hunt::Shrinker shrinker(runner, *bug);
     while (!shrinker.ended()) shrinker.work();
     EXPECT_EQ(replayed(program, shrinker.violation()).depth(), least);
   }

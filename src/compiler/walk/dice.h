@@ -2,8 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 
-namespace ringcheck::hunt {
+namespace ringcheck::walking {
 
 // Each bit of the result depends on every bit of both arguments.
 constexpr uint64_t mix(uint64_t seed, uint64_t value) {
@@ -20,6 +21,10 @@ class Dice {
   uint64_t roll() { return mix(seed_, ++rolls_); }
   uint64_t below(uint64_t bound) { return roll() % bound; }
   bool one_in(uint64_t odds) { return below(odds) == 0; }
+  template <typename Value>
+  Value one_of(std::initializer_list<Value> values) {
+    return values.begin()[below(values.size())];
+  }
   // From 2^least up to 2^most, each doubling being as likely as the next.
   uint64_t any_scale(uint64_t least, uint64_t most) {
     const uint64_t scale = uint64_t{1} << (least + below(most - least));
@@ -31,4 +36,4 @@ class Dice {
   uint64_t rolls_ = 0;
 };
 
-}  // namespace ringcheck::hunt
+}  // namespace ringcheck::walking
