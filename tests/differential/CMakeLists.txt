@@ -10,3 +10,7 @@ ringcheck_test(differential rc_comparison rc_dead_rules rc_expectations rc_gener
 
 add_executable(compare_variants compare_variants.cc)
 target_link_libraries(compare_variants PRIVATE rc_comparison rc_dead_rules rc_expectations rc_generator)
+
+add_executable(state_costs state_costs.cc)
+target_include_directories(state_costs PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(state_costs PRIVATE rc_job)

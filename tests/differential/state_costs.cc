@@ -1,0 +1,137 @@
+// state_costs FILE [NAME=VALUE...]: what a state of the variant's proof costs, early and late in the job, as
+// one line of JSON. It takes a few seconds at any size. A narrow beam runs through the job, and a short
+// breadth-first search from two of its levels is timed, so that caches fare as they would there.
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <ctime>
+#include <map>
+#include <unordered_set>
+
+#include "compiler/compile.h"
+#include "compiler/marks/weighing.h"
+#include "job/pilot.h"
+#include "language/frontend.h"
+#include "merge/plan.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr size_t kBeamWidth = 3;  // For each number of faults left.
+constexpr size_t kMostKeptLevels = 32;
+constexpr double kSecondsOfBeam = 1;
+constexpr double kSecondsOfSample = 0.25;
+constexpr size_t kBatch = 64;
+
+using Words = std::vector<uint64_t>;
+using Hashes = std::unordered_set<uint64_t>;
+
+double seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+class Sampler {
+ public:
+  explicit Sampler(const Model& model) : model_(model), words_(model.state_words()) {}
+
+  // Levels at even distances.
+  std::vector<Words> run_beam() {
+    std::vector<Words> kept;
+    Words level(model_.initial_state().begin(), model_.initial_state().end());
+    const double end = seconds() + kSecondsOfBeam;
+    for (size_t depth = 0, stride = 1; !level.empty() && seconds() < end; ++depth) {
+      if (depth % stride == 0) kept.push_back(level);
+      if (kept.size() == kMostKeptLevels) {
+        for (size_t at = 1; 2 * at < kept.size(); ++at) kept[at].swap(kept[2 * at]);
+        kept.resize(kMostKeptLevels / 2);
+        stride *= 2;
+      }
+      level = narrowed(new_successors(level, true));
+    }
+    return kept;
+  }
+
+  // The first third of the time only warms the caches. A search that ends begins again.
+  double nanoseconds_from(const Words& level) {
+    expander_ = model_.expander();
+    const double start = seconds();
+    double warm = start;
+    size_t states = 0;
+    Words queue;
+    for (size_t next = 0; states == 0 || seconds() < start + kSecondsOfSample;) {
+      if (seconds() < start + kSecondsOfSample / 3) std::tie(warm, states) = std::pair(seconds(), 0);
+      if (next == queue.size()) std::tie(queue, next, seen_) = std::tuple(level, 0, Hashes());
+      const size_t count = std::min(queue.size() - next, kBatch * words_);
+      const Words found = new_successors({&queue[next], count}, false);
+      queue.insert(queue.end(), found.begin(), found.end());
+      next += count;
+      states += count / words_;
+    }
+    return 1e9 * (seconds() - warm) / static_cast<double>(states);
+  }
+
+ private:
+  uint64_t hash_of(const uint64_t* state) const { return XXH3_64bits(state, words_ * sizeof(uint64_t)); }
+
+  Words new_successors(std::span<const uint64_t> states, bool only_steps) {
+    Words found;
+    finish_batch(*expander_, only_steps ? expander_->take_steps(states) : expander_->expand(states),
+                 [&](const Expansion& part) {
+                   for (auto at = part.records.begin(); at != part.records.end(); at += words_)
+                     if (seen_.insert(hash_of(&*at)).second) found.insert(found.end(), at, at + words_);
+                 });
+    return found;
+  }
+
+  // Most successors spend a fault, so each number of faults left has places of its own.
+  Words narrowed(const Words& states) const {
+    std::map<uint64_t, std::map<uint64_t, const uint64_t*>> by_faults;
+    for (size_t at = 0; at < states.size(); at += words_) {
+      uint64_t faults = 0;
+      for (const BitField& field : model_.fault_fields())
+        faults += (states[at + field.word] >> field.shift) % (uint64_t{1} << field.bits);
+      auto& least = by_faults[faults];
+      least[hash_of(&states[at])] = &states[at];
+      if (least.size() > kBeamWidth) least.erase(std::prev(least.end()));
+    }
+    Words level;
+    for (const auto& [faults, least] : by_faults)
+      for (const auto& [hash, state] : least) level.insert(level.end(), state, state + words_);
+    return level;
+  }
+
+  const Model& model_;
+  const size_t words_;
+  std::unique_ptr<Expander> expander_ = model_.expander();
+  Hashes seen_;
+};
+
+std::shared_ptr<const Model> proof_of(const Program& written) {
+  const Program program = with_bounds(written, fly_pilot(written, {}).needed);
+  Reductions proof = for_proof(kHopeful);
+  if (Plan(program, proof).reductions.applies(Reduction::kMarks)) {
+    const WeighedMarks marks = weigh_marks(program, proof);
+    proof.unmarked = marks.unmarked;
+    if (marks.lose) proof = careful(proof);
+  }
+  return compile(program, {proof});
+}
+
+}  // namespace
+}  // namespace ringcheck
+
+int main(int count, char** words) {
+  using namespace ringcheck;
+  const std::vector<std::string> arguments(words + 1, words + count);
+  std::map<std::string, std::string> defines;
+  for (const std::string& define : std::span(arguments).subspan(1))
+    defines[define.substr(0, define.find('='))] = define.substr(define.find('=') + 1);
+  const auto model = proof_of(build_program(load_variant(arguments[0], defines)));
+  model->optimise();
+  const double prepared = seconds();
+  Sampler sampler(*model);
+  const std::vector<Words> levels = sampler.run_beam();
+  const double early = sampler.nanoseconds_from(levels[levels.size() / 8]);
+  const double late = sampler.nanoseconds_from(levels[levels.size() / 2]);
+  fmt::print(R"({{"bytes": {}, "seconds_to_prepare": {:.2f}, "early_ns": {:.0f}, "late_ns": {:.0f}}})"
+             "\n",
+             model->state_words() * sizeof(uint64_t), prepared, early, late);
+}
