@@ -49,8 +49,9 @@ class Sweep:
     def defines(self, size: int) -> dict[str, int]:
         """Along `depth`, the window is wider than the ring, so the queues grow and the states need not."""
         laps = size if self.is_steep and size < 7 else 2 * size + 1
-        return self.shape(*{"slots": (size, 2, laps), "window": (size, size, laps),
-                            "depth": (2, size, 2 if self.is_steep else 5), "length": (2, 2, size)}[self.along])
+        few = 2 if self.is_steep else 5
+        return self.shape(*{"slots": (size, 2, laps), "window": (size, size, laps), "depth": (2, size, few),
+                            "length": (2, 2, size)}[self.along])
 
 
 def sweeps(folder: str, names: str, shape: Shape = ring, alongs: Sequence[str] = tuple(SIZES),
@@ -66,7 +67,7 @@ SWEEPS = [
     *sweeps("examples", "reconnect", no_window, NO_WINDOW),
     *sweeps("examples", "nccl-port-failover shared-inbox", no_window, NO_WINDOW, is_steep=True),
     *sweeps("examples", "persistent-log", lambda slots, _window, _messages: {"MESSAGES": slots}, ["slots"]),
-    *sweeps("examples", "rsocket-credits", lambda slots, _window, messages: {"HALF": slots, "BYTES": messages},
+    *sweeps("examples", "rsocket-credits", lambda slots, _, messages: {"HALF": slots, "BYTES": messages},
             NO_WINDOW, is_steep=True),
     *sweeps("bench/coupled-night", "faa-revoke failback-arm"),
     *sweeps("bench/coupled-night", "duplex-credits mpsc-tickets srd-reorder stripes-flush", is_steep=True),

@@ -11,9 +11,8 @@
 namespace ringcheck {
 namespace {
 
-// 0 after an alarm.
-size_t states_of_ring_proof(const std::string& text, int slots, Reductions reductions) {
-  const Program program = build_program({{{"a.ring", text}}, {{"SLOTS", std::to_string(slots)}}});
+// 0 after an alarm, or past 100,000.
+size_t states_of_proof(const Program& program, Reductions reductions) {
   const std::shared_ptr<const Model> model = compile(program, {for_proof(reductions)});
   const std::unique_ptr<Expander> expander = model->expander();
   std::vector<std::vector<uint64_t>> open = {{model->initial_state().begin(), model->initial_state().end()}};
@@ -23,7 +22,7 @@ size_t states_of_ring_proof(const std::string& text, int slots, Reductions reduc
     const std::vector<uint64_t> state = std::move(open.back());
     open.pop_back();
     finish_batch(*expander, expander->expand(state), [&](const Expansion& part) {
-      has_alarm = has_alarm || !part.findings.empty();
+      has_alarm = has_alarm || !part.findings.empty() || seen.size() > 100'000;
       for (auto at = part.records.begin(); at != part.records.end(); at += std::ssize(state)) {
         if (const auto [next, is_new] = seen.emplace(at, at + std::ssize(state)); is_new)
           open.push_back(*next);
@@ -31,6 +30,10 @@ size_t states_of_ring_proof(const std::string& text, int slots, Reductions reduc
     });
   }
   return has_alarm ? 0 : seen.size();
+}
+
+size_t states_of_ring_proof(const std::string& text, int slots, Reductions reductions) {
+  return states_of_proof(build_program({{{"a.ring", text}}, {{"SLOTS", std::to_string(slots)}}}), reductions);
 }
 
 std::string ring_with(const char* publish, const char* wait, const char* credit) {
@@ -99,6 +102,18 @@ TEST(Marks, AStateForgetsWhatAReplayWrote) {
   const size_t states = states_of_ring_proof(text, 16, {});
   EXPECT_GT(states, 0U);
   EXPECT_LE(states, states_of_ring_proof(text, 4, {}));
+}
+
+// Its reader can go on at once only after it has lagged by a window, which uniform choices seldom let it.
+TEST(Marks, NoSizeOfAPipelinedRingLosesThemByLuck) {
+  for (const int slots : {60, 64}) {
+    const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring",
+                                                       {{"SLOTS", std::to_string(slots)},
+                                                        {"MESSAGES", std::to_string(2 * slots + 1)},
+                                                        {"DEPTH", "8"},
+                                                        {"fabric.unplaced", "162"}}));
+    EXPECT_GT(states_of_proof(program, {}), 0U) << slots;
+  }
 }
 
 TEST(Marks, ProofsMeetEveryOutcomeOfARace) {

@@ -123,13 +123,9 @@ uint64_t Marker::barriers(const uint64_t* next) {
 const Marks& Marker::marks_after(const uint64_t* next) {
   after_ = *marks_;
   for (const uint32_t thread : model_.plan.readers.threads) {
-    const auto has_moved = [&](const auto& local) {
-      return ((state_[local.first] ^ next[local.first]) & local.second) != 0;
-    };
     if (thread == mover_) {
       add_marks(thread, before_.data(), before_.data());
-    } else if (mover_ == kNone && outlooks_[thread].commutes &&
-               std::ranges::any_of(table_.threads[thread].locals, has_moved)) {
+    } else if (mover_ == kNone && outlooks_[thread].commutes && table_.has_moved(thread, state_, next)) {
       // Nothing rests on these marks. Without them a state would remember which steps were taken at once.
       guess_written(next);
       add_marks(thread, state_, next);

@@ -188,6 +188,12 @@ void MarkTable::describe(uint32_t id) {
   }
 }
 
+bool MarkTable::has_moved(uint32_t thread, const uint64_t* state, const uint64_t* next) const {
+  return std::ranges::any_of(threads[thread].locals, [&](const auto& local) {
+    return ((state[local.first] ^ next[local.first]) & local.second) != 0;
+  });
+}
+
 bool MarkTable::has_error(EndId end, const uint64_t* state) const {
   return model.layout.directions[end].error.read(state) != 0 ||
          model.layout.directions[peer_of(end)].error.read(state) != 0;

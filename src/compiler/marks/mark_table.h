@@ -57,6 +57,7 @@ struct MarkTable {
   Item kind_of(EndId end, const Queue& queue, const uint64_t* state, uint32_t index) const {
     return model.pulls.directions[end].item_kinds[queue.read(state, index, Part::kKind)];
   }
+  bool has_moved(uint32_t thread, const uint64_t* state, const uint64_t* next) const;
   bool has_error(EndId end, const uint64_t* state) const;    // At either end.
   uint32_t flushes(EndId end, const uint64_t* state) const;  // That have yet to be served.
   bool buffers(uint32_t thread, uint32_t word, const uint64_t* state) const;
