@@ -1,3 +1,5 @@
+// A dead value has the same bits as a live 0. To tell them apart, each such cell is set to 1, and those that
+// forgetting blanks again are dead.
 #include "compiler/forms/census.h"
 
 #include <algorithm>

@@ -1,3 +1,57 @@
+// A comparison across a far gap is in doubt unless the least difference already decides it. Native code notes
+// each doubt in a comparison, `min`, `max`, a range or index check, `compare_swap`, `deliver` and the test
+// for done. It also notes one when it asks whether a write changes a word, under `arm` or for a resend.
+//
+// The expander then discards what it got, splits one far gap (gaps.cc), and expands both cases. It raises an
+// alarm after 4,096 cases of one form, and at a residue of an open end.
+//
+// Why nothing is missed. Take any state that a case stands for. If nothing was in doubt, each branch of
+// native code goes the same way there as on the case, and each number that it computes is the same, shifted
+// by the gaps below it. So that state has the case's steps, and each of its successors is a state of a
+// successor's form. By induction every state of every length has a form among those searched, and a violation
+// there is an alarm.
+//
+// The search for a way out runs from the case without normalising, and a step in doubt is not enabled there.
+// So a way out that it finds is one for every state of the case. It never uses the edges between forms, where
+// "the stream might end here" would hide a hang. A `final` in doubt fails.
+//
+// A way out also ends where a thread raises a count that it never lowers again. Every stuck state leads to a
+// hang, whose states reach each other, so no hang has such a step. Without this, a variant whose only
+// progress is its end would need a way out as long as N.
+//
+// Beside an avoidable end a hang can have such a step, so there it only ends the run, as an avoidable end
+// does. If that leaves no way out, a second, short search goes past such steps, and counts only real
+// progress. A step in doubt then leaves the state undecided. Forms keep each fair run once a fixed length has
+// had to, or once the last refinement's alarm has been a hang.
+//
+// If there is no way out, or a `final` fails, the case is split and judged again, first at an open end, then
+// into its turns, and then at its smallest far gap. It raises an alarm once no gap below 2G is left to split.
+//
+// Two guesses make a ring's first lap like any other, which saves a factor of its slots.
+//
+//   - If every load of an array leads to a `deliver`, and some load gives the message, a word is blanked once
+//     its message is delivered.
+//   - If one thread stores to an array and then posts it as a source, and nothing else reads it, a word is
+//     blanked once no request has yet to fetch it, and the thread is not between the two.
+//
+// Native code raises an alarm if a load or a fetch gives a blank, and in the search for a way out that step
+// is not enabled. Nothing else may read such an array. So a wrong guess hides no run. The guesses are off
+// from the second refinement on.
+//
+// Of the other reductions:
+//
+//   - Small steps and dead values are on. Their analyses follow no count or phase value by value, and take
+//     any expression with a count to be unknown. So they hold at every length, and after any turn.
+//   - Pulled steps are on. The puller sees values only through native code, and by testing two for equality.
+//     Equal numbers of a case are equal in all its states, and taking two to differ only adds histories.
+//   - Those that work on the exact values of counts are off: value classes of counts and phases, delivered
+//     messages of a stream that ends at N, outrun values and deferred polls.
+//   - The sweep line is off, since normalising forgets how many messages were delivered. So are random runs,
+//     which evaluate expressions on plain numbers.
+//
+// Coverage is that of the forms. A statement or cover that they never reach is unreachable at every length.
+// They cannot tell whether a phase wraps, or whether a word that is blanked or moved is reused, so those
+// count as reached.
 #include "compiler/forms/form_model.h"
 
 #include <algorithm>

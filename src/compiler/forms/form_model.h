@@ -1,4 +1,4 @@
-// The Model of a variant whose length is `any`. docs/design/any-length.md argues that it misses no violation.
+// The Model of a variant whose length is `any`. form_model.cc argues that it misses no violation.
 //
 // Its states are forms, each of which stands for states of many lengths. A finding or a suspect is only an
 // alarm: its kind means little, and its path cannot be replayed.

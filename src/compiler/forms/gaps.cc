@@ -1,3 +1,28 @@
+// The counts, which run up to the length N, fall into classes. Each class has a period P, which every modulus
+// taken of its values divides, and an N of its own, which only adds runs. After each step, a class's live
+// numbers are put in order, those in queues and buffers too, with 0 below them.
+//
+//   - The gap from 0 to the least number is far from Z on, and is then kept as Z + (gap - Z) % P. At first Z
+//     is above each constant that a count is compared with, and no less than the lower bound of any word or
+//     notice.
+//   - A gap between neighbours is far from G on, and is then kept as G + (gap - G) % P. At first G is 2 more
+//     than the greater of P and the largest offset in a comparison.
+//   - The gap from the greatest number to N is far from E on, and is then kept as E, with no residue: the end
+//     is open. At first E is 1.
+//
+// A far gap means "this, or more by any multiple of P", and an open end means "this or more". If a step
+// leaves a far gap below its threshold, the successor is split in two: the gap is exact, or it is larger by
+// P, or by 1 for the end. So a stream can end anywhere. The thresholds affect only the cost and the false
+// alarms. Each refinement raises them, and from the second on N keeps its residue like any other number. A
+// gap is never exact if that would put a number below its type, or N below the least length: no state is so.
+//
+// A number is stored as level * 16,384 + r. Its level counts the far gaps below it, and r is its least value.
+// So the ordinary native code adds and subtracts such numbers correctly, and what it computes is right for
+// the states whose far gaps are huge. A form may have 7 far gaps in a class besides the end, and least values
+// below 2,048. Past that, it raises an alarm. So does a step that reads a variable whose r is not between
+// -2,048 and 4,095, which keeps each sum and difference within its level. A plain number that is stored where
+// counts are must be within 2,048 of 0, or the variant is refused. A form also stands for states that no run
+// reaches, so a value that its place cannot hold, or an `any` with no values or too many, is an alarm.
 #include "compiler/forms/gaps.h"
 
 #include <algorithm>

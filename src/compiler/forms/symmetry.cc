@@ -1,3 +1,23 @@
+// A ring at slot 1 behaves like one at slot 0. A turn adds a step Q to every number of a class, and moves
+// words to match, with all that names them in queues. If that commutes with every step of the variant, the
+// first gap is kept modulo Q, and the form also stands for all its turns.
+//
+// Q is the least divisor of P that passes these tests:
+//
+//   - Each index that takes a residue is evaluated at s and at s + Q, for all values of its variables. All
+//     must agree on one permutation, which moves no word that any other index can name.
+//   - A `bool` word may be flipped as it moves, as a lap bit is. Each write of it, and each test of it, must
+//     agree on that too.
+//   - In a variant with one class, a phase grows by Q, modulo M. A phase is a `mod M` word, variable or
+//     notice that seems to hold a wrapped count, as a ring's positions often do (merge/phases.h). Each value
+//     that is given to one must grow likewise, and none may travel over `srd`.
+//   - Any other expression that takes a residue or reads a phase gives the same as before. If it has too many
+//     values to try, its modulus must divide Q.
+//
+// Words do not move if they lie in device memory, can be owned under `ownership`, have old values or order
+// dependent loads under `arm`, or are named under `srd` or by a post that waits in a store buffer. A number
+// in level 0 is the same in every turn, so a case that gets one, or reads one from a variable, is in doubt,
+// and is split into its P / Q turns.
 #include "compiler/forms/symmetry.h"
 
 #include <algorithm>
