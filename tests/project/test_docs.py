@@ -32,6 +32,10 @@ def test_the_readme_lists_every_page():
     assert set(ROOT.glob("docs/**/*.md")) <= {target for target, _ in links_of(ROOT / "README.md")}
 
 
+def test_the_readme_is_short():
+    assert len((ROOT / "README.md").read_text().split()) <= 900
+
+
 def is_excerpt(lines, text):
     """Whether each line stands in the text, in order. Line breaks and indentation may differ."""
     rest = " ".join(text.split())
