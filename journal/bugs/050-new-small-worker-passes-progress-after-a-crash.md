@@ -13,7 +13,7 @@ But if that search lacked memory or was stopped too, the job ended with `no_proo
 Now that search fails as the search for fair cycles does: a larger worker takes the job, and `check` says `no_room`, `max_time` or `stopped`. A stop of any search that confirms coverage gives no verdict either.
 
 **The other errands,** by reading. All throw, but for four. The searches with larger bounds can only drop a caveat, and a profile or the list of reductions only explains.
-Confirming coverage under `reuse = same` still confirms nothing if it lacks memory. That passes nothing, and is [a known issue](../../README.md#known-issues).
+Confirming coverage under `reuse = same` still confirms nothing if it lacks memory. That passes nothing, and is [a known issue](../../docs/known-issues.md).
 
 **Cost.** Not measured.
 
