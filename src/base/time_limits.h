@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <string_view>
 
 #include "base/cause.h"
 
@@ -20,11 +21,24 @@ inline int64_t assured_ms(int64_t max_ms, uint64_t sharers) {
   return std::max<int64_t>(max_ms / kAssuredPart / static_cast<int64_t>(std::max<uint64_t>(sharers, 1)), 1);
 }
 
+inline bool names_a_trace(std::string_view word) {
+  return word == "first" || word == "short" || word == "shortest";
+}
+
 struct TimeLimits {
   int64_t max_ms = 0;        // Of its WorkTime; 0 for no limit.
   int64_t finish_by_ms = 0;  // In Unix time; likewise.
   bool first_trace = false;  // Any trace will do.
   int64_t spent_ms = 0;      // Of `max_ms`, by the rungs below it.
+  // The search for a shorter trace has no limit of its own. That limit is counted, so unlike the rest, this
+  // is part of what the job is.
+  bool shortest_trace = false;
+
+  void ask_for_trace(std::string_view which) {
+    first_trace = which == "first";
+    shortest_trace = which == "shortest";
+  }
+  const char* trace_asked() const { return first_trace ? "first" : shortest_trace ? "shortest" : "short"; }
 
   // The limit that a job has reached, or kNone.
   Cause reached(int64_t elapsed_ms, int64_t unix_ms, bool has_trace) const {

@@ -109,6 +109,7 @@ Reductions reductions_of(const CheckOptions& options) {
 JobPlan plan_of(const Program& program, const CheckOptions& options) {
   PlanOptions plan{.limits = limits_of(options.max_states, options.max_depth),
                    .exhaustive = options.exhaustive,
+                   .shortest_trace = options.time.shortest_trace,
                    .second_search = !options.no_second_search};
   plan.proofs.switched_off = reductions_of(options).switched_off;
   if (options.chooses_steps()) {
@@ -164,7 +165,7 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   if (plan.has_random_runs() && children.alone) hunt.begin(model, search.limits);
   search.between_slices = [&](uint64_t states) {
     hunt.work(states);
-    return hunt.alarm();
+    return hunt.ends_search(states);
   };
   SearchOutcome outcome = search_on_threads(model, search);
   progress.count(outcome);

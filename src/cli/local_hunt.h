@@ -29,7 +29,7 @@ class LocalHunt final : MemberClock {
   }
   // As Hunt::work(). It also prints and saves what has been found and replayed.
   void work(uint64_t searched_states);
-  std::optional<SearchOutcome> alarm() const { return hunt_ ? hunt_->alarm() : std::nullopt; }
+  Cause ends_search(uint64_t states) const { return hunt_ ? hunt_->ends_search(states) : Cause::kNone; }
   // As Hunt::finish(), to the end or until `interrupted`.
   void finish(SearchOutcome& outcome, const std::atomic<bool>& interrupted);
 

@@ -41,7 +41,7 @@ CheckOptions options_of_entry(const ManifestEntry& listed, CheckOptions options)
   if (listed.limits.max_depth > 0) options.max_depth = listed.limits.max_depth;
   if (listed.limits.time.max_ms > 0) options.time.max_ms = listed.limits.time.max_ms;
   options.time.finish_by_ms = listed.limits.time.finish_by_ms;
-  if (listed.states_trace) options.time.first_trace = listed.limits.time.first_trace;
+  if (listed.states_trace) options.time.ask_for_trace(listed.limits.time.trace_asked());
   options.assumptions |= listed.limits.assumptions;
   options.exhaustive |= listed.limits.exhaustive;
   options.show = with_files_for(trace_name(listed), options.show);

@@ -98,8 +98,9 @@ void apply_setting(ManifestEntry& entry, const std::string& key, const json& val
         parse_clock_time(entry.finish_by, coordinator::unix_time_ms()).value_or(0);
     demand(entry.limits.time.finish_by_ms > 0, place, R"(must be a time, as "07:00" or "2027-01-31 07:00")");
   } else if (key == "trace") {
-    demand(value == "first" || value == "shortest", place, R"(must be "first" or "shortest")");
-    entry.limits.time.first_trace = value == "first";
+    demand(value.is_string() && names_a_trace(value.get<std::string>()), place,
+           R"(must be "first", "short" or "shortest")");
+    entry.limits.time.ask_for_trace(value.get<std::string>());
     entry.states_trace = true;
   } else if (key == "max_depth") {
     entry.limits.max_depth = manifest_count(value, place, UINT32_MAX);

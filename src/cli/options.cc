@@ -80,9 +80,9 @@ void add_time_options(CLI::App& app, TimeLimits& limits) {
                                        "End each variant after this long, as 90s, 30m or 2h")
       ->type_name("TIME");
   app.add_option_function<std::string>(
-         "--trace", [&limits](const std::string& given) { limits.first_trace = given == "first"; },
-         "Which trace ends the search (default: shortest)")
-      ->check(CLI::IsMember({"first", "shortest"}))
+         "--trace", [&limits](const std::string& given) { limits.ask_for_trace(given); },
+         "Which trace ends the search (default: short, the shortest that 1e8 states show)")
+      ->check(CLI::IsMember({"first", "short", "shortest"}))
       ->type_name("WHICH");
 }
 

@@ -38,6 +38,7 @@ Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits
     : model_(model, &model->for_runs()),
       states_at_limit_(std::min(limits.max_states, limits.depth_limit() * kUsualWidth)),
       traces_(limits.traces),
+      states_to_shorten_(limits.states_to_shorten),
       states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),
       started_us_(clock.now_us()),
@@ -62,13 +63,11 @@ void Hunt::advance() {
       cost_.sample(runs_.state());
     } else if (shrinker_) {
       shrinker_->work();
-    } else if (!traces_) {
-      has_alarm_ = runs_.work().has_value();
     } else if (std::optional<hunt::Bug> bug = runs_.work()) {
       shrinker_.emplace(runner_, *std::move(bug));
       free_work_ = runner_.work() + kShrinkingWork;
     }
-    ended_ = has_alarm_ || (shrinker_ && shrinker_->ended());
+    ended_ = shrinker_ && (shrinker_->ended() || (!traces_ && !may_work(0)));
   } catch (const InputError&) {
     ended_ = true;  // A step has passed a limit of the language. The search will say so, if it gets that far.
   } catch (const FailedCheck&) {
@@ -89,7 +88,7 @@ bool Hunt::work(uint64_t searched_states) {
 
 // Each costs a replay and a write, so while it shrinks, only a gain of a fifth is news.
 std::optional<FoundViolation> Hunt::take_news() {
-  if (!shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
+  if (!traces_ || !shrinker_ || shrinker_->depth() >= shown_depth_) return std::nullopt;
   const bool ripe = ended_ || (runner_.work() >= free_work_ && shrinker_->depth() <= shown_depth_ / 5 * 4);
   if (!ripe || clock_.now_us() < quiet_until_us_) return std::nullopt;
   shown_depth_ = shrinker_->depth();
@@ -101,23 +100,24 @@ void Hunt::offer_again() {
   quiet_until_us_ = clock_.now_us() + (kQuietUs << std::min(offers_++, 6U));
 }
 
-std::optional<SearchOutcome> Hunt::alarm() const {
-  if (!has_alarm_) return std::nullopt;
-  return SearchOutcome{.cause = Cause::kStopped, .reason = "random runs raised an alarm", .unordered = true};
+Cause Hunt::ends_search(uint64_t searched_states) const {
+  if (!shrinker_) return Cause::kNone;
+  if (!traces_) return Cause::kStopPoint;
+  return searched_states > states_to_shorten_ ? Cause::kStateLimit : Cause::kNone;
 }
 
 bool Hunt::finish(SearchOutcome& outcome) {
-  if (!traces_ && (outcome.violation || outcome.unordered)) return true;
-  if (outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
+  if (outcome.unordered && !shrinker_) return true;  // Its count depends on timing, and so allows nothing.
+  if (!shrinker_ && outcome.cause == Cause::kStopPoint && outcome.states < states_before_runs_) return true;
   for (const uint64_t end = runner_.work() + kSliceWork;
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
     if (runner_.work() >= end) return false;
   }
-  if (has_alarm_) outcome = alarm().value();
   // Small steps can meet a hang sooner than pulled ones do.
-  if (shrinker_ && (!outcome.violation || shrinker_->depth() < outcome.violation->depth)) {
+  if (shrinker_ && (!outcome.violation || !traces_ || shrinker_->depth() < outcome.violation->depth)) {
     outcome.verdict = Verdict::kViolation;
     outcome.violation = shrinker_->violation();
+    outcome.violation->is_of_runs = true;
   }
   return true;
 }

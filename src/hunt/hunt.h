@@ -30,9 +30,9 @@ class Hunt {
   // The machine failed the replay of the last, which is news again after a while.
   void offer_again();
 
-  // Without traces in its limits it is beside a proof, and shows nothing. This is that proof's outcome, as
-  // soon as a run has met anything.
-  std::optional<SearchOutcome> alarm() const;
+  // Why the search should end now, or kNone. Beside a proof, which has no traces in its limits, that is as
+  // soon as a run has met anything. The proof shows no news: its plan replays the find.
+  Cause ends_search(uint64_t searched_states) const;
 
   // Works for about a millisecond on what the search's outcome has to wait for. Gives true once nothing is
   // left, and the outcome then has the violation if it had none, or a deeper one.
@@ -45,6 +45,7 @@ class Hunt {
   const std::shared_ptr<const Model> model_;
   const uint64_t states_at_limit_;  // A guess.
   const bool traces_;
+  const uint64_t states_to_shorten_;
   uint64_t states_before_runs_;
   MemberClock& clock_;
   const uint64_t started_us_;
@@ -54,7 +55,6 @@ class Hunt {
   hunt::Runner runner_;
   hunt::RandomRuns runs_;
   std::optional<hunt::Shrinker> shrinker_;
-  bool has_alarm_ = false;
   bool ended_;
   uint64_t free_work_;  // It may do this much, however small the search.
   uint64_t quiet_until_us_;

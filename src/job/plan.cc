@@ -142,6 +142,11 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     limits.stop_points.clear();
     limits.max_states = std::min(options_.limits.max_states, progress_.states_for_hangs);
   }
+  if (!options_.shortest_trace && !options_.exhaustive) {
+    limits.states_to_shorten =
+        options_.states_to_shorten - std::min(options_.states_to_shorten, progress_.shortening_states);
+    if (progress_.kept) limits.max_states = std::min(limits.max_states, limits.states_to_shorten);
+  }
   if (defers()) limits.max_depth = 0;
 }
 
@@ -531,6 +536,18 @@ JobPlan::Step JobPlan::with_kept(const SearchOutcome& outcome, Progress next, st
                                  const Errands& errands) const {
   const uint32_t depth = next.kept.value().outcome.violation.value().depth;
   const bool shortens = next.phase == Phase::kShorten;
+  next.shortening_states += outcome.states;
+  if (outcome.cause == Cause::kStateLimit && outcome.states > due_.limits.states_to_shorten) {
+    JobVerdict verdict = kept ? *std::move(kept) : replay_kept(*next.kept, errands);
+    if (verdict.violations.empty()) return verdict;
+    verdict.outcome.cause = Cause::kStateLimit;
+    verdict.outcome.reason =
+        fmt::format("the search for a shorter trace ended after {}; `--trace shortest` goes on",
+                    counted(options_.states_to_shorten, "state"));
+    take_larger_tally(verdict, cut_short(outcome, !outcome.level_widths.empty()));
+    judge_depths(verdict, {.levels = true});
+    return verdict;
+  }
   // Smaller steps wait at bounds where nobody can tell, and the search before them met no wait that matters.
   const bool seeks_hang = next.states_for_hangs != 0;
   Needs needs = needs_after(outcome);

@@ -31,11 +31,13 @@ struct ChosenSteps {
 
 struct PlanOptions {
   SearchLimits limits;
-  bool exhaustive = false;    // It has no parts, proofs or random runs.
-  bool second_search = true;  // A `safe` must survive search_literally().
+  bool exhaustive = false;      // It has no parts, proofs or random runs.
+  bool shortest_trace = false;  // Likewise `states_to_shorten` does not apply.
+  bool second_search = true;    // A `safe` must survive search_literally().
   std::optional<ChosenSteps> chosen;
   uint64_t states_before_parts = kStatesBeforeParts;
   ProofOptions proofs;
+  uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
 };
 
 using PlanNote = std::vector<uint8_t>;  // It is empty for the first search.
@@ -116,6 +118,7 @@ class JobPlan {
     SearchOutcome
         too_large;  // In the last resort: how far the search with more room got, and why no further.
     std::optional<Kept> kept;
+    uint64_t shortening_states = 0;
     // If it is not 0, the search takes every step, to look for a hang that merged steps show late or leave
     // undecided. It may have so many states.
     uint64_t states_for_hangs = 0;

@@ -149,7 +149,8 @@ class ThreadGroup {
         optimise();
       }
       if (options_.between_slices) {
-        if (auto outcome = options_.between_slices(status.states)) return *std::move(outcome);
+        const Cause cause = options_.between_slices(status.states);
+        if (cause != Cause::kNone) return leader.partial_outcome("random runs met a violation", cause);
       }
       if (options_.progress && Steady::now() >= next_progress) {
         options_.progress(status);

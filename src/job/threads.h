@@ -26,9 +26,9 @@ struct ThreadOptions {
   uint64_t final_progress = 0;  // As in MemberConfig.
   // Called about ten times a second, on the calling thread.
   std::function<void(const MemberStatus&)> progress;
-  // Called between any two slices of the calling thread's work, with the states so far. If it gives an
-  // outcome, the search ends with that.
-  std::function<std::optional<SearchOutcome>(uint64_t states)> between_slices;
+  // Called between any two slices of the calling thread's work, with the states so far. If it gives a
+  // cause, the search ends for that.
+  std::function<Cause(uint64_t states)> between_slices;
   // Once it is true, the search ends soon, as incomplete. A signal handler may set it.
   const std::atomic<bool>* cancel = nullptr;
 };

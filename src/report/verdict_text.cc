@@ -153,7 +153,7 @@ const char* why_not_minimal(const json& job) {
   if (field(job, "engine") == "simulate") return "it comes from a random run";
   if (job.at("state") != "finished") return "it comes from a random run, and the search goes on";
   if (StoredResult(job).cause == Cause::kMissed) return "the search did not find it";
-  if (!field(job, "reason").is_null()) return "it comes from a random run, and the search was cut short";
+  if (!field(job, "reason").is_null()) return "the search for a shorter one was cut short";
   if (doubt == "not_searched_for") return "no search has ruled out a shorter one";
   return "an earlier state may or may not be stuck";
 }

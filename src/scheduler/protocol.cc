@@ -26,7 +26,7 @@ T message_in(std::span<const uint8_t> frame) {
 
 std::string identity_of(const JobSpec& job) {
   const std::string bytes = wire::encode(std::string(build_id()), job.variant, job.max_states, job.max_depth,
-                                         job.exhaustive, job.stage, job.attempt);
+                                         job.exhaustive, job.time.shortest_trace, job.stage, job.attempt);
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }

@@ -25,6 +25,8 @@ struct SearchLimits {
   bool stops_at_doubt = false;  // Likewise after one with a state that may or may not be stuck.
   // It is a proof, of which only `safe` is read. A long one then goes by stretches, and ignores `max_depth`.
   bool any_order = false;
+  // Once random runs beside it have a violation, whoever hosts both ends the search past this many states.
+  uint64_t states_to_shorten = UINT64_MAX;
 
   uint32_t depth_limit() const { return max_depth.value_or(kUsualMaxDepth); }
 };
@@ -41,7 +43,8 @@ struct FoundViolation {
   uint32_t depth = 0;
   // The `depth` steps from the initial state. If a step fails, it is the last.
   std::vector<StepId> path;
-  bool minimal = true;  // False if a search for `stuck` was undecided at a lesser depth.
+  bool minimal = true;      // False if a search for `stuck` was undecided at a lesser depth.
+  bool is_of_runs = false;  // Random runs met it, so it has its path even beside a proof.
 };
 
 struct SearchOutcome {

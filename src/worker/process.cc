@@ -39,7 +39,9 @@ JobPlan plan_of(const JobSpec& job) {
   auto program = std::make_shared<const Program>(build_program(job.variant));
   require_goal(*program);
   return {std::move(program),
-          {.limits = limits_of(job.max_states, job.max_depth), .exhaustive = job.exhaustive},
+          {.limits = limits_of(job.max_states, job.max_depth),
+           .exhaustive = job.exhaustive,
+           .shortest_trace = job.time.shortest_trace},
           job.stage};
 }
 

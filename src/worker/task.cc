@@ -211,7 +211,9 @@ bool Task::hunt() {
   if (describing_) return false;
   const bool leads = group_ != nullptr && group_->assignment.leader == self_;
   if (compiled_.hunts && !hunt_ && (leads || outcome_)) hunt_.emplace(compiled_.model, limits(), host_);
-  if (hunt_ && leads && !outcome_) outcome_ = hunt_->alarm();
+  if (const Cause cause = hunt_ && leads && !outcome_ ? hunt_->ends_search(status_.states) : Cause::kNone;
+      cause != Cause::kNone)
+    outcome_ = member_->partial_outcome("random runs met a violation", cause);
   if (outcome_) {
     // A violation would make a result of a search that a bad machine may have stopped.
     if (hunt_ && outcome_->cause != Cause::kUnsound && !hunt_->finish(*outcome_)) return true;

@@ -20,7 +20,7 @@ def test_a_limit_gives_the_same_violation_on_any_number_of_threads(tmp_path):
 
 
 def test_a_violation_may_lie_past_the_limit_of_depth():
-    assert "the search was cut short" in one_line(run("check", *DEEP, "--max-depth", 3, status=1).stdout)
+    assert "a shorter one was cut short" in one_line(run("check", *DEEP, "--max-depth", 3, status=1).stdout)
 
 
 def test_exhaustive_makes_no_random_runs():

@@ -43,6 +43,15 @@ def test_limits_on_time_end_a_job_whose_result_is_then_not_reused(cluster):
     assert (job["verdict"], job["cause"]) == ("incomplete", "max_time")
 
 
+def test_no_result_of_a_job_that_may_settle_for_a_short_trace_is_reused_for_the_shortest(cluster):
+    limited = [*DEEP, "--max-states", 1000]
+    jobs = [cluster.jobs("submit", *limited, *trace, "--wait")[0]
+            for trace in ([], ["--trace=shortest"], ["--trace=short"], ["--trace=shortest"])]
+    assert [job["reused_from"] for job in jobs] == [None, None, jobs[0]["job"], jobs[1]["job"]]
+    options = [cluster.call(0, f"/jobs/{job['job']}/options") for job in jobs[:2]]
+    assert [each["trace"] for each in options] == ["short", "shortest"]
+
+
 def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
     watched = tmp_path / "watched.ring"
     watched.write_text(RING.read_text() + "service watchdog on tx { await (failed(link[1])); abort; }")

@@ -42,7 +42,7 @@ TEST(Records, KeepEveryFieldOfFormat3) {
       "defines": {"N": "2"}, "params": "{}", "tags": {"a": "b"}, "max_states": 5, "max_depth": 6, "workers": 7,
       "exhaustive": true, "reuse": false, "identity": "i", "meaning": "m", "submitted_ms": 8, "night": "n",
       "assumptions": true, "weakenings": {"c": "d"}, "weakens": 1, "build": "b", "states_usual_depth": true,
-      "time": {"max_ms": 18, "finish_by_ms": 19, "first_trace": true},
+      "time": {"max_ms": 18, "finish_by_ms": 19, "first_trace": true, "shortest_trace": false},
       "rung": {"ladder": "l", "parameter": "N", "size": 2, "asked": 20}}],
     "endings": [{"job": 2, "verdict": "safe", "states": 9, "result": "r", "trace": "t", "build": "b",
       "reused_from": 1, "finished_ms": 10, "weakened": [3], "cut_short": true, "other_text": true,
@@ -59,6 +59,15 @@ TEST(Records, KeepEveryFieldOfFormat3) {
   const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
   const LogEntry entry = decode_entry(compress(saved.dump()));
   EXPECT_EQ(nlohmann::json::parse(expand(encode_entry(entry).value())).at("change"), change);
+}
+
+TEST(Records, AJobOfAnEarlierReleaseAsksForTheShortestTrace) {
+  const auto change =
+      nlohmann::json::parse(R"({"submissions": [{"job": 1}, {"job": 2, "time": {"max_ms": 5}}]})");
+  const nlohmann::json saved = {{"format", 3}, {"id", 1}, {"previous", 2}, {"change", change}};
+  const LogEntry entry = decode_entry(compress(saved.dump()));
+  EXPECT_STREQ(entry.change.submissions.at(0).time.trace_asked(), "shortest");
+  EXPECT_STREQ(entry.change.submissions.at(1).time.trace_asked(), "shortest");
 }
 
 TEST(Records, KeepAnyTextAndSkipWhatALaterReleaseAdds) {

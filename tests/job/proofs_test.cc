@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "hunt/hunt.h"
 #include "job/plan.h"
 #include "job/threads.h"
 #include "language/frontend.h"
@@ -239,6 +240,46 @@ TEST(KeptViolation, LateReceivesNeedNoSecondFullSearch) {
   EXPECT_EQ(full_searches("wide-night/cursor-rewind.ring", {{"BUG", "OLD_LINK_OPEN"}, {"WINDOW", "1"}}, 2),
             1);
   EXPECT_EQ(full_searches("coupled-night/srd-reorder.ring", {{"BUG", "2"}}, 2000), 1);
+}
+
+// Random runs meet its violation at once, and levels after some thousands of states.
+JobVerdict verdict_with_runs(PlanOptions options) {
+  const auto program = std::make_shared<const Program>(build_program({{{"t.ring", R"(fabric { cpu = sc; }
+    host h { mem x[3]: 0..40; }
+    process p[i in 3] on h { for (n in 1..40) { x[i] = n; } } invariant h.x[0] + h.x[1] + h.x[2] < 110;)"}}}));
+  struct : MemberClock {
+    uint64_t now_us() override { return now += 1'000'000; }
+    uint64_t now = 0;
+  } clock;
+  for (JobPlan plan(program, options);;) {
+    const auto model = compile(*plan.due().program, plan.due().compile);
+    Hunt hunt(model, plan.due().limits, clock);
+    const auto between_slices = [&](uint64_t states) {
+      hunt.work(states);
+      return hunt.ends_search(states);
+    };
+    SearchOutcome outcome =
+        search_on_threads(model, {.limits = plan.due().limits, .between_slices = between_slices});
+    while (!hunt.finish(outcome)) {
+    }
+    JobPlan::Step step = plan.next(outcome, Errands());
+    if (auto* verdict = std::get_if<JobVerdict>(&step)) return std::move(*verdict);
+    plan = plan.after(std::get<NextSearch>(step));
+  }
+}
+
+TEST(KeptViolation, TheSearchForAShorterOneHasALimitUnlessTheShortestIsAskedFor) {
+  for (const uint64_t opening : {uint64_t{3'000}, UINT64_MAX}) {
+    PlanOptions options{.proofs = {.states_before = opening}, .states_to_shorten = 10'000};
+    const JobVerdict cut = verdict_with_runs(options);
+    EXPECT_EQ(cut.violations.at(0).doubt, Violated::kNotSearchedFor);
+    EXPECT_THAT(cut.outcome.reason, testing::HasSubstr("`--trace shortest`"));
+    EXPECT_LT(cut.outcome.states, 20'000);
+    options.shortest_trace = true;
+    const JobVerdict whole = verdict_with_runs(options);
+    EXPECT_EQ(whole.violations.at(0).doubt, Violated::kNoDoubt);
+    EXPECT_GT(whole.outcome.states, 60'000);
+  }
 }
 
 TEST(Proofs, LevelsSayHowFarALimitLetsAJobGet) {

@@ -38,7 +38,7 @@ json options_of(const Submission& job) {
   json options = {{"reuse", job.reuse},
                   {"assumptions", job.assumptions},
                   {"exhaustive", job.exhaustive},
-                  {"trace", job.time.first_trace ? "first" : "shortest"}};
+                  {"trace", job.time.trace_asked()}};
   const SearchLimits defaults;
   if (job.max_states != defaults.max_states) options["max_states"] = job.max_states;
   if (stated_depth(job) != 0) options["max_depth"] = job.max_depth;

@@ -78,11 +78,12 @@ int64_t read_ms(const Fields& fields, const char* name, int64_t most_ms) {
 TimeLimits read_time_limits(const Fields& fields) {
   constexpr int64_t kLatestMs = 100'000'000'000'000;  // A time in milliseconds is taken for a mistake.
   const json* trace = fields.find("trace");
-  if (trace != nullptr && *trace != "first" && *trace != "shortest")
-    throw Refusal(kBadRequest, R"(`trace` must be "first" or "shortest")");
-  return {.max_ms = read_ms(fields, "max_time", kLongestMaxTimeMs),
-          .finish_by_ms = read_ms(fields, "finish_by", kLatestMs),
-          .first_trace = trace != nullptr && *trace == "first"};
+  if (trace != nullptr && !(trace->is_string() && names_a_trace(trace->get<std::string>())))
+    throw Refusal(kBadRequest, R"(`trace` must be "first", "short" or "shortest")");
+  TimeLimits limits{.max_ms = read_ms(fields, "max_time", kLongestMaxTimeMs),
+                    .finish_by_ms = read_ms(fields, "finish_by", kLatestMs)};
+  if (trace != nullptr) limits.ask_for_trace(trace->get<std::string>());
+  return limits;
 }
 
 // Its size is the parameter's value, so that no report can name a size that was not searched.

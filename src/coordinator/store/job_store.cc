@@ -38,6 +38,11 @@ Submission add_job(const JobIndex& index, Submission job, Change& change) {
   return change.submissions.emplace_back(std::move(job));
 }
 
+// What a job's result depends on, though its identity lacks it.
+std::string finer_points(const Submission& job) {
+  return std::string(job.states_usual_depth ? "/stated" : "") + (job.time.shortest_trace ? "/shortest" : "");
+}
+
 // A build has one fabric, so no result is reused from another fabric.
 std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blobs, const Submission& job) {
   if (!job.reuse) return std::nullopt;
@@ -45,8 +50,7 @@ std::optional<SavedResult> reused_ending(const JobIndex& index, const Blobs& blo
   if (same != nullptr && same->verdict == "safe" && index.has_violation(job.meaning, build_id()))
     same = nullptr;
   // Only their meanings tell such jobs apart.
-  if (same != nullptr && index.find(same->job)->submission.states_usual_depth != job.states_usual_depth)
-    same = nullptr;
+  if (same != nullptr && finer_points(index.find(same->job)->submission) != finer_points(job)) same = nullptr;
   const SavedResult* known = same != nullptr ? same : index.reusable(job.meaning, build_id());
   if (known == nullptr || blobs.was_unreadable(known->result) || blobs.was_unreadable(known->trace))
     return std::nullopt;
@@ -126,9 +130,8 @@ bool has_same_content(const Submission& earlier, const Submission& job) {
   const bool ends_alike = earlier.time.max_ms == job.time.max_ms &&
                           earlier.time.first_trace == job.time.first_trace &&
                           (earlier.time.finish_by_ms == 0) == (job.time.finish_by_ms == 0);
-  // Another build may not have noted that the usual depth was stated.
-  const bool states_alike =
-      earlier.build != job.build || earlier.states_usual_depth == job.states_usual_depth;
+  // Another build may not have noted these, or may have had other defaults.
+  const bool states_alike = earlier.build != job.build || finer_points(earlier) == finer_points(job);
   return earlier.identity == job.identity && states_alike && ends_alike && earlier.workers == job.workers &&
          earlier.reuse == job.reuse && earlier.assumptions == job.assumptions &&
          name_of_file(earlier) == name_of_file(job) && errs_alike && earlier.tags == job.tags &&
@@ -267,8 +270,7 @@ std::vector<JobId> JobStore::submit(std::vector<NewJob> jobs) {
     job.text_bytes = files.size();
     job.defines = SharedPairs(std::move(variant.defines));
     job.identity = hash_of_question(files, job);
-    if (!tokens.empty())
-      job.meaning = hash_of_question(job.states_usual_depth ? tokens + "/stated" : tokens, job);
+    if (!tokens.empty()) job.meaning = hash_of_question(tokens + finer_points(job), job);
     job.submitted_ms = now_ms;
     job.night = night_of(now_ms);
     job.build = build_id();

@@ -16,7 +16,7 @@
 
 namespace ringcheck {
 RINGCHECK_RECORD(WorkerIdentity, name, id)
-RINGCHECK_RECORD(TimeLimits, max_ms, finish_by_ms, first_trace)
+RINGCHECK_RECORD(TimeLimits, max_ms, finish_by_ms, first_trace, shortest_trace)
 RINGCHECK_RECORD(Rung, ladder, parameter, size, asked)
 }  // namespace ringcheck
 

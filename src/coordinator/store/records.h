@@ -64,7 +64,7 @@ struct Submission {
   std::map<std::string, std::string> weakenings;
   JobId weakens = 0;  // The job from which this one came in that way.
   std::string build;  // That accepted it, and so listed `weakenings`. Empty before 0.4.0.
-  TimeLimits time{};
+  TimeLimits time{.shortest_trace = true};  // So it was for every job before 0.7.0.
   Rung rung{};
 };
 
