@@ -39,10 +39,12 @@ NativeModel::NativeModel(Program checked, const CompileOptions& chosen, CodeSour
 
 std::span<const uint8_t> NativeModel::start() {
   Stepper stepper(table, layout.words, program.points.count);
-  if (const int64_t status = stepper.run(quick_.start, initial_state_.data()); status != kTaken) {
+  int64_t status = stepper.run(quick_.start, initial_state_.data());
+  if (status == kTaken) status = stepper.run(quick_.forget, initial_state_.data());
+  if (status == kTooNarrow) {
+    initial_state_ = layout.blank_state(program);  // The search is void from its first level.
+  } else if (status != kTaken) {
     initial_violation_ = violation_of(status);
-  } else {
-    stepper.run(quick_.forget, initial_state_.data());
   }
   initial_coverage_.assign(stepper.coverage().begin(), stepper.coverage().end());
   // A run at a length of `any` can be in doubt.

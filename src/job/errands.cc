@@ -58,6 +58,10 @@ struct PilotRequest {
   Bounds raised;
 };
 
+struct QueuesRequest {
+  Recipe program;
+};
+
 struct WeighingRequest {
   Recipe program;
 };
@@ -103,7 +107,7 @@ struct PassRequest {
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
                                   ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest,
-                                  RefusalsRequest, WeighingRequest, ConfirmRequest>;
+                                  RefusalsRequest, WeighingRequest, ConfirmRequest, QueuesRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -129,6 +133,10 @@ bool reply_to(const EndlessRequest& request) {
 
 Piloted reply_to(const PilotRequest& request) {
   return fly_pilot(build_program(request.written), request.raised);
+}
+
+QueueWidths reply_to(const QueuesRequest& request) {
+  return measure_queues(request.program.build(), request.program.reductions);
 }
 
 WeighedMarks reply_to(const WeighingRequest& request) {
@@ -247,6 +255,11 @@ bool Errands::is_endless(const Variant& written, const std::string& bound) const
 
 Piloted Errands::fly_pilot(const Variant& written, const Bounds& raised) const {
   return wire::decode<Piloted>(ask("sizing the queues", bytes_of(PilotRequest{written, raised}))).value();
+}
+
+QueueWidths Errands::measure_queues(const Search& search) const {
+  return wire::decode<QueueWidths>(ask("sizing the queues", bytes_of(QueuesRequest{recipe_of(search)})))
+      .value();
 }
 
 WeighedMarks Errands::weigh_marks(const Search& proof) const {

@@ -29,6 +29,7 @@ class Errands {
   Replayed replay(const Search& search, const FoundViolation& found) const;
   bool is_endless(const Variant& written, const std::string& bound) const;
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
+  QueueWidths measure_queues(const Search& search) const;
   WeighedMarks weigh_marks(const Search& proof) const;
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 

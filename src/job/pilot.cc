@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <functional>
 #include <unordered_set>
 
 #include "base/error.h"
@@ -33,10 +34,12 @@ class PilotRuns {
         expander_(model.expander()),
         initial_(model.initial_state().begin(), model.initial_state().end()) {}
 
-  // The most that runs can bring into one of those placement queues, or with none, into a store buffer. Every
-  // other run goes on from the fullest state so far.
-  uint32_t fill(std::vector<uint32_t> pairs) {
-    filling_ = {std::move(pairs), initial_};
+  using Gauge = std::function<Fullness(const uint64_t*)>;
+
+  // The most that runs can bring into one of the gauge's queues. Every other run goes on from the fullest
+  // state so far.
+  uint32_t fill(Gauge gauge) {
+    filling_ = {std::move(gauge), initial_};
     for (uint32_t count = 0; count < kMostPilotRuns && has_work(); ++count)
       run(count % 2 == 0 ? initial_ : filling_.fullest, count == 0 ? UINT64_MAX : dice_.any_scale(1, 7));
     has_run_dry_ |= has_work();
@@ -50,7 +53,7 @@ class PilotRuns {
   using Words = std::vector<uint64_t>;
 
   struct Filling {
-    std::vector<uint32_t> pairs;
+    Gauge gauge;
     Words fullest;
     uint32_t most = 0;
     uint64_t steps = 0;
@@ -64,10 +67,6 @@ class PilotRuns {
            std::clamp(lacks_steps ? kMostPilotWork : 2 * filling_.grew_at, kLeastPilotWork, kMostPilotWork);
   }
 
-  Fullness fullness_of(const uint64_t* state) const {
-    return filling_.pairs.empty() ? stores_in(model_, state) : unplaced_in(model_, state, filling_.pairs);
-  }
-
   // It ends a while after the queue last grew, or where each step leads back into it.
   void run(Words state, uint64_t fault_odds) {
     const uint64_t patience = kLeastPatience + filling_.steps / 2;
@@ -76,7 +75,7 @@ class PilotRuns {
       ++filling_.steps;
       passed_.insert(hash_of_state(state));
       seen_.insert(hash_of_state(state));
-      if (const uint32_t most = fullness_of(state.data()).most; most > filling_.most) {
+      if (const uint32_t most = filling_.gauge(state.data()).most; most > filling_.most) {
         std::tie(filling_.most, filling_.fullest, filling_.grew_at) = std::tie(most, state, filling_.work);
         idle = 0;
       }
@@ -93,7 +92,7 @@ class PilotRuns {
       for (size_t at = 0; at < part.records.size(); at += state.size()) {
         const auto successor = part.records.subspan(at, state.size());
         const std::tuple score(spends_fault(model_, state.data(), successor.data()) == wants_fault,
-                               fullness_of(successor.data()).sum, dice_.roll());
+                               filling_.gauge(successor.data()).sum, dice_.roll());
         if (score < best || passed_.contains(hash_of_state(successor))) continue;
         best = score;
         next.assign(successor.begin(), successor.end());
@@ -152,7 +151,9 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
     for (const DefaultBound& bound : family) {
       if (bound.pair != kNone) pairs.push_back(bound.pair);
     }
-    const uint32_t most = runs.fill(std::move(pairs));
+    const uint32_t most = runs.fill([&](const uint64_t* state) {
+      return pairs.empty() ? stores_in(*model, state) : unplaced_in(*model, state, pairs);
+    });
     const DefaultBound& least = *std::ranges::min_element(family, {}, &DefaultBound::value);
     const uint32_t enough = std::min(std::max(most + most / 4 + 2, kLeastRaisedBound), room[least.name]);
     // With much room, a search would never come to the wait at an endless bound.
@@ -178,6 +179,30 @@ Piloted fly_pilot(const Program& written, const Bounds& raised) {
   } catch (const InputError&) {
     return {};  // That much room passes a limit of the language.
   }
+}
+
+QueueWidths measure_queues(const Program& program, Reductions reductions) {
+  std::map<std::pair<std::string, uint32_t>, std::vector<EndId>> families;
+  for (EndId end = 0; end < program.ends(); ++end) {
+    const std::string& name = program.queue_pair_of(end).name;
+    if (reductions.widths.of(end) != 0) families[{name.substr(0, name.find('[')), end % 2}].push_back(end);
+  }
+  QueueWidths most;
+  reductions.widths = {};
+  try {
+    const auto model = compile(program, {reductions});
+    if (model->initial_violation()) return most;
+    const Model& native = model->for_runs();  // Its words come first in a state with marks.
+    PilotRuns runs(*model);
+    for (const auto& [name, family] : families) {
+      const std::span<const EndId> ends = family;
+      const uint32_t held = runs.fill([&](const uint64_t* state) { return entries_in(native, state, ends); });
+      for (const EndId end : ends) most.of(end) = std::clamp<uint32_t>(held, most.of(end), UINT16_MAX);
+    }
+  } catch (const InputError&) {
+    return {};  // A run passes a limit of the language, as the search will.
+  }
+  return most;
 }
 
 }  // namespace ringcheck

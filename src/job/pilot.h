@@ -16,4 +16,7 @@ struct Piloted {
 // `written` has a fixed length.
 Piloted fly_pilot(const Program& written, const Bounds& raised);
 
+// The most entries that such runs bring into the queues of each end that has a width in `reductions`.
+QueueWidths measure_queues(const Program& program, Reductions reductions);
+
 }  // namespace ringcheck

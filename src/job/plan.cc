@@ -148,6 +148,7 @@ JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options,
     if (progress_.kept) limits.max_states = std::min(limits.max_states, limits.states_to_shorten);
   }
   if (defers()) limits.max_depth = 0;
+  progress_.widths.shape(due_);
 }
 
 JobPlan::Progress JobPlan::progress_in(const PlanNote& note, const PlanOptions& options) {
@@ -291,6 +292,7 @@ JobPlan::Step JobPlan::concluded(Step step, const Errands& errands) const {
 JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errands) const {
   if (outcome.cause == Cause::kUnsound && !outcome.violation) return cut_short(std::move(outcome));
   Progress next = progress_;
+  if (next.widths.must_repeat(due_, outcome, errands)) return go_on(next);
   if (std::exchange(next.defers, false))
     return JobPlan(job_, options_, std::move(next)).search_with_numbers(errands);
   if (std::optional<SearchOutcome> doubted = std::exchange(next.doubted, {})) {
@@ -448,8 +450,8 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return with_kept(outcome, std::move(next), {}, errands);
   Replayed replayed = errands.replay(due_, found);
   if (replayed.violation) {
-    next.kept = {outcome,     next.room.raised, next.every_step,
-                 next.pauses, next.numbered,    next.states_for_hangs};
+    next.kept = {outcome,       next.room.raised,      next.every_step, next.pauses,
+                 next.numbered, next.states_for_hangs, progress_.widths};
     next.kept->outcome.first_levels.clear();
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
@@ -788,6 +790,7 @@ JobVerdict JobPlan::replay_kept(const Kept& kept, const Errands& errands) const 
   then.pauses = kept.pauses;
   then.numbered = kept.numbered;
   then.states_for_hangs = kept.states_for_hangs;
+  then.widths = kept.widths;
   then.kept = kept;
   const JobPlan plan(job_, options_, std::move(then));
   Replayed replayed = errands.replay(plan.due_, kept.outcome.violation.value());

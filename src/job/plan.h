@@ -14,6 +14,7 @@
 #include "job/proofs.h"
 #include "job/room.h"
 #include "job/round.h"
+#include "job/widths.h"
 
 namespace ringcheck {
 
@@ -96,6 +97,7 @@ class JobPlan {
     bool pauses = false;
     bool numbered = false;
     uint64_t states_for_hangs = 0;
+    Widths widths;
   };
 
   struct Progress {
@@ -103,6 +105,7 @@ class JobPlan {
     Phase phase = Phase::kUsual;
     Room room;
     Proofs proofs;
+    Widths widths;
     uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot.
     bool pauses = false;       // A hopeful search has been undecided.
     bool every_step = false;   // A hasty search has been undecided.

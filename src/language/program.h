@@ -437,6 +437,7 @@ struct Points {
     kNicFailure,
     kNeededNumbers,      // A step was tried that only some sequence numbers allow.
     kDrainedTrue,        // A `drained` test gave true.
+    kTooNarrow,          // A queue has outgrown its width, so the search is void. See layout/storage.h.
     kPrivateStoresFull,  // As the next, for a thread that stores privately.
     kStoresFull,  // The bound `stores` made a store wait, a thread forget an old value, or a device queue
                   // drain.

@@ -161,7 +161,8 @@ Plan::Plan(const Program& checked, Reductions asked)
       usage(find_usage(checked)),
       can_fail(find_failing_ends(checked, usage)),
       cuts(choose_cuts(*this, asked)),
-      may_hide_hangs(cuts == Cuts::kJudged && ringcheck::may_hide_hangs(checked, asked)) {
+      may_hide_hangs(cuts == Cuts::kJudged && ringcheck::may_hide_hangs(checked, asked)),
+      widths(asked.widths) {
   if (cuts == Cuts::kJudged) usage.may_pause.assign(program.threads.size(), true);
   for (EndId end = 0; end < program.ends(); ++end) {
     directions.push_back(plan_direction(*this, end));

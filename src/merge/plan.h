@@ -76,6 +76,7 @@ struct Plan {
   std::vector<Direction> directions;  // For each end, as the requester.
   Cuts cuts;
   bool may_hide_hangs;  // Cuts are judged, though some fair runs are left out.
+  QueueWidths widths;
   ChosenReductions reductions;
   Readers readers;
   std::vector<std::vector<bool>> eager;      // By thread and pc.

@@ -2,6 +2,7 @@
 // does not apply. Nothing else turns a reduction off, so none is off in silence. Thread-safe.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -49,6 +50,16 @@ struct Preserved {
   };
 };
 
+// How many entries of each end's queues a state has bits for, or 0 for all that they can hold. Ends may share
+// a width, since any choice of them is sound. See compiler/layout/storage.h.
+struct QueueWidths {
+  uint16_t& of(EndId end) { return entries[end % entries.size()]; }
+  uint16_t of(EndId end) const { return entries[end % entries.size()]; }
+  bool operator==(const QueueWidths&) const = default;
+
+  std::array<uint16_t, 32> entries{};
+};
+
 // What a search asks for. A path can be followed only under the same.
 struct Reductions {
   uint32_t switched_off = 0;  // The bit_of() each.
@@ -56,6 +67,7 @@ struct Reductions {
   // is undecided where a reduction could hide a hang. Only the fast engine can be. See docs/design/stuck.md.
   uint8_t waived = 0;
   uint64_t unmarked = 0;  // The bit_of_array() each on which no load leaves a mark.
+  QueueWidths widths;     // Who sets any must heed Points::kTooNarrow.
 
   // Arrays may share a bit, since any choice of them is sound.
   static constexpr uint64_t bit_of_array(uint32_t array) { return uint64_t{1} << array % 64; }
@@ -63,7 +75,7 @@ struct Reductions {
   // Whether it needs no least depth, and so can only show `safe`.
   bool is_for_proof() const { return (waived & Preserved::kLeastDepth) != 0; }
   Reductions without(Reduction reduction) const {
-    return {switched_off | bit_of(reduction), waived, unmarked};
+    return {switched_off | bit_of(reduction), waived, unmarked, widths};
   }
   bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
   bool operator==(const Reductions&) const = default;

@@ -522,6 +522,20 @@ void compare_all(const Program& program, uint64_t max_states, bool optimise, Com
   compare_switched(program, {}, [&](Reductions some) { compare_without(program, some, merged, max_states); });
 }
 
+// Until a queue outgrows its width, the search is the same.
+void compare_narrow(const Program& program, const Model& wide, Reductions reductions, bool is_hasty) {
+  std::mt19937 random = random_for(program);
+  if (random() % 3 != 0) return;
+  for (uint16_t& entries : reductions.widths.entries) entries = random() % 5;
+  const std::shared_ptr<const Model> model = compile(program, {reductions});
+  const NativeSearch whole(wide, wide.expander(), is_hasty);
+  const NativeSearch narrow(*model, model->expander(), is_hasty);
+  if (narrow.coverage()[Points::kTooNarrow] != 0) return;
+  expect(narrow.levels == whole.levels && narrow.kind.has_value() == whole.kind.has_value() &&
+             std::ranges::equal(narrow.coverage(), whole.coverage()),
+         "narrow queues change the search");
+}
+
 Comparison compare_with_small_steps(const Program& program, Reductions reductions, uint64_t max_states) {
   const bool is_hasty = may_hide_hangs(program, reductions);
   const std::shared_ptr<const Model> model = compile(program, {reductions});
@@ -535,6 +549,7 @@ Comparison compare_with_small_steps(const Program& program, Reductions reduction
       compare_verdicts(program, *merged_semantics(program, reductions), *model, small.kind.has_value(),
                        small.path.size(), {small.coverage().begin(), small.coverage().end()});
   compare_proof(program, reductions, max_states);
+  compare_narrow(program, *model, reductions, is_hasty);
   return {.judged = true,
           .safe = !small.kind,
           .merged_states = std::reduce(small.levels.begin(), small.levels.end()),

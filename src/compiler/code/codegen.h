@@ -18,12 +18,15 @@ enum Status : uint8_t {
   kNoMoreChoices,  // Nor is any later choice enabled.
   kTryNextChoice,  // Not enabled, but a later choice may be.
   kAborted,
-  kCutShort,     // Likewise, by an avoidable end.
-  kOutOfRounds,  // For this and the next, the bits above the status are the line to blame.
+  kCutShort,                       // Likewise, by an avoidable end.
+  kTooNarrow = Queue::kTooNarrow,  // It is enabled, but gives no state. See layout/storage.h.
+  kOutOfRounds,                    // For this and the next, the bits above the status are the line to blame.
   kTooManyValues,
   kSpilled,         // See layout/storage.h.
   kFirstViolation,  // Plus the kind.
 };
+
+static_assert(kTooNarrow == kCutShort + 1);
 
 constexpr bool ends_run(int64_t status) { return status == kAborted || status == kCutShort; }
 constexpr int64_t status_of(ViolationKind kind) { return kFirstViolation + static_cast<int64_t>(kind); }
@@ -36,6 +39,7 @@ inline constexpr int64_t kStatusMask = (1 << kStatusBits) - 1;
 // What a thread's code notes for its caller, which can then tell what the step could have seen.
 enum Note : uint8_t {
   kSpillNote = Emitter::kSpillSlot,
+  kAbandonNote = Emitter::kAbandonSlot,
   kOutcomeNote,  // See Outcome. Steps only add to it, so it must be cleared first.
   kWordNote,     // The word of the explicit step that it tried, if that has one.
   kViewNote,     // All that the thread keeps of a value that it loaded.

@@ -453,6 +453,7 @@ bool RestJudge::resume(Stepper& caller, uint64_t stop_work) {
     // A later search may clear them.
     for (const uint32_t point : visible_bounds_) caller.coverage()[point] |= stepper_.coverage()[point];
   }
+  caller.coverage()[Points::kTooNarrow] |= stepper_.coverage()[Points::kTooNarrow];
   caller.count_work(stepper_.work() - counted_work_);
   counted_work_ = stepper_.work();
   if (late_from_ != UINT64_MAX) note_late_hang(caller.coverage(), late_from_);

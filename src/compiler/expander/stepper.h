@@ -84,17 +84,16 @@ class Stepper {
     count_calls(1);
     const int64_t status =
         kernel->actions[action](to, coverage().data(), choice, const_cast<uint64_t*>(from));
-    if (status == kTaken) {
-      forget(to);
-    }
-    return status;
+    return status == kTaken ? forget(to) : status;
   }
 
-  void forget(uint64_t* state) {
-    if (const int64_t status = kernel->forget(state, coverage().data(), 0, nullptr); status != kTaken)
-        [[unlikely]] {
+  // Gives kTaken, or kTooNarrow if it has left the state half changed.
+  int64_t forget(uint64_t* state) {
+    const int64_t status = kernel->forget(state, coverage().data(), 0, nullptr);
+    if (status != kTaken) [[unlikely]] {
       expect_finished(status);
     }
+    return status;
   }
 
   // Takes steps for their outcomes, and forgets nothing. It holds all that it needs, so that a loop can keep

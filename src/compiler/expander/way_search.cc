@@ -124,7 +124,9 @@ void WaySearch::start(std::span<const uint64_t> root) {
   leaver_ = has_leaves_ ? sole_thread_of(program_, team_->goal) : kNone;
   has_met_leave_ = false;
   if (has_cuts_) {
+    const uint8_t is_void = stepper_.coverage()[Points::kTooNarrow];
     std::ranges::fill(stepper_.coverage(), 0);
+    stepper_.coverage()[Points::kTooNarrow] = is_void;
     graph_.add_step(0, 0, {}, {});  // So that it is not quiet.
   }
   way_ = enter(StateHash(next_), {});

@@ -77,7 +77,18 @@ Value Emitter::call(Function function, Value argument) {
   std::array<LLVMValueRef, kParameters> arguments{};
   LLVMGetParams(function_, arguments.data());
   arguments[kArgumentParameter] = wide(argument);
-  return {this, LLVMBuildCall2(builder_, signature_, function, arguments.data(), arguments.size(), "")};
+  const bool may_abandon = abandoning_.contains(function);
+  if (may_abandon) note(kAbandonSlot, 0);
+  const Value result(this,
+                     LLVMBuildCall2(builder_, signature_, function, arguments.data(), arguments.size(), ""));
+  when(may_abandon ? noted(kAbandonSlot) : 0, [&] { abandon(result); });
+  return result;
+}
+
+void Emitter::abandon(Value result) {
+  abandoning_.insert(function_);
+  note(kAbandonSlot, 1);
+  leave(result);
 }
 
 // What is written after a jump or a return goes to a block that nothing leads to.

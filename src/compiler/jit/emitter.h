@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -92,6 +93,8 @@ class Emitter {
   Function define(const std::string& name, const Body& body);
   Value call(Function function, Value argument = 0);
   void leave(Value result);
+  // Likewise, and so does each caller in turn, with the same result. It must not be 0.
+  void abandon(Value result);
 
   Value argument();
   Value state_word(Value index);
@@ -103,6 +106,7 @@ class Emitter {
   Value noted(int64_t slot);
   // Gives a value from 0 to `most` as it is. Any other gives one of those, and sets the note kSpillSlot.
   static constexpr int64_t kSpillSlot = 0;
+  static constexpr int64_t kAbandonSlot = 1;
   Value confined(Value value, uint64_t most);
   void reach(uint32_t point);
   void reach_if(Value condition, uint32_t point);
@@ -143,6 +147,7 @@ class Emitter {
   LLVMOpaqueType* byte_;
   LLVMOpaqueType* signature_;
   Function function_ = nullptr;
+  std::set<Function> abandoning_;  // Those that may.
 };
 
 }  // namespace ringcheck::compiler

@@ -462,6 +462,8 @@ void lay_out_posts(const Plan& plan, uint32_t thread, PostBufferLayout& layout, 
       if (!layout.places.contains(end)) {
         place_counter(layout.places[end], program.queue_pair_of(end).depth, packer, component);
         capacity += program.queue_pair_of(end).depth;
+        packer.queue_width +=
+            plan.widths.of(end) != 0 ? plan.widths.of(end) : program.queue_pair_of(end).depth;
       }
     }
   }
@@ -470,9 +472,10 @@ void lay_out_posts(const Plan& plan, uint32_t thread, PostBufferLayout& layout, 
     layout.posts.range(Part::kAhead) = Range(0, program.stores);
     layout.posts.lay_out(capacity, packer, component);
   }
+  packer.queue_width = 0;
   layout.operands.resize(bits.size());
   for (size_t slot = 0; slot < bits.size(); ++slot) {
-    packer.add(layout.operands[slot] = Column(range_of_bits(bits[slot]), capacity), component);
+    packer.add(layout.operands[slot] = Column(range_of_bits(bits[slot]), layout.posts.width()), component);
   }
 }
 
@@ -681,10 +684,12 @@ Layout::Layout(const Plan& plan)
     lay_out_thread(plan, thread, threads[thread], packer, component(program.threads[thread].name));
   }
   for (EndId end = 0; end < directions.size(); ++end) {
+    packer.queue_width = plan.widths.of(end);
     lay_out_direction(
         plan, end, directions[end], packer,
         component(program.queue_pair_of(end).name + " from " + program.hosts[program.host_of(end)]));
   }
+  packer.queue_width = 0;
   lay_out_devices(plan, *this, packer);
   for (size_t index = 0; index < streams.size(); ++index) {
     const Stream& stream = program.streams[index];

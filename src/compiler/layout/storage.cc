@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "language/program.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -232,6 +234,7 @@ std::pair<size_t, uint64_t> Packer::largest() const {
 
 void Queue::lay_out(uint32_t capacity, Packer& packer, size_t component) {
   capacity_ = capacity;
+  width_ = packer.queue_width == 0 ? capacity : std::min(capacity, packer.queue_width + 1);
   std::vector<uint32_t> lane_bits = {0};
   for (size_t part = 0; part < kParts; ++part) {
     if (lane_bits.back() + ranges_[part].bits() > 64) {
@@ -242,7 +245,7 @@ void Queue::lay_out(uint32_t capacity, Packer& packer, size_t component) {
     masks_[part] = ones(ranges_[part].bits());
   }
   for (const uint32_t bits : lane_bits) {
-    lanes_.emplace_back(Range(0, ones(bits)), capacity);
+    lanes_.emplace_back(Range(0, ones(bits)), width_);
   }
   size_ = Column(Range(0, capacity));
   packer.add(size_, component);
@@ -263,7 +266,8 @@ Value Queue::get(Emitter& code, Value index, Part part) const {
     return range.low;
   }
   const auto [lane, shift] = places_[static_cast<size_t>(part)];
-  return (lanes_[lane].get(code, index) >> shift & ones(range.bits())) + range.low;
+  const Value held = width_ == capacity_ ? index : select(below(index, width_), index, width_ - 1);
+  return (lanes_[lane].get(code, held) >> shift & ones(range.bits())) + range.low;
 }
 
 void Queue::set(Emitter& code, Value index, Part part, Value value) const {
@@ -287,7 +291,11 @@ Value Queue::pack(Emitter& code, size_t lane, const Entry& entry) const {
 
 // Gives the index of the new entry.
 Value Queue::grow(Emitter& code) const {
-  const Value index = capacity_ == 0 ? 0 : code.confined(size(code), capacity_ - 1);
+  code.when(width_ == capacity_ ? 0 : size(code) >= width_ - 1, [&] {
+    code.reach(Points::kTooNarrow);
+    code.abandon(kTooNarrow);
+  });
+  const Value index = capacity_ == 0 ? 0 : code.confined(size(code), width_ - 1);
   size_.set_bits(code, 0, index + 1);
   return index;
 }

@@ -5,6 +5,12 @@
 //
 // No write reaches a neighbour. A value that its bits cannot hold, an index past its column and an entry past
 // its queue's capacity are *spills* (Emitter::confined), and a step that has one gives no state.
+//
+// A queue's *width* is the number of entries that have bits, and may be less than its capacity. Every guard
+// and test goes by the capacity, so a width is never taken for a full queue. An entry past it is not added:
+// the one place that adds entries first reaches Points::kTooNarrow, and then abandons the step. So a search
+// that has not reached that point has taken the same steps as with any greater width, and one that has must
+// be repeated.
 #pragma once
 
 #include <array>
@@ -131,6 +137,8 @@ class Column {
 // Gives columns their places.
 class Packer {
  public:
+  uint32_t queue_width = 0;  // Of the queues that are laid out next, or 0 for their capacities.
+
   // The column must stay where it is until pack().
   void add(Column& column, size_t component) { columns_.emplace_back(&column, component); }
 
@@ -172,6 +180,8 @@ inline constexpr size_t kParts = static_cast<size_t>(Part::kStale) + 1;
 // A bounded queue, oldest first. A part that is given no range takes no bits.
 class Queue {
  public:
+  static constexpr int64_t kTooNarrow = 6;  // The status that a step leaves with if it outgrows the width.
+
   Range& range(Part part) { return ranges_[static_cast<size_t>(part)]; }
   const Range& range(Part part) const { return ranges_[static_cast<size_t>(part)]; }
   int64_t low(Part part) const { return range(part).low; }
@@ -194,6 +204,8 @@ class Queue {
   void for_each_passing(Emitter& code, const std::vector<std::pair<Part, RangeTest>>& tests,
                         const std::function<void(Value)>& body) const;
   uint32_t capacity() const { return capacity_; }
+  // The entries that have bits. Below the capacity the last is never in use, and stands for all past it.
+  uint32_t width() const { return width_; }
 
   // As in Column.
   const Column& size_column() const { return size_; }
@@ -232,6 +244,7 @@ class Queue {
   std::vector<Column> lanes_;
   Column size_;
   uint32_t capacity_ = 0;
+  uint32_t width_ = 0;
 };
 
 }  // namespace ringcheck::compiler

@@ -65,4 +65,21 @@ Fullness unplaced_in(const Model& model, const uint64_t* state, std::span<const 
   return unplaced;
 }
 
+Fullness entries_in(const Model& model, const uint64_t* state, std::span<const EndId> ends) {
+  const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(model).layout;
+  Fullness entries;
+  for (const EndId end : ends) {
+    const compiler::DirectionLayout& own = layout.directions[end];
+    uint32_t packets = 0;
+    for (const compiler::Queue* queue : {&own.items, &own.stale, &own.unexecuted, &own.pieces, &own.notices})
+      packets += queue->read_size(state);
+    uint32_t requests = own.requests.read_size(state) + own.completions.read_size(state);
+    for (const compiler::ThreadLayout& thread : layout.threads) {
+      if (thread.buffered.places.contains(end)) requests += thread.buffered.places.at(end).read(state);
+    }
+    entries.add(std::max({packets, requests, own.loans.read_size(state)}));
+  }
+  return entries;
+}
+
 }  // namespace ringcheck

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "compiler/model.h"
+#include "language/program.h"
 
 namespace ringcheck {
 
@@ -18,6 +19,8 @@ struct Fullness {
 
 Fullness stores_in(const Model& model, const uint64_t* state);
 Fullness unplaced_in(const Model& model, const uint64_t* state, std::span<const uint32_t> pairs);
+// What the queues of those ends hold, in entries. It is no less than any one of them can come to by events.
+Fullness entries_in(const Model& model, const uint64_t* state, std::span<const EndId> ends);
 
 // Whether a step between those states has used some budget of faults.
 bool spends_fault(const Model& model, const uint64_t* before, const uint64_t* after);

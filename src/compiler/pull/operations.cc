@@ -18,7 +18,11 @@ constexpr uint64_t kWoke = uint64_t{1} << kWokeBit;
   if (keeps_paths_) [[unlikely]] {
     runs.keep_path(path_to_start_, {path_.data(), offset / words_});
   }
-  return runs.add(status, &states_[offset]);
+  uint64_t* added = runs.add(status, &states_[offset]);
+  if (status == kTaken && stepper_.forget(added) != kTaken) [[unlikely]] {
+    std::copy_n(&states_[offset], words_, added);  // The search is void, but may yet expand it.
+  }
+  return added;
 }
 
 // Gives a number that stands for just those events.
@@ -44,7 +48,6 @@ uint64_t Tape::users_of(uint32_t word) {
 
 uint64_t Tape::keep_start(const Call& call) {
   uint64_t* added = add_run(starts, kTaken, call.offset);
-  stepper_.forget(added);
   stepper_.count_calls(1);
   const uint32_t last = starts.size() - 1;
   if (last == 0) {
@@ -98,13 +101,10 @@ uint64_t Tape::perform_rare(const Call& call) {
     case Kind::kAffords:
       return budget >= call.a ? 1 : 0;
     case Kind::kAddStep:
-      if (uint64_t* added = add_run(steps, int64_t{call.b} << kStatusBits | call.a, call.offset);
-          call.a == kTaken) {
-        stepper_.forget(added);
-      }
+      add_run(steps, int64_t{call.b} << kStatusBits | call.a, call.offset);
       return 0;
     case Kind::kAddRest:
-      stepper_.forget(add_run(rests, kTaken, call.offset));
+      add_run(rests, kTaken, call.offset);
       return 0;
     case Kind::kAddStart:
       return keep_start(call);
@@ -140,7 +140,7 @@ uint64_t Tape::perform_rare(const Call& call) {
         }
       }
       if (table_.gated_commits.thread_in(state) != kNone && steps.size() < kMostStepsToFollow) return 0;
-      stepper_.forget(add_run(steps, kTaken, call.offset));
+      add_run(steps, kTaken, call.offset);
       return 1;
     case Kind::kTraits:
       return backlog_.traits_of(call.a);

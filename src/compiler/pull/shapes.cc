@@ -8,7 +8,7 @@ BitSet shape_bits(const Layout& layout, EndId end) {
   std::vector<uint64_t> masks = layout.components[layout.direction_component(end)].mask;
   const auto leave_out = [&](BitField field) { masks[field.word] &= ~mask_of(field); };
   const auto leave_out_parts = [&](const Queue& queue, std::initializer_list<Part> parts) {
-    for (uint32_t index = 0; index < queue.capacity(); ++index) {
+    for (uint32_t index = 0; index < queue.width(); ++index) {
       std::ranges::for_each(parts, [&](Part part) { leave_out(queue.bit_field(index, part)); });
     }
   };

@@ -1,0 +1,23 @@
+// A variant may state a depth of 1,024 and use 20 places. So the queues of such a variant get bits only for
+// the entries that seeded runs have needed, and a search that outgrows those is repeated with more. A width
+// changes no step (compiler/layout/storage.h), so no choice here can change a verdict. Not thread-safe.
+#pragma once
+
+#include "job/errands.h"
+
+namespace ringcheck {
+
+struct Widths {
+  // Comes last in making a search, since it adds a stop point.
+  void shape(Search& search) const;
+
+  // Comes first after any outcome. If it gives true, the outcome is void, and the same search is due again.
+  bool must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands);
+
+  std::optional<QueueWidths> chosen;  // Once runs have measured the queues.
+  // In a search in no order, timing decides whether it outgrows a queue before it meets an alarm. So the next
+  // search goes back to these, which depend on the variant alone.
+  std::optional<QueueWidths> settled;
+};
+
+}  // namespace ringcheck
