@@ -145,7 +145,8 @@ std::string origin_of(std::string_view machine, std::string_view path) {
 
 bool is_date(const std::string& text) {
   std::string form = text;
-  std::ranges::replace_if(form, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  std::ranges::replace_if(
+      form, [](char c) { return c >= '0' && c <= '9'; }, '0');
   const auto part = [&](size_t at) { return std::stoi(text.substr(at)); };
   return form == "0000-00-00" && (std::chrono::year(part(0)) / part(5) / part(8)).ok();
 }
@@ -217,7 +218,8 @@ NightRow judge_job(const json& job, bool require_covers) {
                                ? job.at("violation").at("summary").get<std::vector<std::string>>()
                                : findings_of(job),
                .states = job.at("states"),
-               .seconds = job.value("seconds", json()).is_number() ? job.at("seconds").get<double>() : 0};
+               .seconds = job.value("seconds", json()).is_number() ? job.at("seconds").get<double>() : 0,
+               .worker_seconds = worker_time_in(job).total_s()};
   if (const std::string length = length_phrase(job); job.at("verdict") == "violation" && !length.empty())
     row.findings.insert(row.findings.begin(), fmt::format("It fails {}.", length));
   if (const std::string note = older_fabric_note(fabric_version_of(job)); !note.empty())
@@ -262,6 +264,7 @@ void judge_night(Night& night, const std::vector<json>& jobs, const std::vector<
   const bool labelled_runs_too = !night.manifest.empty();
   for (const JobPair& pair : pair_with_earlier(jobs, before, labelled_runs_too)) {
     present.insert(identity_of(*pair.first));
+    night.time.add(*pair.first);
     night.rows.push_back(judge_pair(pair, require_covers, statements_of));
   }
   fold_ladders(night.rows, judge_rungs(before, require_covers));
@@ -305,6 +308,7 @@ json row_json(const Night& night, const NightRow& row) {
                  {"outcome_before", or_null(row.verdict_before)},
                  {"changed", row.changed},
                  {"no_longer_reached", row.no_longer_reached}};
+  if (row.worker_seconds > 0) object["worker_seconds"] = row.worker_seconds;
   if (row.rung) object["ladder"] = ladder_json(row);
   return object;
 }

@@ -14,6 +14,7 @@
 #include "report/lost_coverage.h"
 #include "report/run_state.h"
 #include "report/words.h"
+#include "report/worker_time.h"
 
 namespace ringcheck {
 
@@ -73,6 +74,7 @@ struct NightRow {
   std::vector<std::string> weakenings;  // What weaker fabrics do to a `safe`, if that was asked.
   uint64_t states = 0;
   double seconds = 0;
+  double worker_seconds = 0;
   std::string job_before;  // Both empty if the night before has no verdict for it.
   std::string verdict_before;
   bool changed = false;
@@ -96,6 +98,7 @@ struct Night {
   uint64_t read = 0;     // The jobs of this night that were not left out.
   uint64_t skipped = 0;  // The combinations of a sweep that a `require` excludes.
   bool local = false;    // It ran on this machine, so it has no date, no jobs and no night before.
+  NightTime time{};
 
   size_t count(NightRow::Standing standing) const;
   std::string title() const;
@@ -120,7 +123,7 @@ std::vector<JobPair> pair_with_earlier(const std::vector<nlohmann::json>& jobs,
 // As judge_job(), with what has changed since the earlier job.
 NightRow judge_pair(const JobPair& pair, bool require_covers, const StatementsOfJob& statements_of);
 
-// Fills `rows` and `gone` from such lists. A labelled run is no
+// Fills `rows`, `time` and `gone` from such lists. A labelled run is no
 // part of `before` unless the night is a manifest's. While jobs are unread, none is gone.
 void judge_night(Night& night, const std::vector<nlohmann::json>& jobs,
                  const std::vector<nlohmann::json>& before, bool require_covers,

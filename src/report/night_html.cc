@@ -69,6 +69,11 @@ std::string night_html(const Night& night) {
       body += fmt::format("<li><code>{}</code>\n", markup_escaped(label));
     body += "</ul>\n";
   }
+  for (const NightTime::Part& part : night.time.parts()) {
+    body += fmt::format("<h2>{}</h2>\n<ul>\n", markup_escaped(part.heading));
+    for (const std::string& line : part.lines) body += fmt::format("<li>{}\n", markup_escaped(line));
+    body += "</ul>\n";
+  }
   if (!night.omissions().empty())
     body = fmt::format("<p><b>{}</b></p>\n{}", markup_escaped(night.omissions()), body);
   return filled_page("night.html",

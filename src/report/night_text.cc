@@ -78,6 +78,11 @@ std::string night_text(const Night& night, const TextStyle& style, bool every_ro
                                                   night.date_before,
                                                   listed(night.gone, every_row ? SIZE_MAX : kMostGoneNamed)));
   }
+  for (const NightTime::Part& part : night.time.parts()) {
+    out += fmt::format("\n{}\n", style.paint(TextStyle::kBold, part.heading + ':'));
+    for (const std::string& line : part.lines) out += style.paragraph("  ", line);
+    if (!every_row) break;
+  }
   return local ? out + '\n' + tally
                : out;  // There the variants have scrolled by, and the end is what is seen.
 }

@@ -13,6 +13,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/activity.h"
 #include "scheduler/job.h"
 #include "scheduler/testimony.h"
 #include "search/assignment.h"
@@ -65,6 +66,7 @@ struct TaskReport {
   MemberStatus status;
   std::optional<Failed> failure;
   uint32_t saved_names = 0;  // As in Group.
+  ActivityTimes activities{};
 };
 
 struct Report {

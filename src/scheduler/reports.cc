@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "scheduler/costs.h"
 #include "scheduler/deadlines.h"
 #include "scheduler/failures.h"
 #include "scheduler/repair.h"
@@ -86,6 +87,7 @@ void take_member_report(State& state, JobEntry& job, MemberEntry& member, const 
   if (!member.report.compiled) member.compiled_ms = state.now_ms;
   state.urgent |= task.outgrown && !member.report.outgrown;
   charge_time(state, job, member.report, task);
+  note_activities(job.note, member.report.activities, task.activities);
   member.report = task;
   if (task.failure) return take_failure(state, job, *member.worker, task);
   if (!task.leader || member.id != job.leader || !task.compiled) return;
@@ -297,6 +299,8 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
     begin_search(state, *job, std::move(finished.result.next_stage), std::move(finished.result.next_purpose));
     job->note.whole = finished.result.whole;
     job->note.of_part = finished.result.of_part;
+    job->note.name = std::move(finished.result.next_name);
+    job->note.expected_states = finished.result.expected_states;
   }
 }
 

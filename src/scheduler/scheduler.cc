@@ -5,6 +5,7 @@
 #include "base/wire.h"
 #include "scheduler/adoption.h"
 #include "scheduler/candidates.h"
+#include "scheduler/costs.h"
 #include "scheduler/deadlines.h"
 #include "scheduler/drains.h"
 #include "scheduler/failures.h"
@@ -81,6 +82,7 @@ void Scheduler::check_cancel(JobEntry& job) {
 void Scheduler::plan() {
   const int64_t passed_ms = state_.now_ms - std::exchange(planned_ms_, state_.now_ms);
   state_.unix_ms = state_.host.unix_ms();
+  share_time(state_, passed_ms);
   check_workers(state_);
   check_speeds(state_);
   const auto has_left = [&](const auto& knock) { return state_.now_ms - knock.second > kKnockShownMs; };

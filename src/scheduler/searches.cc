@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "scheduler/costs.h"
+
 namespace ringcheck::fleet {
 namespace {
 
@@ -35,6 +37,7 @@ void trim_group(State& state, JobEntry& job) {
 
 JobNote lasting_part(JobNote note) {
   note.strikes.pass(Milestone::kNextSearch);
+  WorkerTime cost = cost_of(note);
   return {.large = note.large,
           .admitted = note.admitted,
           .turn_ms = note.turn_ms,
@@ -50,7 +53,8 @@ JobNote lasting_part(JobNote note) {
           .searched_by = std::move(note.searched_by),
           .strikes = std::move(note.strikes),
           .stage = std::move(note.stage),
-          .searches = note.searches};
+          .searches = note.searches,
+          .cost = std::move(cost)};
 }
 
 void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose) {

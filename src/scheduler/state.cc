@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/wire.h"
 #include "report/result.h"
+#include "scheduler/costs.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -421,6 +422,7 @@ void State::end(JobEntry& job, JobResult result) {
   result.searched_by.assign(job.note.searched_by.begin(), job.note.searched_by.end());
   result.attempt = job.note.attempt;
   result.elapsed_ms = job.note.spent_ms;
+  result.cost = cost_of(job.note);
   job.result = std::move(result);
   if (!job.note.large) small_ends_ms.push_back(now_ms);
   if (small_ends_ms.size() > kLargestReserve) small_ends_ms.pop_front();

@@ -173,11 +173,16 @@ struct JobNote {
   Strikes strikes;
   std::vector<uint8_t> stage;  // As in JobSpec.
   uint32_t searches = 1;       // How many it has begun.
+  WorkerTime cost;             // Without `held_s`. See costs.h.
 
   std::string identity;  // Of its present search, of which the rest speaks.
   Reach whole;           // These two are as in JobResult.
   bool of_part = false;
-  std::string purpose;         // Empty for the first search.
+  std::string purpose;           // Empty for the first search.
+  std::string name = "opening";  // These two are as in JobResult.
+  uint64_t expected_states = 0;
+  double held_s = 0;           // Workers times seconds,
+  ActivityTimes activities;    // and what its members have reported of them.
   bool had_stretches = false;  // It may have gone on by levels since.
   uint32_t too_few = 0;        // The most workers on which it has run out of room.
   uint32_t best_levels = 0;    // The most that it has ever closed.

@@ -328,7 +328,7 @@ bool Member::work() { return parts_->work(); }
 
 std::string Member::take_note() { return parts_->take_note(); }
 
-std::string Member::time_summary() const { return parts_->statistics.time.summary(); }
+ActivityTimes Member::time_spent() const { return parts_->statistics.time.spent(); }
 
 const std::string& Member::failed_own_check() const { return parts_->follower.failed_own_check(); }
 

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/activity.h"
 #include "search/assignment.h"
 #include "search/environment.h"
 #include "search/outcome.h"
@@ -41,8 +42,8 @@ class SearchMember {
   // empty. It reads on from "job 7 ".
   virtual std::string take_note() = 0;
 
-  // Likewise: where its time has gone so far.
-  virtual std::string time_summary() const = 0;
+  // Where its time on the clock has gone so far.
+  virtual ActivityTimes time_spent() const = 0;
 
   // Empty unless this member's own memory or code has failed a check, and then which. It would search again
   // in place, but a machine that has shown one fault may have others that no check sees. So a host with other

@@ -73,7 +73,7 @@ class ProofMember final : public SearchMember {
   std::string take_note() override {
     return note_.empty() ? current().take_note() : std::exchange(note_, {});
   }
-  std::string time_summary() const override { return current().time_summary(); }
+  ActivityTimes time_spent() const override { return current().time_spent() += spent_on_stretches_; }
   const std::string& failed_own_check() const override { return current().failed_own_check(); }
   MemberStatus status() const override { return current().status(); }
   std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }
@@ -95,6 +95,7 @@ class ProofMember final : public SearchMember {
   }
 
   void change_over() {
+    spent_on_stretches_ = stretches_->time_spent();
     stretches_.reset();
     levels_ = make_levels();
     levels_->assign(assignment_);
@@ -108,6 +109,7 @@ class ProofMember final : public SearchMember {
   std::unique_ptr<SearchMember> levels_;
   std::optional<SearchOutcome> outcome_;
   std::string note_;
+  ActivityTimes spent_on_stretches_;
 };
 
 }  // namespace

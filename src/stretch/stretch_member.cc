@@ -109,11 +109,12 @@ bool StretchMember::work() {
   return worked || dealer_->course() == Dealer::Course::kNeedsEpoch;
 }
 
-std::string StretchMember::time_summary() const {
-  const auto seconds = [](uint64_t us) { return static_cast<double>(us) / 1e6; };
-  return fmt::format("spent {:.2f} s on {} stretches: searching {:.2f}, scouting {:.2f}",
-                     seconds(setup_.now_us() - begun_us_), effort_.stretches, seconds(effort_.searching_us),
-                     seconds(effort_.scouting_us));
+ActivityTimes StretchMember::time_spent() const {
+  const uint64_t all_us = setup_.now_us() - begun_us_;
+  ActivityTimes spent;
+  spent[Activity::kSearching] = std::min(effort_.searching_us + effort_.scouting_us, all_us);
+  spent[Activity::kWaiting] = all_us - spent[Activity::kSearching];
+  return spent;
 }
 
 MemberStatus StretchMember::status() const {

@@ -27,7 +27,7 @@ class StretchMember final : public SearchMember {
   void link_reset(MemberId peer) override;
   bool work() override;
   std::string take_note() override { return dealer_ ? dealer_->take_note() : ""; }
-  std::string time_summary() const override;
+  ActivityTimes time_spent() const override;
   const std::string& failed_own_check() const override { return failed_own_check_; }
   MemberStatus status() const override;
   std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }

@@ -79,6 +79,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
     JobResult result = job_result(std::move(next->early), 0);
     const JobPlan then = plan.after(*next);
     result.next_purpose = then.purpose();
+    result.next_name = then.due().is_proof() ? "proof" : "levels";
     result.next_stage = std::move(next->note);
     result.of_part = then.due().part != kNone;
     result.whole = next->whole;

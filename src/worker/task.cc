@@ -37,12 +37,13 @@ Task::Task(const Start& start, const WorkerConfig& config, WorkerHost& host,
       tell_(std::move(tell)),
       found_(start.found),
       walk_(start.walk),
-      started_us_(host.now_us()) {}
+      started_us_(host.now_us()) {
+  own_time_.charge(Activity::kCompiling, started_us_);
+}
 
 Task::~Task() {
   stop_.request_stop();
-  if (member_ != nullptr && status_.large)
-    host_.log(fmt::format("job {} {}", job_->id, member_->time_summary()));
+  if (status_.large) host_.log(fmt::format("job {} {}", job_->id, time_spent().summary()));
 }
 
 void Task::offload(std::function<void()> work, std::function<void()> then) {
@@ -99,6 +100,7 @@ void Task::start(std::shared_ptr<const Model> earlier) {
 
 void Task::begin(Compiled compiled) {
   host_.entering(job_->id);
+  own_time_.charge(Activity::kCompiling, host_.now_us());
   compiled_ = std::move(compiled);
   member_ = make_member(
       compiled_.model,
@@ -259,6 +261,8 @@ void Task::show(FoundViolation found) {
 
 void Task::describe(SearchOutcome outcome) {
   describing_ = true;
+  member_time_ = member_->time_spent();
+  own_time_.skip_to(host_.now_us());
   outcome.recoveries = std::max(outcome.recoveries, group_->recoveries);
   if (outcome.cause != Cause::kUnsound) {
     const bool traced = outcome.violation && limits().traces;
@@ -275,7 +279,10 @@ void Task::review() {
   const uint64_t before_us = std::exchange(reviewed_us_, host_.now_us());
   idle_us_ += std::min<uint64_t>(reviewed_us_ - before_us, kBeatMs * 1000);
   if (std::exchange(worked_, false) || attempts_ > 0 || yields_memory) idle_us_ = 0;
+  if (member_ == nullptr || describing_)
+    own_time_.charge(describing_ ? Activity::kConcluding : Activity::kCompiling, reviewed_us_);
   if (member_ == nullptr) return;
+  if (!describing_) member_time_ = member_->time_spent();
   const MemberStatus before = std::exchange(status_, member_->status());
   if (!status_.last_trouble.empty() && status_.last_trouble != before.last_trouble)
     host_.log(fmt::format("job {}: {}", job_->id, status_.last_trouble));
@@ -316,6 +323,7 @@ TaskReport Task::report() const {
   report.elapsed_ms = elapsed_ms();
   report.idle_ms = static_cast<int64_t>(idle_us_ / 1000);
   report.spent_ms = spent_->ms();
+  report.activities = time_spent();
   report.status = status_;
   report.outgrown = outgrown();
   return report;

@@ -9,6 +9,7 @@
 
 #include "base/work_time.h"
 #include "hunt/hunt.h"
+#include "search/common/time_account.h"
 #include "search/search_member.h"
 #include "worker/worker.h"
 
@@ -81,6 +82,7 @@ class Task final : public MemberNetwork {
     return compiled_.limits.value_or(limits_of(job_->max_states, job_->max_depth));
   }
   void describe(SearchOutcome outcome);
+  ActivityTimes time_spent() const { return ActivityTimes(member_time_) += own_time_.spent(); }
   int64_t elapsed_ms() const;
   double elapsed_s() const { return static_cast<double>(elapsed_ms()) / 1000; }
 
@@ -108,6 +110,8 @@ class Task final : public MemberNetwork {
   uint64_t idle_us_ = 0;  // Since a review last found that the member had worked.
   bool worked_ = false;
   const std::shared_ptr<WorkTime> spent_ = std::make_shared<WorkTime>();  // Offloaded work may outlast it.
+  search::TimeAccount own_time_;                                          // Before and after the search.
+  ActivityTimes member_time_;
   std::deque<Early> early_;
   bool has_refused_ = false;
 

@@ -278,7 +278,7 @@ class TimedGroup {
       fmt::print("efficiency {:.1f}%\n", states * options_.state_ns / 10 / speed / leader.clock_us);
     }
     for (const MemberId id : options_.verbose ? assignment_.members : std::vector<MemberId>()) {
-      fmt::print("{}\n", nodes_[id]->member->time_summary());
+      fmt::print("{}\n", nodes_[id]->member->time_spent().summary());
     }
     if (found_us_) {
       fmt::print("of which the trace took {:.3f} s\n", (leader.clock_us - *found_us_) / 1e6);

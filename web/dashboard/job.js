@@ -7,6 +7,7 @@ import { facts, figure, jobLink, section, standingNote, verdictBadge } from "./p
 import { patch } from "./patch.js";
 import { findings, grounds, methodText } from "./result.js";
 import { linkTo } from "./route.js";
+import { jobTime } from "./time.js";
 import { hasText } from "./variants.js";
 import { assignments, commas, compact, counted, duration, moment, rangeText } from "./words.js";
 
@@ -112,6 +113,7 @@ export function jobView({ id, refresh }) {
       job.state === "queued" || (job.waiting && !finished) ? waiting : [],
       job.purpose ? html("p", { id: "purpose" }, `${job.purpose} ${job.outlook ?? ""}`) : [],
       job.state === "queued" ? [] : section("Search", figures(job, progress), charts(progress, rates)),
+      job.worker_seconds ? section("Where its time went", jobTime(job.worker_seconds)) : [],
       section("Details", facts([["Method", methodText(job)], ...grounds(job), ...record(job, original)])));
     if (variant) patch(source, section("Source", sourceFiles(variant)));
     // A `safe` is void once one of its workers is revoked.

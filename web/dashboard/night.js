@@ -9,6 +9,7 @@ import { news } from "./news.js";
 import { pager } from "./parts.js";
 import { patch } from "./patch.js";
 import { linkTo } from "./route.js";
+import { nightTime } from "./time.js";
 import { commas, counted } from "./words.js";
 
 const JOBS_A_PAGE = 50;
@@ -37,11 +38,13 @@ function emptyList(nights) {
 }
 
 export function nightView({ refresh }) {
-  const [title, counts, users, jobs] = ["h1", "div", "details", "div"].map((tag) => html(tag, {}));
+  const [title, counts, users, time, jobs] =
+    ["h1", "div", "details", "details", "div"].map((tag) => html(tag, {}));
   const opening = html("div", { id: "news" });
   const filters = filterForm();
   const root = html("div", { id: "night" }, html("div", { class: "heading" }, title, filters), opening,
-    counts, users, jobs);
+    counts, users, time, jobs);
+  time.id = "time";
   jobs.id = "jobs";
   handleCancels(root, refresh);
   const newerPages = new Map();  // The API pages only towards older jobs, so this keeps the way back.
@@ -63,6 +66,8 @@ export function nightView({ refresh }) {
     const userCount = Object.keys(summary.users).length;
     users.hidden = userCount < 2;
     patch(users, html("summary", {}, `By user (${commas(userCount)})`), userTable(summary, query));
+    time.hidden = !report?.time;
+    patch(time, report?.time ? nightTime(report.time) : []);
     const footer = list.total > JOBS_A_PAGE ? jobPager(data) : null;
     patch(jobs, list.jobs.length > 0 ? [jobPager(data), jobTable(list.jobs, cluster), footer]
       : html("p", { class: "empty" }, emptyList(everyone.nights)));

@@ -115,6 +115,7 @@ void add_record(json& object, const Job& job, Detail detail) {
   object["submitted_at"] = api_time(submission.submitted_ms);
   object["finished_at"] = job.ending ? json(api_time(job.ending->finished_ms)) : json();
   object["reused_from"] = id_or_null(job.ending ? job.ending->reused_from : 0);
+  if (job.ending && job.ending->reused_from != 0) drop_worker_time(object);
   if (job.ending && job.ending->other_text) object["other_text"] = true;
   object["has_trace"] = !job.trace().empty();
   object["weakens"] = id_or_null(submission.weakens);

@@ -212,6 +212,7 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
     const json old = pair.second == nullptr ? json() : earlier.next();
     NightRow row = judge_pair({&job, old.is_null() ? nullptr : &old}, false, statements_of);
     judge_early_violation(row, job.at("violation"));
+    night.time.add(job);
     if (row.rung) {
       night.rows.push_back(std::move(row));
     } else {
@@ -226,6 +227,7 @@ std::string NightReports::judge(const JobQuery& query, const std::function<void(
       json_line({{"night", nights.date.empty() || nights.date == "latest" ? json() : json(nights.date)},
                  {"night_before", nights.date_before.empty() ? json() : json(nights.date_before)},
                  {"counts", judged.counts},
+                 {"time", night.time.json()},
                  {"unread", nights.jobs.total - nights.jobs.jobs.size()},
                  {"unread_before", nights.before.total - nights.before.jobs.size()}});
   head.pop_back();

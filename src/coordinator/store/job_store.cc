@@ -508,7 +508,8 @@ SavedResult JobStore::ending_of(JobId job, const JobResult& result, BlobBatch& b
       spdlog::warn("job {} keeps the weakenings that another build listed: {}", job, error.what());
     }
   }
-  ending.result = batch.add(without_params(is_behind ? json_line(object) : result.json));
+  ending.result =
+      batch.add(with_worker_time(without_params(is_behind ? json_line(object) : result.json), result.cost));
   ending.not_reached = !ending.cut_short && result.gist.not_reached;
   return ending;
 }

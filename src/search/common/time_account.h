@@ -1,34 +1,27 @@
-// Where a member's time on the clock has gone, for the operator's log.
+// Where a member's time on the clock has gone. Not thread-safe.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <string>
+
+#include "base/activity.h"
 
 namespace ringcheck::search {
 
-enum class Activity : uint8_t {
-  kForming,  // Between epochs.
-  kMoving,
-  kSearching,
-  kHost,     // Between two calls while it had work: sockets, other jobs, other processes.
-  kBlocked,  // It has states to expand, but another member is not taking what it has been sent.
-  kWaiting,  // For the other members to end the level.
-  kSaving,   // Checkpoints, copies and waypoints.
-  kTracing,
-};
+using ringcheck::Activity;
 
 class TimeAccount {
  public:
   // Puts the time since the last call down to `activity`.
-  void charge(Activity activity, uint64_t now_us);
-  std::string summary() const;
+  void charge(Activity activity, uint64_t now_us) {
+    if (last_us_ != 0) spent_[activity] += now_us - last_us_;
+    last_us_ = now_us;
+  }
+  void skip_to(uint64_t now_us) { last_us_ = now_us; }
+  const ActivityTimes& spent() const { return spent_; }
 
  private:
-  std::array<uint64_t, static_cast<size_t>(Activity::kTracing) + 1> spent_us_{};
+  ActivityTimes spent_;
   uint64_t last_us_ = 0;
-  uint64_t longest_us_ = 0;
-  Activity longest_ = Activity::kForming;
 };
 
 }  // namespace ringcheck::search
