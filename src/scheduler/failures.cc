@@ -72,7 +72,11 @@ void take_failure(State& state, JobEntry& job, WorkerEntry& worker, const TaskRe
     job.note.strikes.add(Strike::kTooSmall, worker.name, failed.why, state.now_ms).needed_bytes =
         next_size_bytes(worker.memory_limit_bytes);
   }
-  lose_member(state, job, worker, failed.why);
+  // A job that has this one worker, and outgrows it, has met no fault to recover from.
+  if (failed.cause != Failed::kSmallWorker || job.members.size() > 1)
+    return lose_member(state, job, worker, failed.why);
+  state.host.log(fmt::format("job {} leaves {}: {}", job.id(), worker.name, failed.why));
+  state.remove_member(job, worker);
 }
 
 Strike& note_trouble(State& state, JobEntry& job, Strike::Cause cause, const WorkerEntry& worker,
@@ -171,7 +175,8 @@ void check_failures(State& state, JobEntry& job) {
   }
   if (strikes.least_memory_bytes() > 0 && !room && state.in_service > 0 && job.members.empty())
     return state.give_up(job,
-                         fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})));
+                         fmt::format("{}, and no worker has more", strikes.last_reason({Strike::kTooSmall})),
+                         Cause::kNoRoom);
   // It tries the same ones again rather than wait for a worker that is away, or do without room that it
   // needs.
   std::erase_if(untried, [](const WorkerEntry* worker) { return !worker->in_service(); });

@@ -63,11 +63,13 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
     admitted[job->spec->user] += job->note.admitted > 0 ? 1 : 0;
   }
   std::ranges::sort(line, {}, [](const JobEntry* job) { return std::pair(job->note.admitted, job->id()); });
-  // The longest go first, but pass only those that came less than their own length before them, and only
-  // for their first turn.
+  if (others.empty()) state.admissions.clear();
+  // Users take turns. Beyond that the longest go first, but pass only those that came less than their own
+  // length before them, and only for their first turn.
   std::ranges::sort(others, {}, [&](const JobEntry* job) {
     const double lead_s = state.elapsed_ms(*job) < kFirstTurnMs ? job->progress.ahead_s : 0;
-    return std::pair(static_cast<double>(job->waits_since_ms) / 1000 - lead_s, job->id());
+    return std::tuple(state.admissions[job->spec->user],
+                      static_cast<double>(job->waits_since_ms) / 1000 - lead_s, job->id());
   });
   others = in_turn(others, admitted);
   // A user with no job in the line goes before the waiting job of a user who has one running.

@@ -258,7 +258,7 @@ void State::dismiss_recruits(JobEntry& job) {
 
 void State::admit(JobEntry& job) {
   if (job.note.admitted != 0) return;
-  job.note.admitted = next_number();
+  job.note.admitted = admissions[job.spec->user] = next_number();
   line_moved_ms = now_ms;
   job.note.turn_ms = 2 * elapsed_ms(job);
 }

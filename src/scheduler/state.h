@@ -335,6 +335,11 @@ struct PastLoss {
   int64_t at_ms = 0;
 };
 
+struct TrialTurn {
+  uint64_t last = 0;  // As State::trials.
+  bool newest_next = false;
+};
+
 struct Headcount {
   int64_t until_ms = 0;  // It is then taken again.
   int64_t whole = 0;     // The workers that are meant to serve, whether or not they are here.
@@ -374,7 +379,10 @@ struct State {
   std::set<Record> unsaved;
   std::set<JobId> awaited_notes;                    // A group waits for each.
   std::map<std::string, uint32_t> unsaved_results;  // By user.
-  std::set<std::string> newest_next;                // The users whose next trial goes to their newest job.
+  // By user, while some job waits: the last trial, and the last JobNote::admitted.
+  std::map<std::string, TrialTurn> trial_turns;
+  uint64_t trials = 0;
+  std::map<std::string, uint64_t, std::less<>> admissions;
   std::deque<PastRecovery> recoveries;
   uint64_t recoveries_total = 0;
   std::deque<PastLoss> losses;  // The processes that were lately lost and have not come back, oldest first.

@@ -46,6 +46,7 @@ auto cost_of_hosting(const State& state, const JobEntry& job, const WorkerEntry&
 struct UserQueue {
   std::deque<JobEntry*> jobs;
   uint32_t running = 0;
+  TrialTurn* turn = nullptr;
 };
 
 }  // namespace
@@ -73,29 +74,31 @@ bool add_guests(State& state, JobEntry& job, size_t wanted) {
 }
 
 void start_trials(State& state, const std::vector<JobEntry*>& fresh) {
-  if (fresh.empty()) return state.newest_next.clear();
+  if (fresh.empty()) return state.trial_turns.clear();
   std::map<std::string, UserQueue> users;
   for (JobEntry* job : fresh) {
     job->waiting =
         state.in_service == 0 ? "a worker to be in service" : "other new jobs to have their first seconds";
     users[job->spec->user].jobs.push_back(job);
   }
+  for (auto& [user, queue] : users) queue.turn = &state.trial_turns[user];
   for (auto& [name, worker] : state.workers) {
     for (const JobEntry* job : worker.guests) users[job->spec->user].running += is_trial(job) ? 1 : 0;
   }
-  // Next is the user with the fewest trials, and of those the one who has waited longest.
+  // Next is the user with the fewest trials, and of those the one whose last turn is longest ago.
   const auto rank = [](const auto& user) {
-    const auto& [jobs, running] = user.second;
-    return jobs.empty() ? std::pair(UINT32_MAX, JobId{}) : std::pair(running, jobs.front()->id());
+    const auto& [jobs, running, turn] = user.second;
+    return jobs.empty() ? std::tuple(UINT32_MAX, uint64_t{}, JobId{})
+                        : std::tuple(running, turn->last, jobs.front()->id());
   };
   for (size_t left = fresh.size(); left > 0 && state.in_service > 0; --left) {
     if ((fresh.size() - left) * state.workers.size() > kMostLooksAtWorkers) {
       state.urgent = true;
       return;
     }
-    auto& [user, queue] = *std::ranges::min_element(users, {}, rank);
+    UserQueue& queue = std::ranges::min_element(users, {}, rank)->second;
     // A user's turns go to their oldest and newest job alternately, so a late job need not sit out a sweep.
-    const bool newest = state.newest_next.contains(user);
+    const bool newest = queue.turn->newest_next;
     JobEntry& job = newest ? *queue.jobs.back() : *queue.jobs.front();
     const uint32_t wanted = job.spec->workers > 0 ? job.wish() : 1;
     if (add_guests(state, job, wanted)) {
@@ -106,7 +109,7 @@ void start_trials(State& state, const std::vector<JobEntry*>& fresh) {
       if (wanted == 1 || state.now_ms - *job.blocked_ms < kLongestBlockMs) return;
     }
     newest ? queue.jobs.pop_back() : queue.jobs.pop_front();
-    if (!state.newest_next.insert(user).second) state.newest_next.erase(user);
+    *queue.turn = {++state.trials, !newest};
     queue.running += job.members.size();
   }
 }

@@ -119,6 +119,14 @@ TEST_F(Blame, AViolationIsKeptUntilAWorkerIsLargeEnoughToReplayIt) {
   EXPECT_THAT(saved[job], HasSubstr(R"("path":["4","5"])"));
 }
 
+TEST_F(Blame, AChildThatFitsOnNoWorkerLacksRoomAndIsNoRecovery) {
+  add_workers({1});
+  submit();
+  fail(Failed::kSmallWorker);
+  EXPECT_THAT(saved[job], HasSubstr(R"("cause":"no_room")"));
+  EXPECT_THAT(saved[job], HasSubstr(R"("recoveries":0)"));
+}
+
 TEST_F(Blame, ANewSchedulerHearsOfAFailureThatTheLastOneMissed) {
   add_workers({1, 4});
   submit();

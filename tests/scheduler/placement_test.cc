@@ -99,6 +99,20 @@ TEST(Placement, ALateUserIsAdmittedBeforeAnotherUsersBacklog) {
   EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[late].result.has_value(); }, 60));
 }
 
+TEST(Placement, MoreUsersThanPlacesStillTakeTurns) {
+  for (const double states : {5e5, 6e8}) {  // Trials, and jobs that are too long to borrow.
+    ModelFleet fleet(2);
+    for (int i = 0; i < 80; ++i)
+      fleet.submit({.states = states, .user = "user" + std::to_string(i % 10), .live_share = 0.2});
+    const JobId late = fleet.submit({.states = states, .user = "late", .live_share = 0.2});
+    ASSERT_TRUE(fleet.run_until([&] { return fleet.searches[late].result.has_value(); }, 10'000));
+    EXPECT_LE(
+        std::ranges::count_if(fleet.searches, [](const auto& entry) { return entry.second.saved_ms > 0; }),
+        16)
+        << states;
+  }
+}
+
 TEST(Placement, ALongJobGivesWayToAnotherUserAndLosesNoWork) {
   ModelFleet fleet(2);
   for (int i = 0; i < 3; ++i) fleet.submit({.states = 2e9, .user = "ada", .live_share = 0.01});
