@@ -554,3 +554,24 @@ def test_it_leads_to_another_coordinator_when_its_own_dies(page, cluster):
         page.expect("#health", "2 of 3 coordinators")
     finally:
         cluster.up()
+
+
+def test_a_night_and_a_job_say_where_their_time_went(page, cluster):
+    job = job_of(LANES, {"LANES": 3, "STATES": 140}, exhaustive=True)
+    searched, = finish(cluster, "timed", job)
+    reused, = finish(cluster, "timed", job)
+    assert "worker_seconds" not in cluster.call(0, f"/jobs/{reused}")
+    result = cluster.call(0, f"/jobs/{searched}")
+    assert result["worker_seconds"]["opening"]["searching"] > 0
+    time = cluster.call(0, "/report?user=timed")["time"]
+    assert time["by_user"] == {"timed": pytest.approx(sum(time["by_activity"].values()))}
+    assert time["states"] == 140 ** 3 and [row["job"] for row in time["last"]] == [searched]
+    assert "By user: timed 100%." in cluster.run("report", "--user", "timed").stdout
+    page.sign_in().go("?user=timed")
+    page.click("#time summary")
+    page.expect("#time td.id", [searched, searched])
+    page.expect("#time", "searching")
+    page.screenshot("night-time")
+    page.go(f"job/{searched}")
+    page.expect("#job .shares", "searching")
+    page.screenshot("job-time")

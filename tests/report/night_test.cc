@@ -46,6 +46,29 @@ TEST(Night, ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected) {
   }
 }
 
+TEST(Night, ItSaysWhereTheWorkersTimeWent) {
+  const auto costly = [](int id, const char* user, const WorkerTime& time, double finished_at) {
+    auto job = nlohmann::json::parse(with_worker_time(safe_job(id, std::to_string(id)).dump(), time));
+    job.update({{"user", user}, {"submitted_at", 100}, {"finished_at", finished_at}});
+    return job;
+  };
+  std::vector<nlohmann::json> jobs = {
+      costly(1, "ada",
+             {{{"opening", {{"compiling", 10}}}, {"proof", {{"searching", 50}, {"waiting", 15}}}}, 5}, 130),
+      costly(2, "<bo>", {{{"opening", {{"searching", 25}}}}, 20}, 140),
+      costly(3, "cy", {{{"opening", {{"searching", 900}}}}, 1}, 150)};
+  drop_worker_time(jobs[2]);
+  Night night;
+  judge_night(night, jobs, {}, false, {});
+  const std::string text = night_text(night, {.columns = 500}, true);
+  for (const char* line : {"idle for 20% of", "By activity: searching 75%, waiting 15% and compiling 10%.",
+                           "By search: proof 65% and opening 35%.", "By user: ada 75% and <bo> 25%.",
+                           "(job 1, ada): 75%", "(job 2, <bo>): after 40"})
+    EXPECT_THAT(text, testing::HasSubstr(line));
+  EXPECT_THAT(night_html(night), testing::HasSubstr("ada 75% and &#60;bo&#62; 25%"));
+  EXPECT_EQ(night.time.json().at("last").at(0).at("job"), "2");
+}
+
 TEST(Night, TwoUsersOfAManifestGetCasesOfTheirOwn) {
   std::vector<nlohmann::json> jobs = {safe_job(1, "a"), safe_job(2, "a")};
   jobs[1]["user"] = "bo";

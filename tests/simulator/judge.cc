@@ -118,9 +118,7 @@ void Judge::see_frame(Node from, JobId job, std::string_view frame) {
 // shortage to explain them.
 void Judge::see_worker_log(Node node, const std::string& line) {
   world_.log("worker {}: {}", node, line);
-  if (!line.starts_with("job ") || mentions(line, " spent, in ms: ") ||
-      mentions(line, " stretches: searching "))
-    return;
+  if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
   const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
   if (const char* event = explained_event_of_stretches(job, line)) return world_.count(event);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);

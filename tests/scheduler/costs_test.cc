@@ -1,0 +1,46 @@
+#include <gmock/gmock.h>
+
+#include "scheduler/scripted.h"
+
+namespace ringcheck::fleet {
+namespace {
+
+using testing::ElementsAre;
+using testing::Key;
+
+class Costs : public Scripted {
+ protected:
+  void spend(Activity activity, int64_t ms) {
+    task().activities[activity] += 1000 * ms;
+    run_for(ms);
+  }
+};
+
+TEST_F(Costs, AResultHasTheTimeOfEachSearchAndActivity) {
+  add_workers({4, 4, 4});
+  submit();
+  spend(Activity::kSearching, 10'000);
+  go_on({.next_name = "proof"});
+  spend(Activity::kSearching, 5000);
+  spend(Activity::kWaiting, 15'000);
+  finish();
+  WorkerTime& cost = last_result.cost;
+  EXPECT_THAT(cost.seconds, ElementsAre(Key("opening"), Key("proof")));
+  EXPECT_NEAR(cost.seconds["opening"]["searching"], 10, 0.5);
+  EXPECT_NEAR(cost.seconds["proof"]["searching"], 5, 0.5);
+  EXPECT_NEAR(cost.seconds["proof"]["waiting"], 15, 0.5);
+  EXPECT_NEAR(cost.idle_s, 2 * cost.total_s(), 0.01);
+}
+
+TEST_F(Costs, ANewSchedulerGoesOnFromTheLastMinute) {
+  add_workers({4});
+  submit();
+  spend(Activity::kSearching, 130'000);
+  change_scheduler();
+  spend(Activity::kSearching, 10'000);
+  finish();
+  EXPECT_NEAR(last_result.cost.total_s(), 130, 2);
+}
+
+}  // namespace
+}  // namespace ringcheck::fleet
