@@ -8,9 +8,8 @@ import ssl
 import time
 from pathlib import Path
 
-from harness import local
 from harness.local import Json
-from harness.plan import Job
+from harness.manifest import Job
 
 PATIENCE_S = 300
 WAIT_S = 10
@@ -72,13 +71,9 @@ class Client:
     def submit(self, user: str, jobs: dict[str, Job]) -> list[str]:
         """The ids of the jobs. Each key is searched once, even if the cluster knows its variant."""
         def entry(key: str, job: Job) -> Json:
-            file = local.family_file(job.family)
-            variant = {"files": [{"name": file.name, "text": file.read_text()}],
+            variant = {"files": [{"name": job.path.name, "text": job.path.read_text()}],
                        "defines": {name: str(value) for name, value in job.defines.items()}}
-            limits = {"max_states": job.max_states, "workers": job.workers}
-            return {"variant": variant, "key": key, "reuse": False,
-                    **({"exhaustive": True} if job.exhaustive else {}),
-                    **{name: value for name, value in limits.items() if value is not None}}
+            return {"variant": variant, "key": key, "reuse": False, **({"trace": job.trace} if job.trace else {})}
 
         saved = self.call("jobs", {"user": user, "jobs": [entry(*item) for item in jobs.items()]})
         return [job["job"] for job in saved["jobs"]]

@@ -6,14 +6,13 @@ import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from fractions import Fraction
 from typing import Iterator
 
 from harness import local
 from harness.local import Json
-from harness.plan import Job
+from harness.manifest import Job
 
-MOST_STATES_COUNTED_AGAIN = 20_000_000
+MOST_STATES_COUNTED_AGAIN = 1_000_000
 
 
 @dataclass
@@ -22,6 +21,10 @@ class Finished:
     result: Json
     trace: str = ""
     wait_s: float | None = None  # Until the client had both. None if it was restarted meanwhile.
+
+    @property
+    def was_stopped(self) -> bool:
+        return bool(self.result["cause"] == "stopped" and "cancelled" in self.result["reason"])
 
 
 @dataclass
@@ -37,57 +40,50 @@ def replays(trace: str) -> bool:
         return subprocess.run([local.RINGCHECK, "replay", file.name], capture_output=True).returncode == 1
 
 
-def check_count(done: Finished, finished: list[Finished]) -> tuple[str, str | None]:
-    """What the count is held against, and its fault if it has one. No check has a tolerance."""
-    job, states = done.job, done.result["states"]
-    if job.exact and states == job.states:
-        return "the table", None
-    if states <= MOST_STATES_COUNTED_AGAIN:
-        again = local.check(local.family_file(job.family), job.defines, *["--exhaustive"] * job.exhaustive,
-                            "--workers=1", f"--max-states={5 * MOST_STATES_COUNTED_AGAIN}").result
-        given, due = local.answer(done.result), local.answer(again)
-        return "a local search", None if given == due else f"gives {given}, but a local search {due}"
-    if job.exact and (job.exhaustive or states > job.states):  # A proof may have fewer.
-        return "the table", f"has {states} states, not {job.states}"
-    points = sorted((other.job.length, other.result["states"]) for other in finished
-                    if job.sweep and other.job.sweep == job.sweep and other.result["verdict"] == "safe")
-    if len(points) < 3:
-        return "nothing", None
-    slopes = {Fraction(b[1] - a[1], b[0] - a[0]) for a, b in zip(points, points[1:])}
-    return "their sweep", None if len(slopes) == 1 else f"is in a sweep whose counts are on no line: {points}"
-
-
-def faults_of(done: Finished, twin: Finished) -> Iterator[str]:
+def faults_of(done: Finished) -> Iterator[str]:
     job, result = done.job, done.result
     if result["verdict"] != job.verdict:
-        yield f"is {result['verdict']} ({result['reason'] or result['violation']}), not {job.verdict}"
-    elif job.max_states:
-        if result["states"] < job.max_states:
-            yield f"stopped short of its limit: {result['reason']}"
-    elif job.kind and result["violation"]["kind"] != job.kind:
+        if not (done.was_stopped and result["verdict"] == "incomplete"):
+            yield f"is {result['verdict']} ({result['reason'] or result['violation']}), not {job.verdict}"
+    elif job.kind and result["violation"]["kind"] not in job.kind.split("|"):
         yield f"has a violation of the kind {result['violation']['kind']}, not {job.kind}"
     elif job.verdict == "violation" and not replays(done.trace):
         yield "has a trace that does not replay"
-    elif local.answer(twin.result) != local.answer(result):
-        yield f"gives {local.answer(result)}, but its twin {local.answer(twin.result)}"
-    elif twin.trace != done.trace:
-        yield "has another trace than its twin"
     if result["reused_from"] is not None:
         yield "was not searched, but reused"
 
 
+def check_count(done: Finished, twin: Finished, elder: Finished | None) -> tuple[str, str | None]:
+    """What the count is held against, and its fault if it has one. No check has a tolerance."""
+    given = local.answer(done.result)
+    if twin is not done:
+        if given != local.answer(twin.result):
+            return "a twin", f"gives {given}, but its twin {local.answer(twin.result)}"
+        return "a twin", None if twin.trace == done.trace else "has another trace than its twin"
+    if elder and given == local.answer(elder.result):  # Another build may rightly count otherwise.
+        return "another build", None
+    if done.result["states"] > MOST_STATES_COUNTED_AGAIN:
+        return "nothing", None
+    options = [f"--trace={done.job.trace}"] if done.job.trace else []
+    due = local.answer(local.check(done.job.path, done.job.defines, "--workers=1", *options).result)
+    return "a local search", None if given == due else f"gives {given}, but a local search {due}"
+
+
 def judge(finished: list[Finished], earlier: list[Finished]) -> Judgement:
-    """`earlier` holds the answers of other runs. Equal variants, or twins, must agree across all."""
-    decided = [done for done in earlier + finished if done.result["verdict"] != "incomplete"]
-    first = {(done.job.name, done.job.exhaustive): done for done in reversed(decided)}
+    """`earlier` holds the answers of other runs. Twins, which are one variant on one build, must agree."""
+    def has_count(done: Finished) -> bool:
+        return done.result["verdict"] == done.job.verdict and not done.was_stopped
+
+    twins = {(done.job.name, done.result["build"]): done
+             for done in reversed(earlier + finished) if has_count(done)}
+    elders = {done.job.name: done for done in earlier if has_count(done)}
 
     def examine(done: Finished) -> tuple[str, list[str]]:
-        twin = first.get((done.job.name, done.job.exhaustive), done)
-        has_count = done.result["verdict"] == done.job.verdict != "incomplete"
-        against, miscount = check_count(done, finished) if has_count else ("nothing", None)
-        faults = filter(None, [miscount, *faults_of(done, twin)])
-        return ("a twin" if against == "nothing" and has_count and twin is not done else against,
-                [f"job {done.result['job']}, {done.job.name}, {fault}" for fault in faults])
+        name = done.job.name
+        against, miscount = (check_count(done, twins[name, done.result["build"]], elders.get(name))
+                             if has_count(done) else ("nothing", None))
+        faults = filter(None, [miscount, *faults_of(done)])
+        return against, [f"job {done.result['job']}, {name}, {fault}" for fault in faults]
 
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         examined = list(pool.map(examine, finished))

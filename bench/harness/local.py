@@ -12,7 +12,6 @@ from typing import Any, Mapping, Sequence
 
 BENCH = Path(__file__).resolve().parents[1]
 EXAMPLES = BENCH.parent / "examples"
-FROZEN = BENCH / "wide-night"  # Among them the examples of 0.1.0.
 RINGCHECK = os.environ.get("RINGCHECK", str(BENCH.parent / "build" / "ringcheck"))
 
 Json = dict[str, Any]
@@ -23,11 +22,6 @@ Defines = Mapping[str, int | str]
 class Run:
     seconds: float  # From the start of the process to its exit.
     result: Json
-
-
-def family_file(family: str) -> Path:
-    folders = FROZEN, BENCH, BENCH / "coupled-night", BENCH / "held-out", EXAMPLES
-    return next(file for folder in folders if (file := folder / f"{family}.ring").exists())
 
 
 def flags(defines: Defines) -> list[str]:

@@ -1,22 +1,41 @@
-"""The jobs of a benchmark's manifest. Each stands on one line, under a comment that may give its size."""
+"""The jobs of a benchmark's manifest.
+
+Each stands on one line. A comment above it may give its states, its user, and whether it is in the eighth.
+"""
 
 import json
+import os
 import re
+from dataclasses import dataclass
 from pathlib import Path
 
-from harness.plan import Job
+from harness import local
 
 ENTRY = re.compile(r"^(?: +// (.*)\n)? +(\{\"file\".*\}),?$", re.MULTILINE)
 
 
-def number_before(unit: str, comment: str) -> float:
-    found = re.search(rf"([\d,.]+) {unit}\b", comment)
-    return float(found[1].replace(",", "")) if found else 0
+@dataclass
+class Job:
+    file: str  # From bench/.
+    defines: local.Defines
+    verdict: str
+    kind: str = ""  # Of its violation, if that is stated. Any one of several, between bars, will do.
+    states: int = 0  # As planned.
+    user: str = "user00"
+    trace: str | None = None
+    in_eighth: bool = False
 
+    @property
+    def path(self) -> Path:
+        return local.BENCH / self.file
 
-def number_after(word: str, comment: str) -> int:
-    found = re.search(rf"\b{word} (\d+)", comment)
-    return int(found[1]) if found else 0
+    @property
+    def family(self) -> str:
+        return self.path.stem
+
+    @property
+    def name(self) -> str:
+        return f"{self.family} {local.describe(self.defines)}" + (f", {self.trace}" if self.trace else "")
 
 
 def read_manifest(path: Path) -> list[Job]:
@@ -24,8 +43,8 @@ def read_manifest(path: Path) -> list[Job]:
     for comment, line in ENTRY.findall(path.read_text()):
         entry = json.loads(line)
         verdict, _, kind = entry.get("expect", "safe").partition(" ")
-        jobs.append(Job(Path(entry["file"]).stem, entry["params"], verdict,
-                        int(number_before("states", comment)), exact=False,
-                        seconds=number_before("s on one thread", comment), kind=kind,
-                        sweep=number_after("sweep", comment), rehearsal=number_after("rehearsal", comment)))
+        states, user = re.search(r"([\d,]+) states", comment), re.search(r"\buser\d+", comment)
+        jobs.append(Job(os.path.relpath(path.resolve().parent / entry["file"], local.BENCH), entry["params"],
+                        verdict, kind, int(states[1].replace(",", "")) if states else 0,
+                        user[0] if user else Job.user, entry.get("trace"), "eighth" in comment))
     return jobs

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from harness.judge import Finished
 from harness.local import Json
-from harness.plan import Job
+from harness.manifest import Job
 
 
 class Record:

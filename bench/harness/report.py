@@ -1,102 +1,125 @@
-"""Prints a night's figures: where the workers' time went, the waits of small jobs, and the efficiency."""
+"""Prints where a night's time went: from its results' own figures, looks at the fleet, and the kernel."""
 
 import math
-import statistics
 from collections import defaultdict
-from typing import Callable
+from pathlib import Path
+from typing import Callable, Mapping
 
-from harness import local, plan
+from harness import kernel
 from harness.judge import Finished
 from harness.local import Json
 from harness.record import Record
 
-PERIODS = 20
+LEAST_STATE_S = 0.19e-6  # What the hardware needs for a state: see journal/the-real-night.md.
+LAST_JOBS = 5
+
+
+def searches_of(done: Finished) -> dict[str, dict[str, float]]:
+    return dict(done.result.get("worker_seconds", {}))
+
+
+def held_s(done: Finished) -> float:
+    return sum(sum(activities.values()) for activities in searches_of(done).values())
+
+
+def shares(parts: Mapping[str, float]) -> str:
+    whole = sum(parts.values())
+    ranked = sorted(parts.items(), key=lambda item: -item[1])
+    return ", ".join(f"{name} {part / whole:.1%}" for name, part in ranked if part > whole / 2000) or "unknown"
+
+
+def quantile(values: list[float], share: float) -> float:
+    return sorted(values)[math.ceil(share * len(values)) - 1]
 
 
 def family_of(done: Finished) -> str:
-    family = done.job.family
-    held_out = family in plan.HELD_OUT or local.family_file(family).parent.name == "held-out"
-    return f"(held out) {family}" if held_out else family
+    return f"(never profiled) {done.job.family}" if done.job.file.startswith("held-out") else done.job.family
 
 
 def class_of(done: Finished) -> str:
     if done.result["verdict"] != "safe":
         return str(done.result["verdict"])
-    width = "wide" if done.job.is_wide(done.result["states"]) else "narrow"
-    return f"{width}, by {'stretches' if done.result['depth'] is None else 'levels'}"
+    return "safe, production depths" if "fabric.depth" in done.job.defines else "safe"
 
 
 class Report:
     """Jobs are timed by the coordinators' clocks, which a restart of the client does not disturb."""
 
-    def __init__(self, record: Record, costs: Json | None):
+    def __init__(self, record: Record):
         self.finished, self.probes = record.finished(probes=False), record.finished(probes=True)
         self.workers: int = record.rows("start")[0]["workers"]
         self.looks = record.rows("fleet")
-        self.costs = costs
         self.start: float = min(done.result["submitted_at"] for done in self.finished)
         self.seconds = max(map(self.end_s, self.finished))
-        self.seen: dict[str, list[Json]] = defaultdict(list)
-        for before_s, look in zip([0] + [look["at_s"] for look in self.looks], self.looks):
-            for job, seen in look["jobs"].items():
-                self.seen[job].append({**seen, "at_s": look["at_s"], "for_s": look["at_s"] - before_s})
 
     def end_s(self, done: Finished) -> float:
         return float(done.result["finished_at"] - self.start)
 
-    def held_s(self, done: Finished) -> float:
-        return float(sum(seen["held"] * seen["for_s"] for seen in self.seen[done.result["job"]]))
+    def finished_s(self, share: float) -> float:
+        """When that share of the workers had no more to do for the night's own jobs."""
+        ids = {done.result["job"] for done in self.finished}
 
-    def alone_s(self, done: Finished) -> float:
-        """Its time on one thread. A job that missed its verdict earns none."""
-        job = done.job
-        if done.result["verdict"] != job.verdict or not job.seconds:
-            return 0
-        state_s = self.costs["state_s"][job.shape] if self.costs else job.seconds / job.states
-        return float(state_s * done.result["states"])
+        def held(look: Json) -> float:
+            return float(sum(seen["held"] for job, seen in look["jobs"].items() if job in ids))
 
-    def print_jobs(self) -> None:
-        print(f"{'job':>6}{'seen at':>8}{'end':>7}{'most workers':>13}{'worker s':>10}{'alone s':>9}",
-              f"{'states':>14}")
-        for done in sorted(self.finished, key=self.end_s):
-            seen = self.seen[done.result["job"]] or [{"at_s": self.end_s(done), **done.result}]
-            print(f"{done.result['job']:>6}{seen[0]['at_s']:>8.0f}{self.end_s(done):>7.1f}"
-                  f"{max(look['workers'] for look in seen):>13}{self.held_s(done):>10.0f}"
-                  f"{self.alone_s(done):>9.0f}{done.result['states']:>15,} {done.job.name}: {class_of(done)}")
+        idle_from = 1 + max((at for at, look in enumerate(self.looks) if held(look) > (1 - share) * self.workers),
+                            default=-1)
+        return min([self.seconds] + [look["at_s"] for look in self.looks[idle_from:]])
+
+    def print_jobs(self, most: int) -> None:
+        print(f"{'job':>13}{'end':>8}{'most workers':>13}{'worker s':>10}{'states':>15}{'us each':>9}")
+        for done in sorted(self.finished, key=self.end_s)[-most:]:
+            job, states = done.result["job"], done.result["states"]
+            sizes = [look["jobs"][job]["workers"] for look in self.looks if job in look["jobs"]]
+            print(f"{job:>13}{self.end_s(done):>8.1f}{max(sizes, default=1):>13}{held_s(done):>10.0f}{states:>15,}"
+                  f"{1e6 * held_s(done) / max(states, 1):>9.1f} {done.job.name}: {done.result['verdict']}")
 
     def print_groups(self, group_of: Callable[[Finished], str]) -> None:
-        print(f"{'jobs':>33}{'states':>10}{'last end':>10}{'worker s':>10}{'alone s':>10}{'ratio':>7}")
+        all_s = sum(map(held_s, self.finished)) or 1
+        print(f"{'jobs':>39}{'states':>10}{'last end':>10}{'time':>7}{'us each':>9}")
         for group in sorted(set(map(group_of, self.finished))):
             some = [done for done in self.finished if group_of(done) == group]
-            held_s, alone_s = sum(map(self.held_s, some)), sum(map(self.alone_s, some))
-            print(f"{group:<28}{len(some):>5}{sum(done.result['states'] for done in some):>10.3g}"
-                  f"{max(map(self.end_s, some)):>10.1f}{held_s:>10,.0f}"
-                  + (f"{alone_s:>10,.0f}{alone_s / held_s:>7.0%}" if held_s and alone_s else ""))
+            some_s, states = sum(map(held_s, some)), sum(done.result["states"] for done in some)
+            print(f"{group:<34}{len(some):>5}{states:>10.3g}{max(map(self.end_s, some)):>10.1f}"
+                  f"{some_s / all_s:>7.1%}{1e6 * some_s / max(states, 1):>9.1f}")
 
-    def print_waits(self) -> None:
-        waits = sorted(done.wait_s for done in self.probes if done.wait_s is not None)
-        if waits:
-            shares = (f"{share:.0%} within {waits[math.ceil(share * len(waits)) - 1]:.2f} s"
-                      for share in (0.5, 0.95, 0.99, 1))
-            print(f"{len(waits)} small jobs meanwhile: {', '.join(shares)}")
-        if untimed := len(self.probes) - len(waits):
-            print(f"{untimed} more were open when the client stopped, and are not timed")
+    def activity_rows(self) -> dict[str, str]:
+        by_search: dict[str, float] = defaultdict(float)
+        by_activity: dict[str, float] = defaultdict(float)
+        for done in self.finished + self.probes:
+            by_activity["idle"] += done.result.get("idle_worker_seconds", 0)
+            for search, activities in searches_of(done).items():
+                for activity, seconds in activities.items():
+                    by_search[search] += seconds
+                    by_activity[activity] += seconds
+        return {"By activity": shares(by_activity), "By search": shares(by_search)}
 
-    def print_summary(self) -> None:
+    def print_table(self, kernel_files: list[Path]) -> None:
+        states = sum(done.result["states"] for done in self.finished)
+        stopped = sum(done.was_stopped for done in self.finished)
+        ends = [self.end_s(done) for done in self.finished]
+        waits = [done.wait_s for done in self.probes if done.wait_s is not None]
+        tail_from_s = self.finished_s(0.9)
+        rows = {
+            "Time": f"{self.seconds:.0f} s on {self.workers} workers, for {len(ends)} jobs"
+                    + (f", of which **{stopped} were stopped**" if stopped else "")
+                    + f", and {states:.3g} states: {1e6 * self.seconds * self.workers / states:.1f} us each",
+            "The limit": f"{states * LEAST_STATE_S / self.workers:.1f} s",
+            "Jobs ended": f"half at {quantile(ends, 0.5):.0f} s, and 90% at {quantile(ends, 0.9):.0f} s",
+            "Workers finished": f"half at {self.finished_s(0.5):.0f} s, and 90% at {tail_from_s:.0f} s: "
+                                f"the tail is {1 - tail_from_s / self.seconds:.0%}",
+            "Small jobs": f"{len(waits)}: half within {quantile(waits, 0.5):.2f} s, "
+                          f"and 99% within {quantile(waits, 0.99):.2f} s" if waits else "none",
+            **self.activity_rows(),
+            "The kernel, before the tail":
+                shares(kernel.ticks_between(kernel_files, self.start, self.start + tail_from_s)),
+            "Recoveries": str(sum(done.result["recoveries"] for done in self.finished + self.probes)),
+        }
+        for name, text in rows.items():
+            print(f"| {name} | {text} |")
+
+    def print_all(self, kernel_files: list[Path], each: bool) -> None:
+        self.print_jobs(len(self.finished) if each else LAST_JOBS)
         self.print_groups(family_of)
         self.print_groups(class_of)
-        busy = defaultdict(list)
-        for look in self.looks:
-            busy[int(PERIODS * look["at_s"] / self.seconds)].append(look["busy"])
-        print("busy workers, from start to end:", *(round(statistics.mean(some)) for some in busy.values()))
-        self.print_waits()
-        states = sum(done.result["states"] for done in self.finished)
-        recoveries = sum(done.result["recoveries"] for done in self.finished + self.probes)
-        print(f"{len(self.finished)} jobs, {states:,} states, {self.workers} workers,",
-              f"{recoveries} recoveries")
-        print(f"{self.seconds:.1f} s from the first submission to the last verdict:",
-              f"{states / self.seconds / self.workers:,.0f} states/s a worker")
-        if alone_s := sum(map(self.alone_s, self.finished)):
-            source = self.costs["source"] if self.costs else "as planned on another machine (see --costs)"
-            print(f"efficiency {alone_s / self.seconds / self.workers:.1%}, for {alone_s:,.0f} s on one",
-                  f"thread: each job's states times its shape's processor time for a state, {source}")
+        self.print_table(kernel_files)

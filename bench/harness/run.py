@@ -4,6 +4,7 @@ A job's key is saved before it is submitted. So a client that starts again finds
 """
 
 import dataclasses
+import itertools
 import sys
 import threading
 import time
@@ -13,17 +14,18 @@ from typing import Callable
 
 from harness.client import Client
 from harness.local import Json
-from harness.plan import Job, Planner
+from harness.manifest import Job
 from harness.record import Record
 
 LOOK_EVERY_S = 2
 LOOKS_A_LINE = 5
-RUNNING_KEYS = "states", "depth", "workers", "search", "waiting"
+RUNNING_KEYS = "states", "depth", "workers", "search", "waiting", "purpose", "outlook"
 
 
 class Run:
-    def __init__(self, client: Client, record: Record):
-        self.client, self.record = client, record
+    def __init__(self, client: Client, record: Record, stop_after_s: float | None):
+        self.client, self.record, self.stop_after_s = client, record, stop_after_s
+        self.ids: list[str] = []  # Of the night's own jobs.
         self.over = threading.Event()
         self.threads: list[threading.Thread] = []
 
@@ -43,6 +45,7 @@ class Run:
         """A job is answered once its trace is here too."""
         start = time.monotonic()
         waiting = dict(zip(self.client.submit(user, jobs), jobs, strict=True))
+        self.ids += [] if timed else waiting
         while waiting:
             for result in self.client.finished(list(waiting)):
                 trace = self.client.request(f"jobs/{result['job']}/trace") if result["has_trace"] else b""
@@ -56,12 +59,11 @@ class Run:
             by_user[job.user][key] = job
         return [self.beside(self.ask, user, jobs, False) for user, jobs in by_user.items()]
 
-    def send_probes(self, planner: Planner, every_s: float) -> None:
+    def send_probes(self, probes: list[Job], every_s: float) -> None:
         """They leave on schedule, whether or not earlier ones were answered."""
-        for _ in self.record.sent(probes=True):
-            planner.probe()
+        turns = itertools.islice(itertools.cycle(probes), len(self.record.sent(probes=True)), None)
         while every_s > 0 and not self.over.wait(every_s):
-            job = planner.probe()
+            job = dataclasses.replace(next(turns), user="prober")
             self.beside(self.ask, job.user, {self.enter(job, probe=True): job}, True)
 
     def look(self) -> Json:
@@ -80,19 +82,21 @@ class Run:
         while not self.over.wait(LOOK_EVERY_S):
             fleet = self.look()
             self.record.add("fleet", **fleet)
+            if self.stop_after_s is not None and fleet["at_s"] >= self.stop_after_s:
+                self.client.call("cancel", {"jobs": self.ids})
             if len(self.record.rows("fleet")) % LOOKS_A_LINE == 0:
                 print(f"{fleet['at_s']:.0f} s: {len(self.record.unanswered(probes=False))} jobs left,",
                       f"{len(fleet['jobs'])} running, {fleet['busy']} workers busy,",
                       f"{fleet['states_per_s']:.3g} states/s,",
                       f"{len(self.record.unanswered(probes=True))} small jobs open", file=sys.stderr)
 
-    def complete(self, jobs: list[Job], planner: Planner, probe_every_s: float) -> None:
+    def complete(self, jobs: list[Job], probes: list[Job], probe_every_s: float) -> None:
         for job in jobs[len(self.record.sent(probes=False)):]:
             self.enter(job, probe=False)
         users = self.ask_unanswered(probes=False)
         self.ask_unanswered(probes=True)
         self.beside(self.watch)
-        sender = self.beside(self.send_probes, planner, probe_every_s)
+        sender = self.beside(self.send_probes, probes, probe_every_s)
         for thread in users:
             thread.join()
         self.over.set()

@@ -1,92 +1,77 @@
-"""bench/night draws the nights that it promises, notices wrong answers, and runs on a real cluster."""
+"""bench/night has the night that it promises, notices wrong answers, and runs on a real cluster."""
 
+import json
 import subprocess
 
 import pytest
 
-from harness import local, plan
-from harness.calibration import TABLE, Shape, read_table
+from harness import kernel, local
 from harness.judge import Finished, judge
+from harness.manifest import Job, read_manifest
 from harness.record import Record
 
-RIGHT = {"job": "1", "verdict": "safe", "states": 80_000_000, "digest": "a", "reason": None,
-         "violation": None, "reused_from": None}
+REAL = read_manifest(local.BENCH / "real-night" / "night.json")
+RIGHT = {"job": "1", "verdict": "safe", "states": 80_000_000, "digest": "a", "reason": None, "cause": None,
+         "violation": None, "reused_from": None, "build": "b"}
 
 
-def planner(seed=1):
-    return plan.Planner(read_table(TABLE), plan.ALL, seed, share=1, size=1, exact=True)
+def test_the_real_night_has_its_mix():
+    def between(low, high):
+        return [job for job in REAL if low <= job.states < high]
 
-
-def test_a_shape_is_exact_only_once_a_count_was_predicted():
-    shape = Shape("ring", {"RINGS": 2})
-    for count in [5, 70, 3 * 9 + 100, 3 * 16 + 100, 3 * 25 + 100]:
-        shape.record(count)
-        assert not shape.exact
-    shape.record(3 * 36 + 100)
-    assert shape.exact
-    assert (shape.states(2), shape.states(1000)) == (70, 3_000_100)
-
-
-def test_the_seed_fixes_the_night():
-    assert planner(7).ordinary() == planner(7).ordinary() != planner(8).ordinary()
-
-
-def test_the_ordinary_night():
-    jobs = planner().ordinary()
-    verdicts = [job.verdict for job in jobs]
-    assert (len(jobs), verdicts.count("violation"), verdicts.count("incomplete")) == (300, 75, 3)
-    total = sum(job.states for job in jobs)
-    assert 7e10 < total < 11e10
-    assert 140 <= sum(job.states < 1e6 for job in jobs) <= 160
-    assert 0.75 < sum(job.states for job in jobs if job.user in plan.USERS[:3]) / total < 0.85
-
-
-def test_the_worst_night():
-    jobs = planner().worst()
-    assert len(jobs) == 300 and len({job.family for job in jobs}) == 8
-    assert all(job.verdict == "safe" and 3.9e9 < job.states < 6.4e9 for job in jobs)
-    assert sum(job.states for job in jobs) == pytest.approx(1.5e12, rel=0.03)
+    classes = [between(0, 1e6), between(1e6, 1e8), between(1e8, 1e9), between(1e9, 6e9)]
+    assert [len(jobs) for jobs in classes] == [150, 93, 42, 15]
+    assert [sum(job.verdict == "violation" for job in jobs) for jobs in classes] == [55, 15, 5, 0]
+    assert [sum(job.in_eighth for job in jobs) for jobs in classes] == [19, 12, 5, 2]
+    assert len({job.name for job in REAL}) == 300 and len({job.family for job in REAL}) >= 12
+    assert len({job.family for job in REAL if job.file.startswith("held-out")}) == 3
+    assert sum(256 <= job.defines.get("fabric.depth", 0) <= 1024 for job in REAL) == 100
+    assert sum(job.defines.get("MESSAGES", job.defines.get("BYTES")) >= 64 for job in between(1e8, 6e9)) == 12
+    assert [job.trace for job in classes[2] if job.trace] == ["shortest"] * 2
+    assert len({job.user for job in REAL}) == 25 and len({job.user for job in classes[3]}) == 3
 
 
 @pytest.mark.parametrize("change, complaint", [
     ({}, None),
     ({"verdict": "incomplete"}, "not safe"),
-    ({"states": 79_999_999}, "not 80000000"),
+    ({"verdict": "violation", "cause": "stopped", "reason": "cancelled by ada"}, "not safe"),
+    ({"states": 79_999_999}, "twin"),
     ({"digest": "b"}, "twin"),
+    ({"digest": "b", "build": "another"}, None),
     ({"reused_from": "1"}, "reused"),
 ])
 def test_wrong_answers_are_noticed(change, complaint):
-    job = plan.Job("lanes", {}, "safe", 80_000_000, exact=True, exhaustive=True)
+    job = Job("../examples/lanes.ring", {}, "safe")
     wrong = judge([Finished(job, {**RIGHT, **change})], [Finished(job, RIGHT)]).wrong
     assert complaint in wrong[0] if complaint else wrong == []
 
 
-@pytest.mark.parametrize("states, complaint", [(7, "a local search"), (80_000_001, "not 80000000")])
-def test_a_proof_with_a_wrong_count_is_noticed(states, complaint):
-    job = plan.Job("lanes", {"LANES": 3, "STATES": 3}, "safe", 80_000_000, exact=True)
-    assert complaint in judge([Finished(job, {**RIGHT, "states": states})], []).wrong[0]
+def test_a_small_count_is_held_against_a_local_search():
+    job = Job("../examples/lanes.ring", {"LANES": 3, "STATES": 3}, "safe")
+    assert "a local search" in judge([Finished(job, {**RIGHT, "states": 7})], []).wrong[0]
 
 
-@pytest.mark.parametrize("lost", [0, 1])
-def test_one_lost_state_takes_a_sweep_off_its_line(lost):
-    sweep = [Finished(plan.Job("credit-ring", {"MESSAGES": length}, "safe", 0, exact=False, sweep=1),
-                      {**RIGHT, "states": 1_000_003 * length - 77}) for length in (4000, 4008, 4016)]
-    sweep[-1].result["states"] -= lost
-    assert len(judge(sweep, []).wrong) == 3 * lost
+def test_the_kernels_account_is_of_the_night_alone(tmp_path):
+    (tmp_path / "stat").write_text("".join(f"{at} cpu {3 * at} 0 {at} {at * at} 0 0 {at} 0 0 0\n" for at in range(9)))
+    ticks = kernel.ticks_between([tmp_path / "stat"], 2, 5)
+    assert (ticks["user"], ticks["system"], ticks["idle"]) == (9, 6, 21)
 
 
-def test_a_small_night_on_a_cluster(tmp_path):
-    def run(*command):
-        subprocess.run(command, check=True, timeout=900)
+def test_a_small_night_on_a_cluster_and_its_hard_stop(tmp_path):
+    def night(*options):
+        return subprocess.run([local.BENCH / "night", *options, "--cluster", tmp_path / "cluster.json"],
+                              capture_output=True, text=True, timeout=900)
 
-    table, saved = tmp_path / "table.json", tmp_path / "night.jsonl"
-    run(local.BENCH / "calibrate", "--most-states", "1e5", "--cores", "4", "--out", table)
-    run(local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300")
+    saved, endless = tmp_path / "night.jsonl", tmp_path / "endless.json"
+    entry = {"file": str(local.BENCH / "coupled-night" / "duplex-credits.ring"),
+             "params": {"SLOTS": 9, "MESSAGES": 27}}
+    endless.write_text(f'{{"jobs": [\n  {json.dumps(entry)}\n]}}\n')
+    subprocess.run([local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300"], check=True)
     try:
-        run(local.BENCH / "night", "ordinary", "--share", "0.1", "--size", "1e-4", "--probe-every", "0.5",
-            "--table", table, "--cluster", tmp_path / "cluster.json", "--out", saved)
+        small = night("real", "--eighth", "--most-states", "2e4", "--out", saved)
+        stopped = night(endless, "--stop-after", "1", "--probe-every", "0")
     finally:
-        run(local.RINGCHECK, "down", "--dir", tmp_path)
-    record = Record(saved)
-    assert record.rows("start")[0]["workers"] == 2
-    assert {row["result"]["verdict"] for row in record.rows("answer")} == {"safe", "violation", "incomplete"}
+        subprocess.run([local.RINGCHECK, "down", "--dir", tmp_path], check=True)
+    assert small.returncode == 0 and "| By search | " in small.stdout and "opening" in small.stdout, small
+    assert stopped.returncode == 3 and "1 were stopped" in stopped.stdout, stopped
+    assert {row["result"]["verdict"] for row in Record(saved).rows("answer")} == {"safe", "violation"}

@@ -55,7 +55,7 @@ std::vector<ModelJob> uneven_night(int count, double fewest, double most, std::m
   return jobs;
 }
 
-// As bench/full-night: long streams through small rings, so a job has up to 12,000 levels and little memory.
+// Long streams through small rings, so a job has up to 12,000 levels and little memory.
 std::vector<ModelJob> night_of_rings(int count, double fewest, double most, std::mt19937& random) {
   std::vector<ModelJob> jobs = uneven_night(count, fewest, most, random);
   std::uniform_real_distribution<> uniform;
