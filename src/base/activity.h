@@ -34,8 +34,9 @@ struct ActivityTimes {
   std::string summary() const;  // For the operator's log.
 };
 
-void fields(auto& times,
-            auto& io) requires std::is_same_v<std::remove_cvref_t<decltype(times)>, ActivityTimes> {
+void fields(auto& times, auto& io)
+  requires std::is_same_v<std::remove_cvref_t<decltype(times)>, ActivityTimes>
+{
   for (auto& us : times.us) io(us);
 }
 

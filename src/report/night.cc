@@ -145,8 +145,7 @@ std::string origin_of(std::string_view machine, std::string_view path) {
 
 bool is_date(const std::string& text) {
   std::string form = text;
-  std::ranges::replace_if(
-      form, [](char c) { return c >= '0' && c <= '9'; }, '0');
+  std::ranges::replace_if(form, [](char c) { return c >= '0' && c <= '9'; }, '0');
   const auto part = [&](size_t at) { return std::stoi(text.substr(at)); };
   return form == "0000-00-00" && (std::chrono::year(part(0)) / part(5) / part(8)).ok();
 }

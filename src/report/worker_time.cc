@@ -23,7 +23,7 @@ constexpr size_t kSharesNamed = 10;
 
 double to_milliseconds(double seconds) { return std::round(seconds * 1000) / 1000; }
 
-void rank_job(std::vector<NightTime::Job>& jobs, const NightTime::Job& job, double NightTime::Job::*by) {
+void rank_job(std::vector<NightTime::Job>& jobs, const NightTime::Job& job, double NightTime::Job::* by) {
   jobs.insert(std::ranges::upper_bound(jobs, job.*by, std::greater(), by), job);
   if (jobs.size() > kJobsRanked) jobs.pop_back();
 }

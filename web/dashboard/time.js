@@ -37,7 +37,8 @@ export function nightTime(time) {
     html("div", { class: "shares" }, shareTable("Activity", time.by_activity),
       shareTable("Search", time.by_search), shareTable("User", time.by_user)),
     html("div", { class: "shares" },
-      rankedJobs("The dearest", time.dearest, ["Share", "number", (job) => percent(job.worker_seconds, held)]),
+      rankedJobs("The dearest", time.dearest,
+        ["Share", "number", (job) => percent(job.worker_seconds, held)]),
       rankedJobs("The last to end", time.last,
         ["After", "number", (job) => duration(job.finished_at - time.started_at)])),
   ];
@@ -48,8 +49,11 @@ export function jobTime(searches) {
   const [bySearch, byActivity] = [{}, {}];
   for (const [search, activities] of Object.entries(searches)) {
     bySearch[search] = sum(Object.values(activities));
-    for (const [name, seconds] of Object.entries(activities)) byActivity[name] = (byActivity[name] ?? 0) + seconds;
+    for (const [name, seconds] of Object.entries(activities)) {
+      byActivity[name] = (byActivity[name] ?? 0) + seconds;
+    }
   }
   return [html("p", {}, `It took ${duration(sum(Object.values(bySearch)))} of one worker.`),
-          html("div", { class: "shares" }, shareTable("Activity", byActivity), shareTable("Search", bySearch))];
+          html("div", { class: "shares" }, shareTable("Activity", byActivity),
+            shareTable("Search", bySearch))];
 }
