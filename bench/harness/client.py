@@ -73,7 +73,8 @@ class Client:
         def entry(key: str, job: Job) -> Json:
             variant = {"files": [{"name": job.path.name, "text": job.path.read_text()}],
                        "defines": {name: str(value) for name, value in job.defines.items()}}
-            return {"variant": variant, "key": key, "reuse": False, **({"trace": job.trace} if job.trace else {})}
+            return {"variant": variant, "key": key, "reuse": False,
+                    **({"trace": job.trace} if job.trace else {})}
 
         saved = self.call("jobs", {"user": user, "jobs": [entry(*item) for item in jobs.items()]})
         return [job["job"] for job in saved["jobs"]]

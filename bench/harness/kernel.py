@@ -1,4 +1,4 @@
-"""The kernel's account of machines, from files whose lines are a Unix time and the first line of /proc/stat."""
+"""The kernel's account of machines, from lines that are a Unix time and the first line of /proc/stat."""
 
 from collections import defaultdict
 from pathlib import Path

@@ -25,7 +25,7 @@ def held_s(done: Finished) -> float:
 def shares(parts: Mapping[str, float]) -> str:
     whole = sum(parts.values())
     ranked = sorted(parts.items(), key=lambda item: -item[1])
-    return ", ".join(f"{name} {part / whole:.1%}" for name, part in ranked if part > whole / 2000) or "unknown"
+    return ", ".join(f"{name} {part / whole:.1%}" for name, part in ranked if part > whole / 2000) or "none"
 
 
 def quantile(values: list[float], share: float) -> float:
@@ -62,17 +62,18 @@ class Report:
         def held(look: Json) -> float:
             return float(sum(seen["held"] for job, seen in look["jobs"].items() if job in ids))
 
-        idle_from = 1 + max((at for at, look in enumerate(self.looks) if held(look) > (1 - share) * self.workers),
-                            default=-1)
-        return min([self.seconds] + [look["at_s"] for look in self.looks[idle_from:]])
+        busy = [at for at, look in enumerate(self.looks) if held(look) > (1 - share) * self.workers]
+        later = self.looks[busy[-1] + 1:] if busy else self.looks
+        return min([self.seconds] + [float(look["at_s"]) for look in later])
 
     def print_jobs(self, most: int) -> None:
         print(f"{'job':>13}{'end':>8}{'most workers':>13}{'worker s':>10}{'states':>15}{'us each':>9}")
         for done in sorted(self.finished, key=self.end_s)[-most:]:
             job, states = done.result["job"], done.result["states"]
             sizes = [look["jobs"][job]["workers"] for look in self.looks if job in look["jobs"]]
-            print(f"{job:>13}{self.end_s(done):>8.1f}{max(sizes, default=1):>13}{held_s(done):>10.0f}{states:>15,}"
-                  f"{1e6 * held_s(done) / max(states, 1):>9.1f} {done.job.name}: {done.result['verdict']}")
+            print(f"{job:>13}{self.end_s(done):>8.1f}{max(sizes, default=1):>13}{held_s(done):>10.0f}"
+                  f"{states:>15,}{1e6 * held_s(done) / max(states, 1):>9.1f}",
+                  f"{done.job.name}: {done.result['verdict']}")
 
     def print_groups(self, group_of: Callable[[Finished], str]) -> None:
         all_s = sum(map(held_s, self.finished)) or 1

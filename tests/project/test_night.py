@@ -52,7 +52,8 @@ def test_a_small_count_is_held_against_a_local_search():
 
 
 def test_the_kernels_account_is_of_the_night_alone(tmp_path):
-    (tmp_path / "stat").write_text("".join(f"{at} cpu {3 * at} 0 {at} {at * at} 0 0 {at} 0 0 0\n" for at in range(9)))
+    lines = [f"{at} cpu {3 * at} 0 {at} {at * at} 0 0 {at} 0 0 0\n" for at in range(9)]
+    (tmp_path / "stat").write_text("".join(lines))
     ticks = kernel.ticks_between([tmp_path / "stat"], 2, 5)
     assert (ticks["user"], ticks["system"], ticks["idle"]) == (9, 6, 21)
 
@@ -66,7 +67,8 @@ def test_a_small_night_on_a_cluster_and_its_hard_stop(tmp_path):
     entry = {"file": str(local.BENCH / "coupled-night" / "duplex-credits.ring"),
              "params": {"SLOTS": 9, "MESSAGES": 27}}
     endless.write_text(f'{{"jobs": [\n  {json.dumps(entry)}\n]}}\n')
-    subprocess.run([local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300"], check=True)
+    subprocess.run([local.RINGCHECK, "up", "--workers", "2", "--dir", tmp_path, "--port", "28300"],
+                   check=True)
     try:
         small = night("real", "--eighth", "--most-states", "2e4", "--out", saved)
         stopped = night(endless, "--stop-after", "1", "--probe-every", "0")
