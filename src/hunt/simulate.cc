@@ -3,11 +3,6 @@
 #include "hunt/shrinker.h"
 
 namespace ringcheck {
-namespace {
-
-constexpr uint64_t kMostShrinkingWork = 2'000'000'000;
-
-}  // namespace
 
 Simulation simulate(const Model& model, const hunt::RunOptions& options, const StopSimulation& should_stop) {
   hunt::Runner runner(model);
@@ -25,7 +20,7 @@ Simulation simulate(const Model& model, const hunt::RunOptions& options, const S
     return {outcome, runs.counts()};
   }
   hunt::Shrinker shrinker(runner, *std::move(bug));
-  for (const uint64_t end = runner.work() + kMostShrinkingWork;
+  for (const uint64_t end = runner.work() + options.shrinking_work;
        !shrinker.ended() && runner.work() < end && !stops(true);) {
     shrinker.work();
   }

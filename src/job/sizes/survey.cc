@@ -1,0 +1,183 @@
+#include "job/sizes/survey.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "compiler/compile.h"
+#include "compiler/profile/counted_levels.h"
+#include "hunt/simulate.h"
+#include "job/replay.h"
+#include "job/sizes/estimate.h"
+#include "job/threads.h"
+#include "language/syntax/lexer.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kSecond = 1'000'000'000;  // Of counted work.
+
+constexpr double kLeastShrinking = 0.3;  // As SmallerSizes::scale.
+constexpr uint64_t kWorkOfFirstCopy = kSecond;
+constexpr uint64_t kWorkOfAllCopies = 3 * kSecond;
+constexpr uint64_t kWorkOfACompile = kSecond / 5;
+constexpr uint64_t kShareOfSurvey = 10;  // Early estimates tend to be low.
+constexpr uint64_t kMostGrowthOfCopies = 30;
+constexpr uint64_t kLeastGrowthOfCopies = 3;
+constexpr size_t kMostCopiesTried = 8;
+// Until there are two copies. Both are high, so that the second is seldom too large, or left out.
+constexpr double kLikelyExponent = 9;
+constexpr double kLikelyExponentOfCost = 1;
+// No estimate beyond this changes anything.
+constexpr uint64_t kHopelessStates = 1'000'000'000'000;
+
+// A copy's bounds are raised at once, since each raise would cost a compile.
+Bounds ample_room(const Program& copy, const Sizes& sizes) {
+  int64_t largest = 0;
+  for (const auto& [name, value] : sizes)
+    largest = std::max(largest, name.starts_with("fabric.") ? 0 : value);
+  Bounds room;
+  for (const DefaultBound& bound : default_bounds(copy, copy)) {
+    const bool is_dear =
+        bound.pair == kNone ? copy.cpu == Cpu::kArm : copy.queue_pairs[bound.pair].has_pieces();
+    const auto ample = std::min<int64_t>(is_dear || bound.queue != Points::kPlacementQueue ? 0 : 2 * largest,
+                                         most_of(bound.name, bound.value));
+    if (const int64_t value = std::max<int64_t>(ample, kLeastRaisedBound);
+        !bound.is_visible && value > bound.value)
+      room[bound.name] = value;
+  }
+  return can_be_searched(copy, room) ? room : Bounds();
+}
+
+// A search by levels gives the shortest trace, if it has the states for that.
+std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& sizes,
+                                             const CountedLevels& proof) {
+  Bounds room = ample_room(copy, sizes);
+  room.merge(all_late_receives(copy));
+  const Program searched = with_bounds(copy, room);
+  const std::shared_ptr<const Model> model = compile(searched, {kHasty});
+  std::optional<FoundViolation> found;
+  if (proof.has_finding && count_levels(*model, {.work = kWorkOfFirstCopy / 2, .judges = true}).has_finding)
+    found = search_on_threads(model, {.limits = {.max_states = 1'000'000}}).violation;
+  if (!found)
+    found = simulate(*model, {.work = kSecond / 2, .shrinking_work = kSecond / 4}).outcome.violation;
+  if (!found) return {};
+  std::optional<Violated> violated = replay_found(copy, searched, kHasty, *found).violation;
+  if (!violated) return {};
+  return SmallerViolation{sizes, violated->kind, violated->depth, std::move(violated->message),
+                          std::move(violated->summary)};
+}
+
+class Surveyor {
+ public:
+  explicit Surveyor(const Program& written) : written_(written), copies_(smaller_sizes(written)) {}
+
+  Survey survey() && {
+    auto untried = std::span<const SmallerSizes>(copies_);
+    for (size_t tries = 0; tries < kMostCopiesTried && !untried.empty(); ++tries) {
+      const std::optional<size_t> next = states_.empty() ? 0 : next_of(untried);
+      if (!next || !search(untried[*next])) break;
+      untried = untried.subspan(*next + 1);
+    }
+    if (states_.empty()) return std::move(survey_);
+    survey_.states = std::max(states_.at(0, kLikelyExponent, repeats()), least_states_);
+    survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
+    return std::move(survey_);
+  }
+
+ private:
+  double repeats() const { return copies_.front().repeats; }
+
+  double work_at(double scale) const {
+    return static_cast<double>(states_.at(scale, kLikelyExponent)) *
+           static_cast<double>(costs_.at(scale, kLikelyExponentOfCost));
+  }
+
+  // The largest that it can afford, if that would tell anything new.
+  std::optional<size_t> next_of(std::span<const SmallerSizes> untried) const {
+    if (survey_.clean.size() > 1 && states_.at(0, kLikelyExponent) > kHopelessStates) return {};
+    const double left = std::min<double>(kWorkOfAllCopies, work_at(0) * repeats() / kShareOfSurvey) -
+                        static_cast<double>(work_ + kWorkOfACompile);
+    std::optional<size_t> next;
+    for (size_t index = 0; index < untried.size() && work_at(untried[index].scale) <= left; ++index) {
+      const uint64_t growth = states_.at(untried[index].scale, kLikelyExponent) / last_states_;
+      if (next && growth > kMostGrowthOfCopies) break;
+      if (growth >= kLeastGrowthOfCopies) next = index;
+    }
+    // One copy alone gives only a guess.
+    if (!next && states_.size() == 1 && left > static_cast<double>(work_)) next = 0;
+    return next;
+  }
+
+  // Gives false if no larger copy is worth a try.
+  bool search(const SmallerSizes& smaller) {
+    const std::optional<Program> copy = program_at_sizes(written_, smaller.sizes);
+    if (!copy) return true;
+    const Program searched = with_bounds(*copy, ample_room(*copy, smaller.sizes));
+    const std::shared_ptr<const Model> model = compile(searched, {for_proof(kHasty)});
+    const bool is_first = states_.empty();
+    const CountedLevels counted =
+        model->initial_violation()
+            ? CountedLevels{.has_finding = true}
+            : count_levels(*model, {.work = is_first ? kWorkOfFirstCopy : kWorkOfAllCopies, .judges = true});
+    work_ += counted.work + kWorkOfACompile;
+    last_states_ = std::max<uint64_t>(counted.states, 1);
+    least_states_ = std::max(least_states_, counted.states);
+    if (counted.has_finding || (is_first && !counted.is_whole))
+      survey_.violation = violation_in(*copy, smaller.sizes, counted);
+    // A count that was cut short is still better than a guess that it has passed.
+    if (counted.is_whole || is_first || counted.states > states_.at(smaller.scale, kLikelyExponent)) {
+      states_.add(smaller.scale, last_states_);
+      costs_.add(smaller.scale, counted.work / last_states_ + 1);
+    }
+    if (counted.is_whole &&
+        needs_of(*copy, searched, {counted.coverage.begin(), counted.coverage.end()}).empty())
+      survey_.clean.push_back(smaller.sizes);
+    return counted.is_whole;
+  }
+
+  const Program& written_;
+  const std::vector<SmallerSizes> copies_;
+  Growth states_;
+  Growth costs_;
+  uint64_t last_states_ = 0;
+  uint64_t least_states_ = 0;
+  uint64_t work_ = 0;
+  Survey survey_;
+};
+
+}  // namespace
+
+bool has_dear_levels(const Program& written, size_t state_words) {
+  constexpr int64_t kDear = 40'000;
+  const auto words = static_cast<int64_t>(state_words);
+  return std::ranges::any_of(written.params, [&](const auto& parameter) {
+    const int64_t size = language::parse_integer(parameter.second).value_or(0);
+    return !parameter.first.starts_with("fabric.") && words * std::clamp<int64_t>(size, 0, words) >= kDear;
+  });
+}
+
+bool is_worth_a_survey(const Program& written) {
+  const std::vector<SmallerSizes> copies = smaller_sizes(written);
+  return !copies.empty() && (copies.front().scale <= -kLeastShrinking || copies.front().repeats > 1);
+}
+
+Survey survey_sizes(const Program& written) {
+  try {
+    return Surveyor(written).survey();
+  } catch (const InputError&) {
+    return {};  // A step passes a limit of the language. The search will say so.
+  }
+}
+
+// Nothing else of the job goes on meanwhile, though a proof could have hundreds of workers. So a state earns
+// only a nanosecond, unless a copy has a bug.
+uint64_t hunting_allowance(const Survey& survey, uint64_t max_states) {
+  constexpr uint64_t kMostHunting = 30 * kSecond;
+  constexpr uint64_t kLeastHunting = kSecond / 4;  // The runs beside a search do about as much.
+  constexpr uint64_t kGainByABug = 1000;
+  const uint64_t states = std::min({survey.states, 3 * std::min(max_states, kMostHunting), kMostHunting});
+  const uint64_t allowance = std::min(states * (survey.violation ? kGainByABug : 1), kMostHunting);
+  return allowance < kLeastHunting ? 0 : allowance;
+}
+
+}  // namespace ringcheck

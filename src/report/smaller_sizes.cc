@@ -1,0 +1,66 @@
+#include "report/smaller_sizes.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "report/words.h"
+
+namespace ringcheck {
+namespace {
+
+std::string options_of_sizes(const nlohmann::json& sizes) {
+  std::vector<std::string> options;
+  for (const auto& [name, value] : sizes.items())
+    options.push_back(fmt::format("-D {}={}", name, value.dump()));
+  return fmt::format("`{}`", fmt::join(options, " "));
+}
+
+}  // namespace
+
+nlohmann::json survey_json(const Survey& survey) {
+  nlohmann::json json = {{"estimated_states", nullptr},
+                         {"no_violation", survey.clean},
+                         {"violation", nullptr},
+                         {"runs_at_full_size", survey.runs}};
+  if (survey.states != 0) json["estimated_states"] = survey.states;
+  if (const std::optional<SmallerViolation>& found = survey.violation) {
+    json["violation"] = {{"sizes", found->sizes},
+                         {"kind", name_of(found->kind)},
+                         {"depth", found->depth},
+                         {"message", found->message},
+                         {"summary", found->summary}};
+  }
+  return json;
+}
+
+std::vector<std::string> survey_text(const nlohmann::json& survey) {
+  std::vector<std::string> paragraphs;
+  if (const nlohmann::json& found = survey.at("violation"); !found.is_null()) {
+    paragraphs.push_back(fmt::format(
+        "At these smaller sizes it has a violation ({}) at depth {}: {}. That is no verdict on your sizes. "
+        "For its trace, check the variant with those options.",
+        found.at("kind").get<std::string>(), found.at("depth").dump(), options_of_sizes(found.at("sizes"))));
+    for (const std::string sentence : found.at("summary")) paragraphs.push_back(sentence);
+  } else if (const nlohmann::json& clean = survey.at("no_violation"); !clean.empty()) {
+    paragraphs.push_back(
+        fmt::format("A whole search met no violation with {}, which keep the order and the divisibility of "
+                    "your sizes. That proves nothing of yours.",
+                    options_of_sizes(clean.back())));
+  }
+  // By the rule of three.
+  if (const uint64_t runs = survey.at("runs_at_full_size"); runs >= 30) {
+    paragraphs.push_back(
+        fmt::format("At your sizes, {} met none. With 95% confidence, they would have met a bug that shows "
+                    "in one such run "
+                    "of {}. Rarer bugs exist.",
+                    counted(runs, "random run"), with_commas(runs / 3)));
+  }
+  if (const nlohmann::json& states = survey.at("estimated_states");
+      !states.is_null() && survey.at("violation").is_null())
+    paragraphs.push_back(
+        fmt::format("By the smaller sizes, a proof needs about {:.0e} states.", states.get<double>()));
+  return paragraphs;
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,37 @@
+// What searches of a job's copies with smaller sizes have shown. None of it is a verdict. Thread-safe.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/violation.h"
+#include "language/smaller_sizes.h"
+
+namespace ringcheck {
+
+// Its trace has replayed, and it stands at those sizes.
+struct SmallerViolation {
+  Sizes sizes;
+  ViolationKind kind = ViolationKind::kAssertion;
+  uint64_t depth = 0;
+  std::string message;
+  std::vector<std::string> summary;
+};
+
+struct Survey {
+  uint64_t states = 0;          // An estimate for the job's proof, or 0 if there is none.
+  uint64_t work_per_state = 0;  // Likewise, as Expansion::work.
+  std::vector<Sizes> clean;     // Whole searches at these met no violation.
+  std::optional<SmallerViolation> violation;
+  uint64_t runs = 0;  // The random runs at the job's own sizes that met none.
+};
+
+// The member `smaller_sizes` of a result.
+nlohmann::json survey_json(const Survey& survey);
+
+// What that member says, as paragraphs.
+std::vector<std::string> survey_text(const nlohmann::json& survey);
+
+}  // namespace ringcheck
