@@ -28,6 +28,7 @@ param FAULTS: 0..2 = 1;  // The design gives up at a second failed port.
 require MESSAGES >= 1, "a ring needs a message to carry";
 
 fabric { link_failures = FAULTS; stores = 4; }
+may_abort link_failures > 1;
 
 struct Stripe { message: 1..MESSAGES; part: 0..1; }
 

@@ -26,7 +26,7 @@ enum class Cause : uint8_t {
   kFinishBy,
   kFirstTrace,
   kNotReached,    // It is a rung of a ladder, and the one below is not safe.
-  kMaybeExcused,  // An `abort` may answer a fault, or a refusal behind it.
+  kMaybeExcused,  // Only in results that 0.6.0 stored.
 };
 
 inline bool is_time_limit(Cause cause) { return cause == Cause::kMaxTime || cause == Cause::kFinishBy; }

@@ -25,7 +25,6 @@
 #include "language/frontend.h"
 #include "language/held_clocks.h"
 #include "reference/checker/checker.h"
-#include "reference/checker/past_refusals.h"
 #include "reference/merged/merged.h"
 #include "report/result.h"
 #include "report/weakenings.h"
@@ -207,7 +206,6 @@ ReferenceResult search_reference(const Semantics& semantics, bool numbered, cons
                                                       .numbered = numbered});
   if (found.cause == Cause::kStopped)
     found.cause = stopped_by == Cause::kNone ? Cause::kDepthLimit : stopped_by;
-  settle_doubtful_abort(semantics.fabric().program(), options.max_states, found);
   return found;
 }
 

@@ -149,13 +149,6 @@ class KernelWriter {
   }
 
   void write_fabric_step(const Action& action, Value choice) {
-    if (is_fault(action.kind) && action.kind != ActionKind::kWriteBack && can_excuse_aborts(program_)) {
-      layout_.fault_fired.set(code_, 1);
-      if (is_counted(action.kind))
-        layout_.fault_count.add(code_, layout_.fault_count.get(code_) < program_.counted_faults);
-      if (action.kind == ActionKind::kKillAdapter)
-        layout_.adapter_died[program_.host_of(action.actor)].set(code_, 1);
-    }
     if (needs_numbers(program_, action.kind, action.actor, action.choice))
       code_.reach(Points::kNeededNumbers);
     native_rule_of(action.kind).fire({codegen_, directions_, action}, choice);

@@ -83,12 +83,6 @@ struct NumberedRequest {
   SearchLimits limits;
 };
 
-struct RefusalsRequest {
-  Variant written;
-  Recipe program;
-  uint64_t max_states = 0;
-};
-
 struct ConfirmRequest {
   Variant variant;
   std::vector<uint32_t> points;
@@ -107,7 +101,7 @@ struct PassRequest {
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
                                   ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest,
-                                  RefusalsRequest, WeighingRequest, ConfirmRequest, QueuesRequest>;
+                                  WeighingRequest, ConfirmRequest, QueuesRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -162,10 +156,6 @@ SmallOutcome reply_to(const SearchRequest& request) {
   } catch (const std::bad_alloc&) {
     return SearchOutcome{.cause = Cause::kNoRoom};
   }
-}
-
-PastRefusals reply_to(const RefusalsRequest& request) {
-  return judge_past_refusals(build_program(request.written), request.program.build(), request.max_states);
 }
 
 SearchOutcome reply_to(const NumberedRequest& request) {
@@ -279,11 +269,6 @@ CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {
 SearchOutcome Errands::search_numbered(const Search& search) const {
   const NumberedRequest request{recipe_of(search), search.limits};
   return wire::decode<SearchOutcome>(ask("the search with sequence numbers", bytes_of(request))).value();
-}
-
-PastRefusals Errands::search_past_refusals(const Search& search, uint64_t max_states) const {
-  const RefusalsRequest request{search.written->variant, recipe_of(search), max_states};
-  return wire::decode<PastRefusals>(ask("judging the refusals behind a time-out", bytes_of(request))).value();
 }
 
 SmallOutcome Errands::search_or_fail(const Search& search) const {

@@ -36,7 +36,6 @@ class Errands {
   // These take as long as a search.
   CyclesJudged judge_cycles(const CycleRequest& request) const;
   SearchOutcome search_numbered(const Search& search) const;
-  PastRefusals search_past_refusals(const Search& search, uint64_t max_states) const;
   // It gives nothing if the variant passes a limit of the language or a violation does not replay, and
   // Cause::kNoRoom if memory runs out.
   SmallOutcome search_or_fail(const Search& search) const;

@@ -149,11 +149,11 @@ class LooseRuns {
     if (!ends) go_to(at.next);
   }
 
-  // Once a fault has fired, later errors may excuse an `abort` that nothing excuses yet.
+  // A forbidden `abort` would only put another violation in the place of the hang.
   void end_run() {
     State state = state_;
     const Outcome outcome = fabric_.apply(state, {StepKind::kThread, thread_});
-    if (outcome.kind == Outcome::kViolation && !start_.fault_fired) return;
+    if (outcome.kind == Outcome::kViolation) return;
     may_come_to(is_progress(outcome, goal_) ? Outlook::kProgress : Outlook::kAvoidableEnd);
   }
 

@@ -208,8 +208,6 @@ std::string JobPlan::purpose() const {
     whys.emplace_back("to look in smaller steps for a hang that is shorter than its violation");
   } else if (progress_.kept) {
     whys.emplace_back("to look for a shorter violation");
-  } else if (progress_.doubted) {
-    whys.emplace_back("to see whether refusals excuse an `abort`");
   } else if (progress_.phase == Phase::kLastResort) {
     whys.emplace_back("only to look for a violation, since it was too large with more room");
   } else {
@@ -231,7 +229,7 @@ std::string JobPlan::purpose() const {
   }
   std::string text = due_.name.empty() ? "the whole variant" : due_.name;
   if (!whys.empty()) text += ", " + listed(whys);
-  if (!progress_.doubted && due_.limits.max_states < options_.limits.max_states / 2)
+  if (due_.limits.max_states < options_.limits.max_states / 2)
     text += ", for up to " + counted(due_.limits.max_states, "state");
   return text;
 }
@@ -295,11 +293,6 @@ JobPlan::Step JobPlan::after_search(SearchOutcome outcome, const Errands& errand
   if (next.widths.must_repeat(due_, outcome, errands)) return go_on(next);
   if (std::exchange(next.defers, false))
     return JobPlan(job_, options_, std::move(next)).search_with_numbers(errands);
-  if (std::optional<SearchOutcome> doubted = std::exchange(next.doubted, {})) {
-    JobPlan then(job_, options_, std::move(next));
-    then.has_deferred_ = true;
-    return then.after_search(*std::move(doubted), errands);
-  }
   if (due_.is_proof() && next.proofs.moves_on(due_, outcome, options_.limits.max_states)) return go_on(next);
   next.room.unsized.merge(needs_after(outcome).unsized);
   next.proofs.take(due_, outcome, options_.proofs);
@@ -456,27 +449,6 @@ JobPlan::Step JobPlan::after_violation(const SearchOutcome& outcome, Progress ne
     return with_kept(outcome, std::move(next), violated(outcome, std::move(replayed)), errands);
   }
   if (replayed.cause == Cause::kLeftOutRuns) return after_misnumbered(std::move(next));
-  if (replayed.cause == Cause::kMaybeExcused && next.kept) {
-    next.kept->outcome.violation.value().minimal = false;
-    return replay_kept(*next.kept, errands);
-  }
-  if (replayed.cause == Cause::kMaybeExcused && !has_any_length(*job_)) {
-    if (!has_deferred_) {
-      next = progress_;
-      next.doubted = outcome;
-      NextSearch empty = go_on(next);
-      empty.whole = {outcome.states, outcome.depth};
-      return empty;
-    }
-    PastRefusals past = errands.search_past_refusals(due_, options_.limits.max_states);
-    if (past.outcome.verdict == Verdict::kSafe) return after_literal_proof(std::move(past.outcome), errands);
-    if (past.other.violation) {
-      JobVerdict other = violated(outcome, std::move(past.other));
-      judge_depths(other, {.levels = true});
-      return other;
-    }
-    if (!past.other.needs.empty()) replayed = std::move(past.other);
-  }
   if (replayed.needs.empty()) return without_trace(outcome, replayed.cause, replayed.obstacle);
   if (next.phase == Phase::kChosen) return after_chosen({}, true);
   // This search has not seen all, and none with more room could make up for that at a visible bound.
@@ -521,15 +493,6 @@ JobPlan::Step JobPlan::search_with_numbers(const Errands& errands) const {
     outcome = errands.search_numbered(due_);
   }
   return after_search(std::move(outcome), errands);
-}
-
-// The outcome stands for that of the search that is due, and has left nothing for a second search to see.
-JobPlan::Step JobPlan::after_literal_proof(SearchOutcome outcome, const Errands& errands) const {
-  JobPlan literal = *this;
-  literal.options_.second_search = false;
-  Step step = literal.after_search(std::move(outcome), errands);
-  if (auto* verdict = std::get_if<JobVerdict>(&step)) verdict->engine = Engine::kLiteral;
-  return step;
 }
 
 // The job has a violation, and all that is left is to find the shortest. `kept` is its verdict, if the search
@@ -722,12 +685,6 @@ JobVerdict JobPlan::only(SearchOutcome outcome, const Errands& errands) const {
 }
 
 JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
-  if (progress_.doubted) {
-    outcome.states = progress_.doubted->states;
-    outcome.depth = progress_.doubted->depth;
-    outcome.workers = std::max(outcome.workers, progress_.doubted->workers);
-    is_tallied = false;
-  }
   // The levels of a proof rule out no violation of their depth.
   if (due_.is_proof()) {
     outcome.depth = progress_.proofs.opening.depth;
@@ -746,12 +703,10 @@ JobVerdict JobPlan::cut_short(SearchOutcome outcome, bool is_tallied) const {
 
 JobVerdict JobPlan::without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const {
   const FoundViolation& found = outcome.violation.value();
-  std::string reason = cause == Cause::kMaybeExcused
-                           ? obstacle
-                           : fmt::format("the search found a violation ({}) at depth {}, but {}",
-                                         name_of(found.kind), found.depth, obstacle);
+  std::string reason = fmt::format("the search found a violation ({}) at depth {}, but {}",
+                                   name_of(found.kind), found.depth, obstacle);
   // It has replayed, and does not stand.
-  if (cause == Cause::kLeftOutRuns || cause == Cause::kMaybeExcused) outcome.violation.reset();
+  if (cause == Cause::kLeftOutRuns) outcome.violation.reset();
   JobVerdict verdict = cut_short(std::move(outcome));
   verdict.withhold(cause, std::move(reason));
   return verdict;

@@ -65,7 +65,7 @@ class JobPlan {
            !options_.exhaustive && !defers();
   }
   // Whether the search that is due is empty, and next() then searches on the reference checker.
-  bool defers() const { return progress_.defers || progress_.doubted; }
+  bool defers() const { return progress_.defers; }
 
   // Each takes the outcome of the search that is due, and throws as the errands do.
   using Step = std::variant<NextSearch, JobVerdict>;
@@ -113,8 +113,6 @@ class JobPlan {
     // So has one in the steps of the reference checker, which is due to search in its place. The search that
     // others are given is then empty, and so they hold no finding while that goes on.
     bool defers = false;
-    // Likewise: the outcome of a search that met an `abort` which refusals may excuse.
-    std::optional<SearchOutcome> doubted;
     std::string round;  // The round's note.
     Needs open;         // What the round's safe searches have left open.
     Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
@@ -151,7 +149,6 @@ class JobPlan {
   Step after_violation(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
   NextSearch after_misnumbered(Progress next) const;
   Step search_with_numbers(const Errands& errands) const;
-  Step after_literal_proof(SearchOutcome outcome, const Errands& errands) const;
   Step with_kept(const SearchOutcome& outcome, Progress next, std::optional<JobVerdict> kept,
                  const Errands& errands) const;
   Step in_round(const SearchOutcome& outcome, Progress next, const Errands& errands) const;
@@ -171,7 +168,6 @@ class JobPlan {
   std::shared_ptr<const Round> round_;
   Search due_;
   std::optional<JobVerdict> chosen_;
-  bool has_deferred_ = false;  // It is taking `doubted` up again.
 };
 
 }  // namespace ringcheck

@@ -14,8 +14,6 @@
 #include "job/numbered_search.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
-#include "reference/checker/past_refusals.h"
-#include "reference/checker/refusals.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
 #include "reference/stuck/merged_closure.h"
@@ -272,8 +270,6 @@ Replayed judge_trace(const Program& written, const Program& searched, const Trac
     return {.cause = Cause::kLeftOutRuns, .obstacle = std::move(why)};
   if (Needs needs = needs_of_trace(written, searched, trace); !needs.empty())
     return {.needs = std::move(needs)};
-  if (std::string why = why_abort_is_in_doubt(searched, trace); !why.empty())
-    return {.cause = Cause::kMaybeExcused, .obstacle = std::move(why)};
   std::string file = write_trace(trace);
   if (file.size() > kMaxTraceBytes)
     return {.cause = Cause::kNoTrace,
@@ -305,12 +301,6 @@ Replayed replay_found(const Program& written, const Program& searched, Reduction
   } catch (const FailedCheck& error) {
     return rejected_for(error);
   }
-}
-
-PastRefusals judge_past_refusals(const Program& written, const Program& searched, uint64_t max_states) {
-  const ReferenceResult found = search_past_refusals(searched, max_states);
-  return {outcome_of(found),
-          found.traces.empty() ? Replayed() : judge_trace(written, searched, found.traces[0])};
 }
 
 }  // namespace ringcheck

@@ -20,14 +20,6 @@ struct Replayed {
 Replayed replay_found(const Program& written, const Program& searched, Reductions reductions,
                       const FoundViolation& found);
 
-// What becomes of a search whose violation had the cause kMaybeExcused. See
-// reference/checker/past_refusals.h.
-struct PastRefusals {
-  SearchOutcome outcome;
-  Replayed other;  // The violation that it has instead, if any.
-};
-PastRefusals judge_past_refusals(const Program& written, const Program& searched, uint64_t max_states);
-
 // What may have caused the violation in a trace of `searched`. It stands if that is nothing.
 Needs needs_of_trace(const Program& written, const Program& searched, const Trace& trace);
 

@@ -6,7 +6,6 @@
 #include "job/fair_cycles.h"
 #include "job/own_room.h"
 #include "language/tables/settings.h"
-#include "reference/checker/refusals.h"
 #include "reference/checker/search_on.h"
 #include "reference/trace/numbering.h"
 
@@ -26,8 +25,7 @@ bool was_raised(const Variant& of_trace, const std::string& define) {
 bool stands(const Program& changed, const Bounds& room, const Program& roomy, const Trace& trace) {
   const Needs needs = trace.cycle.empty() ? needs_of_trace(changed, roomy, trace)
                                           : needs_of_cycle(changed, room, roomy, trace);
-  return needs.empty() && why_misnumbered(roomy, trace).empty() &&
-         why_abort_is_in_doubt(roomy, trace).empty();
+  return needs.empty() && why_misnumbered(roomy, trace).empty();
 }
 
 }  // namespace

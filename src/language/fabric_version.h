@@ -1,5 +1,5 @@
-// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 5, the rules of 0.1.0 to
-// 0.5.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
+// The versions of the fabric's rules. Every search uses the newest. Versions 1 to 6, the rules of 0.1.0 to
+// 0.6.0, serve only to replay the traces that those releases wrote, so only the front end and the literal
 // fabric need to follow them.
 #pragma once
 
@@ -8,7 +8,7 @@
 namespace ringcheck {
 
 inline constexpr uint32_t kFirstFabric = 1;
-inline constexpr uint32_t kFabricVersion = 6;
+inline constexpr uint32_t kFabricVersion = 7;
 
 // All that the versions differ in, but for defaults, which are in the rows of tables/settings.h. Each switch
 // is off in the newest version. A rule that only adds violations needs none, since old traces still end in
@@ -37,7 +37,6 @@ struct OldRules {
   bool receives_pass_stores = false;     // A `post_recv` takes effect at once, even ahead of buffered stores.
   bool trusts_signaled = false;          // `ownership` takes a computed `signaled` to be true.
   // On in versions 1 to 4.
-  bool any_error_excuses = false;     // After a fault, it does not matter what error an `abort` follows.
   bool verbs_pass_stores = false;     // A `close` waits only behind a late receive, and no call is buffered.
   bool doorbells_are_prompt = false;  // No news outruns a receive on `srd` or `ud`.
   bool receives_are_depth = false;    // `notices` counts only at an end with a pool.
@@ -61,10 +60,11 @@ struct OldRules {
   bool timers_hold_for_ever = false;      // One that nobody stops still holds back those that outlast it.
   bool ends_have_one_duty = false;        // In a fair run, newer requests can go on in place of late work.
   bool code_counts_as_written = false;    // No constant is followed through a variable.
-  bool one_fault_excuses = false;         // Of an `abort`, however many queue pairs it gives up for.
   bool processes_never_idle = false;      // A process puts off its `abort` only by serving its goals.
   bool ends_are_sure = false;  // The end of a service is a way out for its goals, however optional.
   bool records_mix = false;    // One can stand where another belongs.
+  // On in versions 1 to 6.
+  bool infers_intent = false;  // No line says when a thread may give up, or what it owes.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -76,7 +76,6 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.atomics_are_strict = old.stores_follow_loads = old.unlock_is_fence = version <= 3;
   old.errors_drop_atomics = old.silence_is_at_death = old.stale_packets_are_extra = version <= 3;
   old.srd_fails_whole = old.receives_pass_stores = old.trusts_signaled = version <= 3;
-  old.any_error_excuses = version <= 4;
   old.verbs_pass_stores = old.doorbells_are_prompt = version <= 4;
   old.receives_are_depth = old.stale_packets_mix = version <= 4;
   old.lock_is_fence = old.loads_have_no_dates = version <= 4;
@@ -84,9 +83,10 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.signals_fence_as_written = old.receives_pass_calls = old.depth_states_receives = version <= 5;
   old.gaps_end_discards = old.stale_packets_help = old.errors_keep_fences = version <= 5;
   old.connections_keep_order = old.timers_hold_for_ever = old.ends_have_one_duty = version <= 5;
-  old.code_counts_as_written = old.one_fault_excuses = old.records_mix = version <= 5;
+  old.code_counts_as_written = old.records_mix = version <= 5;
   old.processes_never_idle = old.half_resets_help = old.loans_ignore_buffers = version <= 5;
   old.death_stops_requests = old.resets_start_low = old.ends_are_sure = version <= 5;
+  old.infers_intent = version <= 6;
   return old;
 }
 

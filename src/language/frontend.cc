@@ -72,7 +72,6 @@ Program analysed(const Variant& variant) {
   }
   place_remainders(program);
   find_avoidable_ends(program);
-  find_excuses(program);
   find_strays(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);

@@ -26,7 +26,8 @@ inline constexpr int64_t kSpanWords = 64;
 inline constexpr int64_t kDepth = 4096;           // And the size of a pool or a completion queue.
 inline constexpr int64_t kUnplaced = 4 * kDepth;  // And `notices` and `stale`, whose defaults follow `depth`.
 inline constexpr int64_t kStores = 255;
-inline constexpr int64_t kFaults = 255;  // Of each kind.
+inline constexpr int64_t kMixesOfFaults = 4096;  // That `may_abort` can tell apart.
+inline constexpr int64_t kFaults = 255;          // Of each kind.
 inline constexpr int64_t kMessages = 1'000'000'000;
 // Range analysis takes a length of `any` to be so long at most. A count therefore fits no narrower type.
 inline constexpr int64_t kLongestLength = int64_t{1} << 62;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -144,7 +145,6 @@ struct QueuePair {
   // Its settings.
   int64_t path_number = 0;
   bool reliable = false;
-  bool fails_over = false;  // It may be a rail.
   uint32_t depth = 0;
   bool states_depth = false;    // It is not left to the default.
   uint32_t added_posts = 0;     // How much of `depth` is for the send queue alone. Only -D sets it.
@@ -171,13 +171,6 @@ struct QueuePair {
   bool rnr_fails = false;
 
   Transport transport = Transport::kRc;
-  // Whether an `abort` can depend on what faults, and what the protocol's mistakes, have done to it. A state
-  // tells of them only then. See reference/fabric/blame.h.
-  bool notes_strikes = false;
-  bool notes_mistakes = false;
-  bool errs_without_close = false;  // Some mistake that it notes needs no `close`.
-  bool notes_closes = false;        // Some post `reuses` it. Then it notes the other two.
-  bool is_witness = false;          // It is among some Failover::witnesses.
 
   bool is_srd() const { return transport == Transport::kSrd; }
   bool is_ud() const { return transport == Transport::kUd; }
@@ -331,9 +324,7 @@ struct Instruction {
   // itself. See merge/hang_graph.h.
   bool is_avoidable = false;
   std::vector<uint32_t> own_goals;  // If it has any, a run puts it off only by serving one again and again.
-  std::vector<Pick> named;          // The ends that a kAbort gives up for. None, if it is plain.
   bool is_fair = false;             // A kProgress whose goal must recur, or a kAbort that no fair run shuns.
-  bool reuses = false;        // A post on an end that its thread may have closed. See passes/excuses.cc.
   bool lingers = false;       // A kAny whose value 1 keeps a load waiting, which no fair run does for ever.
   bool is_late = false;       // A later store of its thread has passed it. See passes/late_loads.cc.
   bool follows_pick = false;  // It is in a copy of the code behind an `any`. See passes/picks.cc.
@@ -353,8 +344,6 @@ struct Instruction {
   std::string text;
 };
 
-inline bool is_plain_abort(const Instruction& at) { return at.code == Code::kAbort && at.named.empty(); }
-
 inline bool polls_shared_queue(const Instruction& at) {
   return at.code == Code::kPoll && at.pick.completion_queue != kNone;
 }
@@ -366,14 +355,17 @@ struct BufferedCall {
   bool is_shared = false;  // That goes for other threads, and not just for the adapter.
 };
 
-// The queue pairs by which a thread's `abort` is judged, though it does not name them. See passes/rails.cc.
-struct Failover {
-  std::vector<uint32_t> foreign;       // Those of other rings, whose errors are nothing to it.
-  std::vector<uint32_t> rails;         // Those that a plain one gives up for.
-  std::map<uint32_t, uint32_t> twins;  // One on the same path, by the queue pair that is named alone.
-  bool may_lose_data = false;          // A plain one needs only the death of an adapter of the thread's host.
-  // By rail that a fault must have struck, the queue pairs whose strike counts for it.
-  std::map<uint32_t, std::vector<uint32_t>> witnesses;
+// The kinds of fault, each with its own budget.
+enum Budget : uint8_t { kLosses, kLinkFailures, kNicFailures, kCrashes, kBudgets };
+using FaultCounts = std::array<uint32_t, kBudgets>;
+
+// Under OldRules::infers_intent, the tally of the runs that judge `stuck`.
+inline constexpr uint32_t kOldHangTally = 1;
+
+// A `may_abort` that the budgets can meet. Only results read it.
+struct Permit {
+  std::vector<uint32_t> threads;   // None, if it is for all.
+  std::vector<FaultCounts> after;  // The least counts of which it holds.
 };
 
 struct Thread {
@@ -390,8 +382,8 @@ struct Thread {
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool buffers_signals = false;   // It starts or stops a timer, or arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
-  Failover failover;
-  std::vector<Location> unmoved;  // Each `var` that keeps a constant, and is taken for state all the same.
+  std::vector<uint32_t> may_abort;  // The tallies at which its `abort` is no violation.
+  std::vector<Location> unmoved;    // Each `var` that keeps a constant, and is taken for state all the same.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -431,7 +423,6 @@ struct Points {
     // This and the next four: that state has had fewer than 1, 2, 4, 8 or 16 deliveries in eager steps.
     kHangMayShowMuchLater,
     kAborted = kHangMayShowMuchLater + 5,
-    kCloseErred,  // A `close`, or a post behind one, was a mistake that can take an excuse away.
     kLoss,
     kLinkFailure,
     kNicFailure,
@@ -543,8 +534,10 @@ struct Program {
   // statement is progress once all processes have ended and all streams are delivered.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
-  // The most faults that an `abort` can need, crashes aside. It is 0 if any one fault will do.
-  uint32_t counted_faults = 0;
+  // By tally and Budget, the tally after one more fault. A run starts at 0. See lowering/may_abort.cc.
+  std::vector<FaultCounts> tally = {{}};
+  std::vector<Permit> permits;
+  std::vector<FaultCounts> survived;  // The greatest counts within the budgets at which no thread may abort.
 
   std::vector<std::string> hosts;
   std::vector<Array> arrays;
@@ -702,24 +695,9 @@ inline uint32_t separate_goals(const Program& program) {
   return program.goals.size() > 1 ? program.goals.size() : 0;
 }
 
-// Whether some `abort` can come after a fault, so that a state must tell if one has fired. In a part, that
-// `abort` may be another part's.
-inline bool can_excuse_aborts(const Program& program) {
-  return program.loss + program.link_failures + program.nic_failures + program.crashes > 0 &&
-         (has_step(program, Code::kAbort) ||
-          std::ranges::any_of(program.queue_pairs, &QueuePair::notes_mistakes));
-}
-
-// Whether that fault is one of Program::counted_faults. To fall silent is only the rest of a death.
-constexpr bool is_counted(StepKind fault) {
-  return fault != StepKind::kCrash && fault != StepKind::kFallSilent;
-}
-
-// Whether an `abort` can depend on the death of an adapter of that host.
-inline bool notes_deaths(const Program& program, uint32_t host) {
-  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
-    return thread.host == host && thread.failover.may_lose_data;
-  });
+// Whether a state keeps its tally, since an `abort` can depend on it.
+inline bool keeps_tally(const Program& program) {
+  return program.tally.size() > 1 && has_step(program, Code::kAbort);
 }
 
 inline bool has_avoidable(const Program& program, Code end) {

@@ -23,11 +23,6 @@ void for_each_operand(AnInstruction& instruction, Visit visit) {
   for (auto& operand : post.values) {
     visit(operand);
   }
-  for (auto& pick : instruction.named) {
-    if (pick.index != kNone) {
-      visit(pick.index);
-    }
-  }
 }
 
 // The first and the last address that a span of so many words can touch.

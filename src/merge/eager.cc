@@ -59,12 +59,6 @@ bool is_unseen(const Program& program, const Usage& usage, const std::vector<boo
       std::ranges::any_of(instruction.pick.ids, [&](EndId end) { return can_fall_silent(program, end); })) {
     return false;
   }
-  // It is a mistake only after the `close`, which can be another thread's.
-  if (instruction.reuses && std::ranges::any_of(instruction.pick.ids, [&](EndId end) {
-        return has_other(usage.ends[end].threads(&EndUse::enables, of(Condition::kInError)), thread);
-      })) {
-    return false;
-  }
   // A `poll` of a shared queue picks an end. The order of the steps that fill it decides whether it overruns.
   if (uses_completion_queue(program, instruction) &&
       (code != Code::kPost || std::ranges::any_of(instruction.pick.ids, [&](EndId end) {

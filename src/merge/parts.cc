@@ -58,25 +58,6 @@ class Groups {
     }
   }
 
-  // Joins each thread with the queue pairs that can take away the excuse of its `abort`. A mistaken `close`
-  // shows in the coverage of its own part instead.
-  void join_excuses() {
-    for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-      const std::vector<uint32_t>& foreign = program_.threads[thread].failover.foreign;
-      for (const Instruction& at : program_.threads[thread].code) {
-        for (uint32_t pair = 0; at.code == Code::kAbort && pair < program_.queue_pairs.size(); ++pair) {
-          const auto has_pair = [&](const Pick& name) {
-            return std::ranges::any_of(name.ids, [&](EndId end) { return end / 2 == pair; });
-          };
-          if (at.named.empty()
-                  ? program_.queue_pairs[pair].errs_without_close && std::ranges::count(foreign, pair) == 0
-                  : std::ranges::any_of(at.named, has_pair))
-            join_if_any({kThread, thread}, {kPair, pair});
-        }
-      }
-    }
-  }
-
   Thing root_of(Thing thing) {
     const Thing parent = parents_.try_emplace(thing, thing).first->second;
     return parent == thing ? thing : parents_[thing] = root_of(parent);
@@ -148,10 +129,8 @@ bool may_split(const Program& program) {
   const bool resets = has_step(program, Code::kReset);
   // While a queue pair is disconnected it times out for free, so a part could not always fail a path itself.
   const bool hides_failed_paths = resets && program.link_failures > 0;
-  // A dead adapter's other ends would stay in error, with no thread to reset them, and excuse any `abort`.
-  const bool excuses_aborts = resets && program.nic_failures > 0 && has_step(program, Code::kAbort);
   return !program.has_progress && !has_avoidable(program, Code::kCut) && !hides_failed_paths &&
-         !excuses_aborts && std::ranges::all_of(program.threads, [](const Thread& thread) {
+         std::ranges::all_of(program.threads, [](const Thread& thread) {
            return std::ranges::all_of(thread.code, is_understood);
          });
 }
@@ -217,11 +196,9 @@ std::vector<Team> find_teams(const Plan& plan, uint32_t goal) {
     return std::ranges::all_of(program.threads,
                                [&](const Thread& thread) { return std::ranges::all_of(thread.code, test); });
   };
-  // Any `reset` can take away the excuse of an avoidable `abort`.
   const bool splits = all_steps([](const Instruction& at) {
-                        return is_understood(at) || at.code == Code::kCut || at.code == Code::kQuiet;
-                      }) &&
-                      !(has_step(program, Code::kReset) && has_avoidable(program, Code::kAbort));
+    return is_understood(at) || at.code == Code::kCut || at.code == Code::kQuiet;
+  });
   Groups groups(plan);
   std::map<uint32_t, Team> by_first_thread = {{0, {}}};
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
@@ -255,7 +232,6 @@ Parts independent_parts(const Program& program) {
   if (!may_split(program)) return {};
   const Plan plan(program, {});
   Groups groups(plan);
-  groups.join_excuses();
   const auto first_thread_with = [&](uint32_t thread) {
     return groups.root_of({Groups::kThread, thread}).second;
   };

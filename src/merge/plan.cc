@@ -131,8 +131,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
   direction.mixes_connections = responder.resets() && !queue_pair.reuses && !queue_pair.has_pieces();
   direction.resends = queue_pair.is_srd() && has_sources && plan.program.loss > 0 && !queue_pair.reliable;
   direction.shows_time_outs = queue_pair.is_srd() && direction.used &&
-                              (has_step(plan.program, Code::kAbort) ||
-                               asked(&EndUse::tests, of(Condition::kInError, Condition::kIsDrained)));
+                              asked(&EndUse::tests, of(Condition::kInError, Condition::kIsDrained));
   plan_landings(plan, end, direction);
   direction.late_successes = has_late_successes(plan, end, direction);
   direction.late_errors = has_late_errors(plan, end, direction);

@@ -41,7 +41,7 @@ struct Direction {
   bool acknowledgements_act = false;  // One can land a result or lift a fence, besides giving a completion.
   bool mixes_connections = false;     // Its placement queue can hold items of several, which keep no order.
   bool resends = false;               // Under `srd`, a loss can have a source word fetched again.
-  bool shows_time_outs = false;  // Under `srd`, a test or an `abort` can tell that a request has timed out.
+  bool shows_time_outs = false;       // Under `srd`, a test can tell that a request has timed out.
 };
 
 // What the search for `stuck` makes of an avoidable end. See docs/design/stuck.md.

@@ -236,9 +236,7 @@ std::vector<std::string> caveats(const json& result) {
                     allows_crashes(result) ? " Runs with a crash do not count." : ""));
   }
   if (result.at("aborts_reached"))
-    out.emplace_back(
-        "Some runs end in `abort`, after a queue pair went into error. A failover that fails unseen can end "
-        "so too, unless its `abort` names the standby.");
+    out.emplace_back("Some runs end in a permitted `abort`. Nothing is checked of why they gave up.");
   note_assumptions(result, out);
   note_covers(coverage, out);
   if (coverage.contains("unconfirmed"))

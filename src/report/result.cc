@@ -15,6 +15,7 @@
 #include "language/tables/settings.h"
 #include "reference/trace/trace.h"
 #include "report/caveats.h"
+#include "report/claims.h"
 #include "report/grounds.h"
 #include "report/profile.h"
 #include "report/reductions.h"
@@ -57,7 +58,7 @@ json blank_result(const Variant& variant, Engine engine, double seconds) {
   }
   for (const char* key : {"states", "depth", "transitions", "recoveries", "collision_probability"})
     result[key] = 0;
-  for (const char* key : {"levels", "assumptions", "caveats"}) result[key] = json::array();
+  for (const char* key : {"levels", "assumptions", "caveats", "claims"}) result[key] = json::array();
   return result;
 }
 
@@ -80,6 +81,7 @@ void add_grounds(json& result, const Program& program, const std::vector<bool>& 
   result["done_reached"] = static_cast<bool>(reached[Points::kDone]);
   if (program.has_progress) result["progress_reached"] = static_cast<bool>(reached[Points::kProgress]);
   result["aborts_reached"] = static_cast<bool>(reached[Points::kAborted]);
+  result["claims"] = claims_of(program);
   result["bounds"] = bounds_json(program, reached);
   result["assumptions"] = assumptions_json(program, reached);
 }

@@ -263,6 +263,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (job.at("state") == "queued") return out;
   out += '\n';
   if (field(job, "verdict") == "safe") {
+    if (const auto claims = job.value("claims", std::vector<std::string>()); !claims.empty())
+      out += style.paragraph("Claimed:   ", fmt::format("{}", fmt::join(claims, " ")));
     if (const std::string covered = covered_sentence(job); !covered.empty())
       out += style.paragraph("Covered:   ", covered);
   }

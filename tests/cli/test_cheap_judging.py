@@ -2,7 +2,7 @@
 from cli_support import ROOT, run_json
 
 # The link can fail only once, so the second poll never does.
-SPARE_LINK = """fabric { link_failures = 1; }
+SPARE_LINK = """fabric { link_failures = 1; } may_abort link_failures > 0;
 host a { } host b { mem x: 0..3; } qp q: a <-> b; qp spare: a <-> b { path = 1; }
 service sender on a {
   write(q, b.x, 1);
@@ -34,10 +34,11 @@ def test_an_abort_that_no_run_meets_costs_no_states(tmp_path):
 
 
 def test_a_services_abort_does_not_multiply_the_states_of_other_threads(tmp_path):
-    text = """fabric { link_failures = 1; failover = false; } host tx { } host rx { mem word[6]: bool; }
+    text = """fabric { link_failures = 1; } host tx { } host rx { mem word[6]: bool; }
         qp lane[6]: tx <-> rx { reliable = true; } qp probe: tx <-> rx { path = 1; }
         process writer[i in 6] on tx { write(lane[i], rx.word[i], true); poll(lane[i]); }
-        service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }"""
+        service watchdog on tx { write(probe, rx.word[0], true); if (poll(probe) != OK) { %s; } }
+        may_abort link_failures > 0;"""
     returns, aborts = (check(tmp_path, text % end) for end in ("return", "abort"))
     assert aborts["states"] <= 2 * returns["states"]
 

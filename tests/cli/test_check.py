@@ -216,7 +216,7 @@ def test_replay_on_a_fix(tmp_path):
     trace, fixed = tmp_path / "t", tmp_path / "fixed.ring"
     run("check", BLIND_RETRY, "-DMESSAGES=2", "--trace-out", trace, status=1)
     assert run_json("replay", trace, "--on", BLIND_RETRY, status=1)[0]["outcome"] == "violates"
-    fixed.write_text(BLIND_RETRY.read_text().replace("active = 1;", "abort(link[0]);"))
+    fixed.write_text(BLIND_RETRY.read_text().replace("active = 1;", "abort;") + "may_abort faults > 0;")
     [answer] = run_json("replay", trace, "--on", fixed, status=0)
     assert answer["outcome"] == "blocked" and answer["params"]["MESSAGES"] == 2
     assert "stops being possible" in run("replay", trace, "--on", fixed, status=0).stdout

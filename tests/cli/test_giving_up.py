@@ -6,6 +6,7 @@ BESIDE_A_HEARTBEAT = ROOT / "tests/litmus/abort-beside-a-heartbeat-is-a-way-out.
 
 # The sender hangs at its first error. Its way to the end is as long as the length, and delivers nothing.
 ANY_LENGTH = """param MESSAGES = 3; fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host a { mem never: bool; } host b { mem x: bool; } qp data: a <-> b;
 process sender on a {
   var sent: 0..MESSAGES;
@@ -50,6 +51,7 @@ def test_a_proof_for_any_length_counts_no_work_that_a_service_could_have(tmp_pat
     ("if (N != 7) { loop { mfence; } } else { loop { load_fence; mfence; } }", None)])
 def test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end(tmp_path, body, hangs_at):
     (tmp_path / "a.ring").write_text("""param N = 5; fabric { loss = 1; unplaced = 2; }
+        may_abort loss > 0;
         host tx { } host rx { mem x: bool; } qp q: tx <-> rx;
         service beat on tx { loop { write(q, rx.x, true); poll(q); progress; } }
         process watch on tx { %s }""" % body)
@@ -59,6 +61,7 @@ def test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_
 
 def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_path):
     (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { link_failures = 1; unplaced = 2; }
+        may_abort link_failures > 0;
         host a { } host b { mem tail: 0..MESSAGES; } qp data: a <-> b; stream out: MESSAGES;
         process sender on a {
           for (n in 1..MESSAGES) { write(data, b.tail, n); if (poll(data) != OK) { abort; } }
@@ -78,8 +81,9 @@ def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_pat
 
 def test_a_consumer_that_spins_and_aborts_is_proved_for_any_length(tmp_path):
     (tmp_path / "a.ring").write_text("""param MESSAGES = 3; fabric { loss = 1; unplaced = 2; }
+        may_abort loss > 0;
         host a { } host b { mem tail: 0..MESSAGES; mem over: bool; } stream out: MESSAGES;
-        qp data: a <-> b; qp side: a <-> b { path = 1; reliable = true; failover = false; }
+        qp data: a <-> b; qp side: a <-> b { path = 1; reliable = true; }
         process sender on a {
           var sent: 0..MESSAGES;
           while (sent < MESSAGES) {
@@ -97,6 +101,7 @@ def test_a_consumer_that_spins_and_aborts_is_proved_for_any_length(tmp_path):
 @pytest.mark.parametrize("test, status", [("tail > taken", 0), ("tail > taken && taken < 2", 1)])
 def test_a_consumer_whose_first_arm_probes_is_judged_for_any_length(tmp_path, test, status):
     (tmp_path / "a.ring").write_text("""param N = 1; fabric { link_failures = 1; unplaced = 2; } stream s: N;
+        may_abort link_failures > 0;
         host tx { mem alive: bool; } host rx { mem tail: 0..N; } qp q: tx <-> rx;
         process producer on tx {
           var n: 0..N;
@@ -117,6 +122,7 @@ def test_a_consumer_whose_first_arm_probes_is_judged_for_any_length(tmp_path, te
 def test_the_search_with_larger_bounds_stops_at_a_doubtful_state(tmp_path):
     """To go on there takes many minutes."""
     (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; cpu = arm; stores = 2; unplaced = 3; }
+        may_abort link_failures > 0;
         host a { mem status: bool; mem beat: bool; } host b { mem x: bool; } qp data: a <-> b;
         process sender on a {
           write(data, b.x, true);
@@ -142,6 +148,7 @@ def test_a_violation_past_a_doubtful_state_ends_the_job_at_once():
 
 def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tmp_path):
     (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; }
+        may_abort link_failures > 0;
         host a { mem never[6]: bool; } host b { mem x[6]: 0..4; } qp data[r in 6]: a <-> b { path = r; }
         process sender[r in 6] on a {
           for (n in 1..4) { write(data[r], b.x[r], n); if (poll(data[r]) != OK) { while (!never[r]) { } } }
@@ -152,11 +159,11 @@ def test_a_part_in_which_a_thread_spins_until_the_abort_is_still_proved_alone(tm
 
 
 @pytest.mark.parametrize("file, defines, words", [
-    ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["the last error on standby came from the protocol"]),
-    ("abort-on-what-another-thread-saw", ["BROKEN=true", "NAMES=true"], ["neighbour aborts", "on standby"]),
+    ("abort-on-a-broken-standby", ["BUG=NO_RECEIVE"], ["sender aborts after 1 link failure"]),
+    ("abort-on-what-another-thread-saw", ["BROKEN=true"], ["`may_abort link_failures >= 1 in neighbour;`"]),
     ("progress-of-a-standby", ["SHARED=false"], ["the `progress` of standby", "`progress(NAME);`"]),
     ("progress-of-a-lane-that-another-thread-drops", ["ARM=RETRIES"],
-     ["put off the `abort` at", "drops.ring:40", "`fair abort`"]),
+     ["put off the `abort` at", "drops.ring:41", "`fair abort`"]),
     ("progress-of-each-lane", ["DIES=true"], ["no run reaches `progress(lane[1])`"]),
     ("progress-of-each-lane", ["DIES=true", "MESSAGES=any"], ["no run reaches `progress(lane[1])`"])])
 def test_a_message_names_who_is_to_blame(file, defines, words):
@@ -164,70 +171,10 @@ def test_a_message_names_who_is_to_blame(file, defines, words):
     assert all(each in result["violation"]["message"] for each in words)
 
 
-def test_a_report_shows_the_protocols_error_and_how_to_name_queue_pairs():
-    result = check(ROOT / "tests/litmus/abort-after-an-orderly-close.ring", status=1)
-    summary = " ".join(result["violation"]["summary"])
-    assert "first error on setup was that sender, at abort-after-an-orderly-close.ring:" in summary
-    assert "closed it before any fault" in summary and "`abort(q, ...);`" in summary
-
-
-@pytest.mark.parametrize("names", ["NONE", "STANDBY"])
-def test_a_report_names_the_rails_and_how_to_say_that_they_are_none(names):
-    path = ROOT / "tests/litmus/abort-of-a-failover-in-any-spelling.ring"
-    summary = " ".join(check(path, "-DPATH=0", f"-DNAMES={names}", status=1)["violation"]["summary"])
-    assert "2 queue pairs: rail[0], rail[1]" in summary and "`failover = false;`" in summary
-    assert "have its own `path`" in summary.split("`failover = false;`")[0]
-    assert "`abort(q, ...);`" not in summary  # On one path, each name brings in the other rail.
-
-
-# Each with the name that mends it, if one does.
-SIDE_CHANNELS = {
-    "a goodbye": ("data", """fabric { link_failures = 1; } qp side: a <-> b { reliable = true; %s }
-        process p on a { send(data, 0); if (poll(data) != OK) { send(side, 0); abort; } }"""),
-    "credits on the same path": (None, """fabric { link_failures = 1; } qp side: a <-> b { %s }
-        process p on a { send(data, 0); if (poll(data) != OK) { abort; } }
-        service s on b { recv(data); send(side, 0); }"""),
-    "an alarm to a third host": (None, """fabric { link_failures = 1; } host c { }
-        qp side: a <-> c { reliable = true; %s }
-        process p on a { send(data, 0); if (poll(data) != OK) { send(side, 0); } }
-        service s on c { recv(side); abort; }"""),
-    "a reconnect that is refused": (None, """fabric { loss = 1; reuse = fresh; }
-        qp side: a <-> b { reliable = true; %s }
-        process p on a {
-          send(data, 0);
-          if (poll(data) != OK) { reset(data); send(side, 0); recv(side); abort; }
-        }
-        service s on b { recv(side); close(data); send(side, 0); }""")}
-
-
-@pytest.mark.parametrize("case", SIDE_CHANNELS)
-def test_the_first_advice_mends_a_correct_ring(tmp_path, case):
-    name, text = SIDE_CHANNELS[case]
-    text = "host a { } host b { } qp data: a <-> b; " + text
-    path = tmp_path / "a.ring"
-    path.write_text(text % "")
-    summary = " ".join(check(path, status=1)["violation"]["summary"])
-    first_advice, _ = summary.split("`failover = false;`")
-    assert ("for each path: `abort(q, ...);` at" in first_advice) == bool(name)
-    path.write_text((text % "").replace("abort", f"abort({name})") if name else text % "failover = false;")
-    check(path, status=0)
-
-
-def test_a_report_advises_no_setting_that_would_do_nothing(tmp_path):
-    (tmp_path / "a.ring").write_text("""fabric { link_failures = 1; } host a { } host b { } qp q[2]: a <-> b;
-        process p on a {
-          for (i in 0..1) { send(q[i], 0); if (poll(q[i]) == OK) { return; } }
-          abort(q[0], q[1]);
-        }""")
-    summary = " ".join(check(tmp_path / "a.ring", status=1)["violation"]["summary"])
-    assert "one for each path" in summary and "failover = false" not in summary
-
-
-@pytest.mark.parametrize("names, status", [("data", 0), ("data, spare", 1)])
-def test_a_proof_for_any_length_judges_the_names_of_an_abort(tmp_path, names, status):
-    (tmp_path / "a.ring").write_text(
-        (ANY_LENGTH % f"abort({names});").replace("process", "qp spare: a <-> b { path = 1; } process"))
-    check(tmp_path / "a.ring", "-DMESSAGES=any", status=status)
+@pytest.mark.parametrize("condition, status", [("link_failures > 0", 0), ("link_failures > 1", 1)])
+def test_a_proof_for_any_length_counts_the_faults_before_an_abort(tmp_path, condition, status):
+    (tmp_path / "a.ring").write_text((ANY_LENGTH % "").replace("link_failures > 0", condition))
+    check(tmp_path / "a.ring", "-DMESSAGES=any", "-Dfabric.link_failures=2", status=status)
 
 
 def test_a_proof_for_any_length_asks_for_each_goal():

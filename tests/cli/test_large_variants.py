@@ -56,5 +56,5 @@ def test_steps_beside_an_abort_cost_about_what_they_do_without_it(check):
         qp q: a <-> b { depth = 4; }
         process p on a { for (i in 1..8000) { x = i %% 2; } write(q, b.x, true); poll(q); }
         service watchdog on a { loop { choose { when (true) { } when (failed(q)) { %s } } } }
-        process r on b { await (x); }"""
-    assert check(text % "abort(q);", status=1) < 5 * check(text % "", status=1)
+        process r on b { await (x); } may_abort loss > 0;"""
+    assert check(text % "abort;", status=1) < 5 * check(text % "", status=1)

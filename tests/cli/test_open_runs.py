@@ -172,8 +172,8 @@ def test_no_size_of_a_visible_bound_gives_a_shorter_trace_than_a_minimal_one(fil
 
 # The first assertion fails only with the default `depth`. With more, the sender goes on as a test says.
 BY_SIZE = """fabric { loss = 1; } host tx { } host rx { mem x: bool; mem y: 0..2; mem w[12]: bool; }
-    qp q: tx <-> rx { reliable = true; failover = false; } qp p: tx <-> rx { failover = false; }
-    qp c: tx <-> rx { reliable = true; failover = false; depth = 8; unplaced = 8; }
+    qp q: tx <-> rx { reliable = true; } qp p: tx <-> rx;
+    qp c: tx <-> rx { reliable = true; depth = 8; unplaced = 8; }
     process sender on tx {
       %s
       for (i in 1..4) { write(q, rx.x, 1, signaled = false); }

@@ -71,7 +71,7 @@ def test_a_late_notice_forgets_its_number_in_a_long_stream(tmp_path):
 
 
 def test_an_abort_behind_a_false_assertion_costs_no_reduction(tmp_path):
-    (tmp_path / "a.ring").write_text("""param MAY_QUIT = 0; fabric { loss = 1; }
+    (tmp_path / "a.ring").write_text("""param MAY_QUIT = 0; fabric { loss = 1; } may_abort loss > 0;
         host a { mem quit: bool; } host b { mem y: 0..3; } qp q: a <-> b;
         process p on a { for (n in 1..3) { write(q, b.y, n); } }
         service s on a { await (quit); assert(MAY_QUIT > 0); abort; }""")

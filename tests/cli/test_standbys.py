@@ -1,4 +1,5 @@
-"""A plain `abort` excuses no broken standby, whatever else that looks like."""
+"""A variant that says how many faults it outlives gets no excuse for a broken standby, whatever that looks
+like. Each of these gives up one fault too soon."""
 import pytest
 from cli_support import run_json
 
@@ -58,26 +59,26 @@ DISGUISED_STANDBYS = {
         }"""}
 
 
-def expect_both_to_fail(folder, text, names="first, standby"):
-    for statement in f"abort({names})", "abort":
-        (folder / "a.ring").write_text(text % statement)
-        [result] = run_json("check", folder / "a.ring", "--workers", 2, status=1)
-        assert result["violation"]["kind"] == "abort"
+def expect_to_fail(folder, text, rails=2):
+    (folder / "a.ring").write_text(text % "abort" + f"\nmay_abort faults >= {rails};")
+    [result] = run_json("check", folder / "a.ring", "--workers", 2, status=1)
+    assert result["violation"]["kind"] == "abort"
 
 
 @pytest.mark.parametrize("case", UNASKED_STANDBYS)
-def test_a_plain_abort_gives_up_for_every_rail(tmp_path, case):
-    expect_both_to_fail(tmp_path, UNASKED_STANDBYS[case], names="q[0], q[1]")
+def test_a_standby_that_is_never_asked_is_found(tmp_path, case):
+    expect_to_fail(tmp_path, UNASKED_STANDBYS[case])
 
 
 @pytest.mark.parametrize("case", DISGUISED_STANDBYS)
-def test_a_plain_abort_needs_a_fault_of_the_standby(tmp_path, case):
+def test_a_standby_in_disguise_is_found(tmp_path, case):
     hosts = "host a { mem got: bool; } host b { mem slot: bool; mem yes: bool; }"
-    expect_both_to_fail(tmp_path, hosts + DISGUISED_STANDBYS[case])
+    text = DISGUISED_STANDBYS[case]
+    expect_to_fail(tmp_path, hosts + text, rails=3 if "loss = 2" in text else 2)
 
 
 def test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter(tmp_path):
-    expect_both_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
+    expect_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
         host a { } host b { } qp first: a <-> b; qp standby: a <-> b; qp setup: a <-> b { reliable = true; }
         process p on a { send(setup, 0); send(first, 1); send(standby, 1); }
         service c on b {
@@ -89,7 +90,7 @@ def test_a_channel_for_the_set_up_does_not_excuse_two_rails_on_one_adapter(tmp_p
 
 
 def test_nor_does_one_on_which_the_receiver_asks_for_a_resend(tmp_path):
-    expect_both_to_fail(tmp_path, """
+    expect_to_fail(tmp_path, """
         fabric { nic_failures = 1; dead_adapter = flushes; } host a { } host b { mem got: bool; }
         qp q[2]: a <-> b; qp control: a <-> b { path = 2; reliable = true; }
         process sender on a { write(q[0], b.got, true, imm = 1); }
@@ -98,11 +99,11 @@ def test_nor_does_one_on_which_the_receiver_asks_for_a_resend(tmp_path):
           choose { when (has_notice(q[0])) { return; } when (failed(q[0])) { } }
           send(control, 0);
           if (recv(control) == 0) { %s; }
-        }""", names="q[0], q[1]")
+        }""")
 
 
 def test_a_last_resort_that_leads_to_no_rail_is_no_control_channel(tmp_path):
-    expect_both_to_fail(tmp_path, """
+    expect_to_fail(tmp_path, """
         fabric { link_failures = 2; } host a { } host b { mem slot: bool; }
         qp q[i in 2]: a <-> b { path = i; } qp tcp: a <-> b { path = 2; reliable = true; }
         process p on a {
@@ -110,7 +111,7 @@ def test_a_last_resort_that_leads_to_no_rail_is_no_control_channel(tmp_path):
           for (i in 0..1) { write(q[i], b.slot, true); status = poll(q[i]); if (status == OK) { return; } }
           if (status == FLUSHED) { send(tcp, 1); poll(tcp); return; }
           %s;
-        }""", names="q[0], q[1], tcp")
+        }""", rails=3)
 
 
 FIRST_ADAPTER_DIES = """fabric { nic_failures = 1; dead_adapter = flushes; }
@@ -165,16 +166,32 @@ NEAR_MISSES = {
         }
         process idle on b { }""",
     "nobody wakes the standby's thread": TWO_PATHS + "service heir on a { await (go); send(standby, 1); }",
+    "an heir that nobody wakes can give up too": TWO_PATHS + """
+        service heir on a { await (go); send(standby, 1); if (poll(standby) != OK) { abort; } }""",
+    "a keep-alive is a process": TWO_PATHS + "process pinger on a { send(standby, 0); }",
+    "the standby carries credits": """fabric { link_failures = 1; } host a { mem credit: bool; } host b { }
+        qp first: a <-> b; qp standby: a <-> b { path = 1; reliable = true; }
+        process p on a { await (credit); send(first, 1); if (poll(first) != OK) { %s; } }
+        process c on b { write(standby, a.credit, true); }""",
+    "a probe on each path is taken for the data": """fabric { link_failures = 1; } host a { } host b { }
+        qp data[i in 2]: a <-> b { path = i; } qp probe[i in 2]: a <-> b { path = i; }
+        process p on a {
+          for (i in 0..1) {
+            flush(probe[0]);
+            if (poll(probe[0]) == OK) { send(data[i], 1); if (poll(data[i]) == OK) { return; } }
+          }
+          %s;
+        }""",
     "a keep-alive uses the standby": TWO_PATHS + "service pinger on a { send(standby, 0); }"}
 
 
 @pytest.mark.parametrize("case", NEAR_MISSES)
-def test_a_near_miss_of_an_exception_is_a_rail(tmp_path, case):
-    expect_both_to_fail(tmp_path, NEAR_MISSES[case])
+def test_a_standby_that_looks_like_another_channel_is_found(tmp_path, case):
+    expect_to_fail(tmp_path, NEAR_MISSES[case])
 
 
 def test_one_control_channel_is_not_the_standby_of_two_rails(tmp_path):
-    expect_both_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
+    expect_to_fail(tmp_path, """fabric { nic_failures = 1; dead_adapter = flushes; }
         host a { } host b { } qp q[i in 2]: a <-> b; qp control: a <-> b { path = 1; reliable = true; }
         process p on a {
           for (i in 0..1) { send(q[i], 1); if (poll(q[i]) == OK) { return; } }
@@ -182,15 +199,27 @@ def test_one_control_channel_is_not_the_standby_of_two_rails(tmp_path):
         }
         service receiver[i in 2] on b {
           choose { when (has_notice(q[i])) { recv(q[i]); } when (failed(q[i])) { recv(control); %s; } }
-        }""", names="q[0], q[1]")
+        }""")
 
 
 def test_a_channel_on_which_nothing_is_received_controls_no_failover(tmp_path):
-    expect_both_to_fail(tmp_path, TWO_RAILS_AND_A_RELIABLE_ONE + """
+    expect_to_fail(tmp_path, TWO_RAILS_AND_A_RELIABLE_ONE + """
         process p on a {
           write(q[0], b.slot, true);
           if (poll(q[0]) == OK) { return; }
           send(tcp, 1); poll(tcp);
           write(q[1], b.slot, true);
           if (poll(q[1]) != OK) { %s; }
-        }""", names="q[0], q[1], tcp")
+        }""", rails=3)
+
+
+def test_a_second_rail_whose_answer_is_ignored_is_no_control_channel(tmp_path):
+    expect_to_fail(tmp_path, TWO_RAILS_AND_A_RELIABLE_ONE + """
+        process p on a {
+          write(q[0], b.slot, true);
+          if (poll(q[0]) == OK) { return; }
+          send(tcp, 1); recv(tcp);
+          write(q[1], b.slot, true);
+          if (poll(q[1]) != OK) { %s; }
+        }
+        service server on b { recv(tcp); send(tcp, 0); }""", rails=3)

@@ -4,7 +4,7 @@ from cli_support import run
 # A chain of searches is cut by the states' hashes, which SHUT varies.
 VARIANT = """// expect with SHUT=%s: violation stuck
     param SHUT = 1;
-    fabric { loss = 1; cpu = arm; }
+    fabric { loss = 1; cpu = arm; } may_abort loss > 0;
     host a { mem shut: 0..255; } host b { mem x: bool; } qp data: a <-> b; stream out: 1;
     service events on a {
       write(data, b.x, true);

@@ -1,6 +1,7 @@
 // Safe, but only because it tries so little: it earns most of the caveats.
 param N = 2;
 fabric { loss = 1; }
+may_abort loss > 0;
 host tx { mem seq: mod 8; }
 host rx { mem slot[4]: 0..N; }
 qp q: tx <-> rx { reliable = true; depth = 1; frees = ack; }

@@ -19,7 +19,7 @@ from old_store import standings
 
 OLD = os.environ["RINGCHECK_OLD"]
 PORT = 29500
-FABRIC = 6
+FABRIC = 7
 WORKERS = 3
 JOBS_A_STAGE = 30
 PLANS = ("all at once", "scheduler first", "scheduler last", "workers first", "crashes")

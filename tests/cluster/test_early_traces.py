@@ -54,7 +54,8 @@ def test_no_result_of_a_job_that_may_settle_for_a_short_trace_is_reused_for_the_
 
 def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
     watched = tmp_path / "watched.ring"
-    watched.write_text(RING.read_text() + "service watchdog on tx { await (failed(link[1])); abort; }")
+    watched.write_text(RING.read_text() + """may_abort faults > 0;
+        service watchdog on tx { await (failed(link[1])); abort; }""")
     [job] = cluster.jobs("submit", watched, *DEEP[1:], "--workers", 1)
     eventually(lambda: cluster.call(0, f"/jobs/{job['job']}")["has_trace"])
     cluster.run("cancel", job["job"])

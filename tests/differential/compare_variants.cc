@@ -27,10 +27,10 @@
 #include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/event_loops.h"
-#include "random/excuses.h"
 #include "random/failures.h"
 #include "random/gates.h"
 #include "random/generator.h"
+#include "random/giving_up.h"
 #include "random/handshakes.h"
 #include "random/idlers.h"
 #include "random/mutants.h"
@@ -96,7 +96,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--tickets", file_of<random_ticket_draws>, "outrun values"},
     {"--rests", file_of<random_rests>, "quiet states and the edges of ranges"},
     {"--timed", file_of<random_timed>, "timers, datagrams, assumptions and atomic blocks"},
-    {"--excuses", file_of<random_excuses>, "aborts after errors of several causes, and several goals"},
+    {"--giving-up", file_of<random_giving_up>, "aborts after faults of several kinds, and several goals"},
     {"--reorderings", file_of<random_reordering>, "relaxed atomics, and stores or tests that pass loads"},
     {"--dates", file_of<random_dates>, "dependent loads and locks under `arm`"},
     {"--calls", random_buffered_calls, "polls, receives and posts behind buffered stores"},

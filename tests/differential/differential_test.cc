@@ -10,9 +10,9 @@
 #include "random/bystanders.h"
 #include "random/crashes.h"
 #include "random/doorbells.h"
-#include "random/excuses.h"
 #include "random/failures.h"
 #include "random/generator.h"
+#include "random/giving_up.h"
 #include "random/handshakes.h"
 #include "random/pieces.h"
 #include "random/reorderings.h"
@@ -95,10 +95,10 @@ TEST_P(RandomVariants, EnginesAgreeOnQuietStates) {
   }
 }
 
-TEST_P(RandomVariants, EnginesAgreeOnExcusesAndGoals) {
+TEST_P(RandomVariants, EnginesAgreeOnAbortsAndGoals) {
   constexpr int kSeeds = 12;
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
-    const std::string text = random_excuses(seed);
+    const std::string text = random_giving_up(seed);
     EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;

@@ -49,7 +49,7 @@ TEST(HastySearches, DecideMostLitmusCases) {
 // visible. Any other order ends in an `abort`. It is no litmus test, since the hang is too large for random
 // runs to judge.
 TEST(HastySearches, MeetAHangThatIsQuietOnlyBeforeAStore) {
-  const std::string text = R"(fabric { loss = 1; }
+  const std::string text = R"(fabric { loss = 1; } may_abort loss > 0;
     host a { mem left: mod 3; mem right: mod 3; } host b { mem x: bool; } qp data: a <-> b; stream out: 2;
     service leader on a {
       var turn: mod 3;

@@ -52,7 +52,7 @@ TEST(Reductions, AQueuePairThatIsNotPulledIsNamed) {
 TEST(Reductions, OnlyAHastySearchKeepsThemBesideAnAvoidableAbort) {
   const Program program =
       program_of(R"(fabric { loss = 1; } host a { mem x: bool; } host b { mem y: bool; } qp q: a <-> b;
-    process p on a { write(q, b.y, true); await (x); }
+    process p on a { write(q, b.y, true); await (x); } may_abort loss > 0;
     service s on a { await (failed(q)); loop { choose { when (true) { abort; } when (true) { x = false; } } } })");
   EXPECT_THAT(reductions_off(program, {}),
               ElementsAre(FieldsAre("eager-steps", HasSubstr("every fair run"), IsEmpty())));

@@ -184,21 +184,6 @@ TEST(Chain, NoFindingIsHeldWhileSequenceNumbersAreSearched) {
   EXPECT_EQ(chain.states.back(), 1);
 }
 
-TEST(Chain, NorWhileTheRefusalsBehindAnAbortAreJudged) {
-  const std::string text = R"(fabric { loss = 1; } host a { } host b { mem dead: bool; }
-    receives pool on b: 2 = 0;
-    qp data: a <-> b { transport = srd; receives = pool; }
-    qp side: a <-> b { reliable = true; failover = false; }
-    process p on a {
-      send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, b.dead, true); }
-    }
-    service listener on b { await (dead); abort(data); })";
-  const Chain chain =
-      run_chain(std::make_shared<const Program>(build_program({{{"test.ring", text}}, {}})), 1);
-  EXPECT_EQ(chain.result.at("verdict"), "safe");
-  EXPECT_EQ(chain.states.back(), 1);
-}
-
 // The analysis would take a minute, so it is enough that it begins.
 TEST(Compiling, ManyShortThreadsAreNotRefused) {
   const std::string text =

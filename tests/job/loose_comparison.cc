@@ -11,9 +11,9 @@
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
 #include "random/doorbells.h"
-#include "random/excuses.h"
 #include "random/failures.h"
 #include "random/generator.h"
+#include "random/giving_up.h"
 #include "random/onlookers.h"
 #include "random/reorderings.h"
 #include "reference/fabric/sample_steps.h"
@@ -71,7 +71,7 @@ Variant variant_for_loose_runs(uint64_t seed) {
   const std::vector<std::string (*)(uint64_t)> texts = {
       random_draft,
       random_pending,
-      random_excuses,
+      random_giving_up,
       random_late_loads,
       [](uint64_t index) { return random_early_tests(index); },
       random_dated_loads};

@@ -138,89 +138,29 @@ Program two_links(const char* faults, const char* threads) {
   return build_program({{{"test.ring", fmt::format(kText, faults, threads)}}, {}});
 }
 
-// Alone, either thread may abort, because the other's end is still in error.
-TEST(Parts, AnAbortIsNotExcusedByAnErrorThatAnotherPartClears) {
-  const Program program = two_links("nic_failures = 1", R"(
-    process idle on a { }
-    service quitter[i in 2] on a { await (failed(link[i])); reset(link[i]); abort; })");
-  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
-  EXPECT_FALSE(compare_with_whole(program).proved);
-}
-
-// The first two threads begin with a write on a transparent queue pair, so they are two parts of one ring.
-Program one_ring(const char* faults, std::string threads) {
-  for (size_t at = 0; const char* word : {"first", "second"}) {
-    at = threads.find('{', threads.find(" on a", at)) + 1;
-    threads.insert(at, fmt::format(" write(shared, c.{}, true);", word));
-  }
-  threads.insert(0, R"(
-    host c { mem first: bool; mem second: bool; }
-    qp shared: a <-> c { reliable = true; signaled = false; frees = ack; })");
-  return two_links(fmt::format("{}; failover = false", faults).c_str(), threads.c_str());
-}
-
-// Alone, the quitter sees only the fault.
-TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMakesTheMistake) {
-  const Program program = one_ring("loss = 1", R"(
-    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
-    process closer on a { close(link[1]); })");
-  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
-  EXPECT_FALSE(compare_with_whole(program).proved);
-}
-
-// Unlike a `close`, this mistake does not show in the coverage of its own part.
-TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartMissesAReceive) {
-  const Program program = one_ring("loss = 1", R"(
-    qp spare: a <-> b { reliable = true; rnr = fail; notices = 1; }
-    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort; } }
-    process flooder on a { send(spare, 0); send(spare, 0); })");
-  ASSERT_EQ(search_on_threads(compile(program), {}).verdict, Verdict::kViolation);
-  EXPECT_FALSE(compare_with_whole(program).proved);
-}
-
-TEST(Parts, AnAbortIsNotExcusedThoughAnotherPartPostsOnWhatItClosed) {
+// In the whole, the other part's fault can cut the quitter off, or add to its own.
+TEST(Parts, AnAbortIsProvedOnlyIfTheWholePermitsIt) {
   constexpr auto kThreads = R"(
-    qp spare: a <-> b;
     process quitter on a {{ send(link[0], 0); if (poll(link[0]) != OK) {{ abort; }} }}
-    service closer on a {{ await (failed(link[1])); close(spare); {} }}
-    service sender on a {{ write(link[1], b.data[1], 1); }})";
-  const Program posting = one_ring("loss = 2", fmt::format(kThreads, "write(spare, b.data[1], 1);"));
-  ASSERT_EQ(independent_parts(posting).programs.size(), 2);
-  ASSERT_EQ(search_on_threads(compile(posting), {}).verdict, Verdict::kViolation);
-  EXPECT_FALSE(compare_with_whole(posting).proved);
-  EXPECT_TRUE(compare_with_whole(one_ring("loss = 2", fmt::format(kThreads, ""))).proved);
-}
-
-// In the whole, the quitter's fault can fail the closer's path or adapter, or take the last of the budget.
-TEST(Parts, WhateverFaultComesBeforeACloseAnAbortIsProvedOnlyIfTheWholeExcusesIt) {
-  constexpr auto kThreads = R"(
-    qp spare: a <-> b {{ reliable = true; }}
-    process quitter on a {{ send(link[0], 0); if (poll(link[0]) != OK) {{ abort; }} }}
-    service closer on a {{ write(link[1], b.data[1], 1); {} }})";
-  int proved = 0;
-  for (const char* faults : {"loss = 2", "link_failures = 1", "nic_failures = 1"}) {
-    for (const char* closing : {"close(spare); poll(link[1]);",
-                                "if (poll(link[1]) != OK) { close(link[1]); write(link[1], b.data[1], 1); }",
-                                "await (failed(link[1])); close(spare); write(spare, b.data[1], 1);"}) {
-      SCOPED_TRACE(fmt::format("{}: {}", faults, closing));
-      proved += compare_with_whole(one_ring(faults, fmt::format(kThreads, closing))).proved ? 1 : 0;
-    }
+    process other on a {{ write(link[1], b.data[1], 1); poll(link[1]); close(link[1]); }}
+    may_abort {};)";
+  for (const std::string kind : {"loss", "link_failures", "nic_failures"}) {
+    SCOPED_TRACE(kind);
+    const auto is_proved = [&](const char* test) {
+      const Program program = two_links((kind + " = 2").c_str(), fmt::format(kThreads, kind + test).c_str());
+      EXPECT_EQ(independent_parts(program).programs.size(), 2);
+      return compare_with_whole(program).proved;
+    };
+    EXPECT_TRUE(is_proved(" > 0"));
+    EXPECT_FALSE(is_proved(" > 1"));
   }
-  EXPECT_EQ(proved, 3);
-}
-
-TEST(Parts, AnAbortThatNamesItsQueuePairIsProvedBesideAnothersMistake) {
-  EXPECT_TRUE(compare_with_whole(two_links("loss = 1", R"(
-    process quitter on a { send(link[0], 0); if (poll(link[0]) != OK) { abort(link[0]); } }
-    process closer on a { close(link[1]); })"))
-                  .proved);
 }
 
 TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
-  constexpr auto kSenders = R"(
+  constexpr auto kSenders = R"(may_abort loss > 0;
     process sender[i in 2] on a {{
       write(link[i], b.data[i], 1);
-      if (poll(link[i]) {} OK) {{ close(link[i]); abort(link[i]); }}
+      if (poll(link[i]) {} OK) {{ close(link[i]); abort; }}
     }})";
   const Program program = two_links("loss = 1", fmt::format(kSenders, "==").c_str());
   ASSERT_EQ(independent_parts(program).programs.size(), 2);
@@ -230,7 +170,7 @@ TEST(Parts, TwoPartsThatEachNeedTheOneFaultToFinishDoNotFinishTogether) {
 
 // Alone, a sender that idles still has its path, and one that has lost it must abort.
 TEST(Parts, AnAbortThatCanBePutOffIsJudgedInTheWhole) {
-  const Program program = two_links("link_failures = 1", R"(
+  const Program program = two_links("link_failures = 1", R"(may_abort link_failures > 0;
     stream sent: 1;
     service prober on a { write(link[0], b.data[0], 1); poll(link[0]); }
     service sender on a {
@@ -245,7 +185,7 @@ TEST(Parts, AnAbortThatCanBePutOffIsJudgedInTheWhole) {
 }
 
 TEST(Parts, ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath) {
-  const Program program = two_links("link_failures = 1", R"(
+  const Program program = two_links("link_failures = 1", R"(may_abort link_failures > 0;
     stream got[2]: 1;
     service sender[i in 2] on a { write(link[i], b.data[i], 1); if (poll(link[i]) != OK) { abort; } }
     service receiver[i in 2] on b { await (data[i]); deliver(got[i], 1); })");
@@ -255,7 +195,7 @@ TEST(Parts, ServicesThatAbortAndNeverIdleAreProvedAloneThoughTheyShareAPath) {
 }
 
 TEST(Parts, ServicesThatAbortAreProvedAloneIfNoLinkCanFail) {
-  const Program program = two_links("loss = 1", R"(
+  const Program program = two_links("loss = 1", R"(may_abort loss > 0;
     stream sent[2]: 1;
     service sender[i in 2] on a { write(link[i], b.data[i], 1); if (poll(link[i]) != OK) { abort; } }
     service receiver[i in 2] on b { await (data[i]); deliver(sent[i], 1); })");

@@ -12,27 +12,6 @@ def test_a_cover_that_no_real_run_reaches_is_ruled_out_in_little_memory_too(tmp_
     expect(cover.get("possible", False), right=False, known=True)
 
 
-@known_bug("050-new-advice-on-aborts-misleads")
-def test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure(tmp_path):
-    text = """fabric { loss = 1; } host tx { } host rx { mem x: bool; }
-        qp q[i in 2]: tx <-> rx { path = i; reliable = i == 1; }
-        fn give_up() { %s abort(q[0]); }
-        process sender on tx {
-          var busy[2]: bool;
-          loop {
-            choose {
-              when (i in 0..1: !busy[i]) { write(q[i], rx.x, true); busy[i] = true; }
-              when (i in 0..1: has_completion(q[i])) {
-                if (poll(q[i]) == OK) { busy[i] = false; progress(lane[i]); }
-              }
-              when (failed(q[0])) { give_up(); }
-            }
-          }
-        }"""
-    assert check(tmp_path, text % "")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "fair")["verdict"], right="violation", known="safe")
-
-
 @known_bug("050-30-pulled-ring-has-no-reuse-caveat")
 def test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages(tmp_path):
     text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy[2]: 0..3; }

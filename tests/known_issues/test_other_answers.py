@@ -79,13 +79,6 @@ def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
     expect(plain["minimal"], right=True, known=False)
 
 
-@known_bug("050-k5-correct-aborts-need-a-word")
-def test_a_plain_abort_after_a_fault_is_excused_beside_a_refusal_that_is_retried(tmp_path):
-    text = (ROOT / "tests/litmus/abort-beside-the-routine-errors-of-a-peer.ring").read_text()
-    assert check(tmp_path, text, "-DNAMES=true")["verdict"] == "safe"
-    expect(check(tmp_path, text)["verdict"], right="safe", known="violation")
-
-
 @known_bug("050-22-switched-off-lane-is-a-goal")
 def test_a_lane_whose_credit_is_an_argument_that_nothing_moves_keeps_its_goal(tmp_path):
     text = """fabric { } host h { } service s on h { loop { mfence; progress; } }

@@ -96,7 +96,7 @@ def test_a_timer_that_puts_no_abort_off_keeps_the_eager_steps(tmp_path):
 @known_bug("050-new-abort-under-arm-is-slow")
 def test_an_abort_beside_heartbeats_is_quick_on_arm(tmp_path):
     """The ratio is about 18."""
-    text = """fabric { link_failures = 1; failover = false; cpu = arm; when_full = wait; }
+    text = """fabric { link_failures = 1; cpu = arm; when_full = wait; } may_abort link_failures > 0;
         host a { mem x: bool; } host b { mem flag: bool; mem y: bool; } qp data: a <-> b { depth = 2; }
         qp u: a <-> b { path = 1; reliable = true; depth = 1; }
         qp v: a <-> b { path = 1; reliable = true; depth = 2; }

@@ -1,20 +1,13 @@
-// One thread sees `data` fail and tears `control` down, and another gives up when that fails. That reads as a broken
-// failover, so its `abort` names `data`, and then counts as whatever made that fail.
-// expect: violation abort
-// expect with NAMES=true: safe
-// expect with BY=RESETS: violation abort
-// expect with BY=RESETS NAMES=true: safe
-// expect with BY=TELLS_THE_PEER: violation abort
-// expect with BY=TELLS_THE_PEER NAMES=true: safe
-// expect with REFUSED=true NAMES=false,true: violation abort
-// expect with REFUSED=true BY=RESETS NAMES=false,true: violation abort
-// expect with REFUSED=true BY=TELLS_THE_PEER NAMES=false,true: violation abort
+// One thread sees `data` fail and tears `control` down, and another gives up when that fails. That is permitted after a
+// loss, whatever made `data` fail, so only an `assert` finds the missing receive.
+// expect with BY=CLOSES,RESETS,TELLS_THE_PEER: safe
+// expect with REFUSED=true BY=CLOSES,RESETS,TELLS_THE_PEER: violation assertion
 enum By { CLOSES, RESETS, TELLS_THE_PEER }
 param BY: By = CLOSES;
 param REFUSED = false;  // The fault hits `probe`, and `data` lacks a receive.
-param NAMES = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 host tx { }
 host rx { }
 receives pool on rx: 1 = REFUSED ? 0 : 1;
@@ -23,15 +16,15 @@ qp data: tx <-> rx { receives = pool; rnr = fail; }
 qp control: tx <-> rx { reliable = true; reuse = fresh; }
 qp alarm: tx <-> rx { reliable = true; }
 
-fn give_up() { if (NAMES) { abort(data); } abort; }
-
 process sender on tx {
   if (REFUSED) {
     send(probe, 0);
     if (poll(probe) == OK) { return; }
   }
   send(data, 0);
-  if (poll(data) == OK) { return; }
+  var status: 0..4 = poll(data);
+  if (status == OK) { return; }
+  assert(status != RNR_EXC);
   if (BY == CLOSES) { close(control); }
   if (BY == RESETS) { reset(control); }
   if (BY == TELLS_THE_PEER) { send(alarm, 0); }
@@ -41,5 +34,5 @@ service closer on rx { recv(alarm); close(control); }
 
 process pinger on rx {
   send(control, 0);
-  if (poll(control) != OK) { give_up(); }
+  if (poll(control) != OK) { abort; }
 }

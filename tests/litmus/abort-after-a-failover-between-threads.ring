@@ -1,23 +1,22 @@
-// One thread meets the primary's fault, and wakes another, which gives up when the standby fails. Two lanes that
-// give up each for itself must say that they have no failover, if they share a word.
+// One thread meets the primary's fault, and wakes another, which gives up when the standby fails.
 // expect: safe
 // expect with PATH=0 WAKES=BY_A_WORD,BY_A_NOTICE: violation abort
 // expect with PATH=0 fabric.cpu=arm: violation abort
 // expect with WAKES=BY_A_NOTICE: safe
 // expect with CLOSES=true: violation abort
 // expect with PATH=0 WAKES=AT_THE_START: violation abort
-// expect with PATH=0 WAKES=AT_THE_START fabric.failover=false: safe
 enum Wakes { BY_A_WORD, BY_A_NOTICE, AT_THE_START }
 param WAKES: Wakes = BY_A_WORD;
 param PATH = 1;
 param CLOSES = false;
 
 fabric { link_failures = 2; }
+may_abort link_failures > 1;
 host tx { mem go: bool; }
 host rx { }
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { path = PATH; }
-qp control: tx <-> rx { reliable = true; failover = false; }
+qp control: tx <-> rx { reliable = true; }
 
 process first on tx {
   if (WAKES == AT_THE_START) { go = true; }

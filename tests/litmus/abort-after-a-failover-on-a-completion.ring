@@ -1,19 +1,20 @@
 // The sender raises an alarm after a fault. Another thread hears of it only by that request's completion or result,
-// and fails over. The old fault does not excuse the timer if the protocol broke the standby.
-// expect: violation abort
-// expect with HEARS=TESTS: violation abort
-// expect with HEARS=BY_ITS_ID: violation abort
-// expect with HEARS=BY_ITS_STATUS: violation abort
-// expect with HEARS=FROM_A_POLLER: violation abort
-// expect with HEARS=BY_A_FULL_QUEUE: violation abort
-// expect with HEARS=BY_ITS_RESULT: violation abort
+// and fails over. A timer can give up on a standby that is only slow, so it takes an `assert` to find a broken one.
+// expect: violation assertion
+// expect with HEARS=TESTS: violation assertion
+// expect with HEARS=BY_ITS_ID: violation assertion
+// expect with HEARS=BY_ITS_STATUS: violation assertion
+// expect with HEARS=FROM_A_POLLER: violation assertion
+// expect with HEARS=BY_A_FULL_QUEUE: violation assertion
+// expect with HEARS=BY_ITS_RESULT: violation assertion
 // expect with POSTED=1: safe
 // expect with POSTED=1 HEARS=FROM_A_POLLER: safe
 enum Hears { POLLS, TESTS, BY_ITS_ID, BY_ITS_STATUS, FROM_A_POLLER, BY_A_FULL_QUEUE, BY_ITS_RESULT }
 param HEARS: Hears = POLLS;
 param POSTED = 0;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem answer: bool; mem told: bool; }
 host rx { mem yes: bool = true; }
 receives spare on rx: 1 = POSTED;
@@ -27,7 +28,7 @@ process sender on tx {
   if (HEARS == BY_ITS_RESULT) { read(alarm, rx.yes, told); } else { send(alarm, 0, id = 1); }
   choose {
     when (answer) { }
-    when (quiet() && !answer) { abort; }
+    when (quiet() && !answer) { assert(!failed(standby)); abort; }
   }
 }
 

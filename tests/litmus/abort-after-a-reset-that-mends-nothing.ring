@@ -1,10 +1,11 @@
-// An adapter that has fallen silent stays dead through a reset, so its fault excuses giving up the next connection
-// too. A loss does not.
+// An adapter that has fallen silent stays dead through a reset, so the client may give up after that one fault.
+// It must outlive a loss.
 // expect: safe
 // expect with fabric.nic_failures=0 fabric.loss=1 CLOSES=true: violation abort
 param CLOSES = false;
 
 fabric { nic_failures = 1; reuse = fresh; }
+may_abort nic_failures > 0;
 host tx { mem answer: bool; }
 host rx { mem alive: bool = true; }
 qp data: tx <-> rx;
@@ -23,7 +24,7 @@ process client on tx {
   send(control, 0);
   recv(control);
   ok = works();
-  if (!ok) { abort(data); }
+  if (!ok) { abort; }
 }
 
 service server on rx {

@@ -5,11 +5,12 @@
 param BROKEN = false;
 
 fabric { link_failures = 2; }
+may_abort link_failures > 1;
 host tx { }
 host rx { }
 receives spare on rx: 1 = BROKEN ? 0 : 1;
 qp primary: tx <-> rx;
-qp control: tx <-> rx { failover = false; }
+qp control: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; }
 
 process sender on tx {

@@ -1,5 +1,5 @@
-// The sender reconnects its primary once, and then turns to its standby. The primary's two faults are no excuse for a
-// standby that never works. A fault still counts once the primary is mended.
+// The sender reconnects its primary once, and then turns to its standby. So it outlives two losses, unless the standby
+// never works.
 // expect with fabric.loss=2,3 MENDS=false,true: safe
 // expect with BUG=CLOSES_THE_STANDBY,NOBODY_ANSWERS RELIABLE=false,true: violation abort
 enum Bug { NONE, CLOSES_THE_STANDBY, NOBODY_ANSWERS }
@@ -8,6 +8,7 @@ param RELIABLE = false;
 param MENDS = false;
 
 fabric { loss = 2; }
+may_abort loss > 2;
 host tx { mem answer: bool; }
 host rx { mem first: bool = true; mem second: bool = BUG != NOBODY_ANSWERS; }
 qp primary: tx <-> rx { reuse = fresh; }

@@ -1,15 +1,14 @@
-// The sender survives a time-out, and gives up only for what a refusal behind it leads to. So the refusal counts,
-// though each way to the `abort` sees the failure. With receives posted, it never gives up.
+// The sender survives a time-out, and gives up only for what a refusal behind it leads to. With receives posted, it
+// never gives up.
 // expect: violation abort
 // expect with HOW=TESTS_LATE: violation abort
 // expect with HOW=FLUSHES: violation abort
-// expect with HOW=NAMES_ANOTHER fabric.loss=2: violation abort
-// expect with HOW=MOVES_THE_INDEX fabric.loss=2: violation abort
+// expect with HOW=TRIES_ANOTHER fabric.loss=2: violation abort
 // expect with POSTED=3: safe
 // expect with POSTED=3 HOW=TESTS_LATE: safe
 // expect with POSTED=3 HOW=FLUSHES: safe
-// expect with POSTED=3 HOW=NAMES_ANOTHER fabric.loss=2: safe
-enum How { ASKS_THE_PEER, TESTS_LATE, FLUSHES, NAMES_ANOTHER, MOVES_THE_INDEX }
+// expect with POSTED=3 HOW=TRIES_ANOTHER fabric.loss=2: safe
+enum How { ASKS_THE_PEER, TESTS_LATE, FLUSHES, TRIES_ANOTHER }
 param HOW: How = ASKS_THE_PEER;
 param POSTED = 0;
 
@@ -28,14 +27,14 @@ process sender on tx {
     if (HOW == ASKS_THE_PEER) { if (poll(data) != RETRY_EXC) { return; } }
     await (quiet());
     send(side, 0);
-    if (recv(side) == 0 && (HOW == ASKS_THE_PEER || failed(data))) { abort(data); }
+    if (recv(side) == 0 && (HOW == ASKS_THE_PEER || failed(data))) { abort; }
   } else if (HOW == FLUSHES) {
     send(data, 0);
     if (poll(data) != RETRY_EXC) { return; }
     send(data, 0);
     var status: 0..4 = poll(data);
     close(data);
-    if (status == RNR_EXC) { send(data, 0); if (poll(data) == FLUSHED) { abort(data); } }
+    if (status == RNR_EXC) { send(data, 0); if (poll(data) == FLUSHED) { abort; } }
   } else {
     var first: 0..1 = any(0, 1);
     send(lane[first], 0);
@@ -45,9 +44,7 @@ process sender on tx {
     var i: 0..1 = 1 - first;
     send(lane[i], 0);
     if (poll(lane[i]) != RETRY_EXC) { return; }
-    if (HOW == NAMES_ANOTHER) { abort(lane[first]); }
-    i = first;
-    abort(lane[i]);
+    abort;
   }
 }
 

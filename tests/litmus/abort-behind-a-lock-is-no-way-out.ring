@@ -4,6 +4,7 @@
 param RIVAL = true;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 
 host tx { mem beat: bool; mem dead: bool; }
 host rx { mem x: bool; }

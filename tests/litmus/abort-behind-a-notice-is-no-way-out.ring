@@ -4,7 +4,8 @@
 // expect with TOLD=false: violation stuck
 param TOLD = true;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 
 host tx { mem never: bool; }
 host rx { mem slot: bool; }

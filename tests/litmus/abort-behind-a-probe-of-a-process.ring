@@ -6,6 +6,7 @@ param IDLES = true;
 param HAS_A_GOAL = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 host a { }
 host b { }
 qp q: a <-> b;
@@ -18,7 +19,7 @@ process sender on a {
   while (!has_notice(side)) {
     choose {
       when (IDLES) { }
-      when (true) { flush(q); if (poll(q) != OK) { abort(q); } }
+      when (true) { flush(q); if (poll(q) != OK) { abort; } }
     }
   }
   if (HAS_A_GOAL) { progress; }

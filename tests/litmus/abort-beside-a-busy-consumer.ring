@@ -7,6 +7,7 @@ param SPINS = false;
 param LAZY = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 host tx { mem head: 0..MESSAGES; mem credit: bool; }
 host rx { mem tail: 0..MESSAGES; }
 qp link: tx <-> rx;

@@ -5,7 +5,8 @@
 param BROKEN = false;
 param REPORTS = false;   // The watchdog then uses a queue that another polls, so a hasty search is in doubt.
 
-fabric { link_failures = 1; cpu = sc; failover = false; }
+fabric { link_failures = 1; cpu = sc; }
+may_abort link_failures > 0;
 
 host a { mem never: bool; mem beat: bool; mem rounds: 0..9; }
 host b { mem x: bool; }

@@ -9,11 +9,12 @@ enum Arm { idles, wraps, echoes, counts }
 param ARM = idles;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 
 host a { mem go: bool; }
 host b { }
 qp q: a <-> b;
-qp echo: a <-> a { path = 1; reliable = true; failover = false; }
+qp echo: a <-> a { path = 1; reliable = true; }
 
 service sender on a {
   var count: 0..2;

@@ -1,15 +1,12 @@
-// Two paths, each with data and a probe, are two rails, and the channel that asks for the failover is none.
-// But it is one if the sender tries it last, and so is a probe that a loss can strike alone, or that has no like.
+// Two paths, each with data and a probe, and a channel that asks for the failover. One probe for both paths breaks it.
 // expect: safe
-// expect with TRIES_IT_LAST=true: violation abort
 // expect with PROBES=1: violation abort
-// expect with fabric.link_failures=0 fabric.loss=2: violation abort
 // expect with CLOSES_THE_STANDBY=true: violation abort
-param TRIES_IT_LAST = false;
 param PROBES = 2;
 param CLOSES_THE_STANDBY = false;
 
 fabric { link_failures = 2; }
+may_abort faults > 1;
 host tx { mem seen: bool; }
 host rx { mem slot: bool; }
 qp data[i in 2]: tx <-> rx { path = i; }
@@ -27,7 +24,6 @@ process sender on tx {
     write(data[1 - active], rx.slot, true);
     if (poll(data[1 - active]) == OK) { return; }
   }
-  if (TRIES_IT_LAST) { send(control, 0); poll(control); }
   abort;
 }
 

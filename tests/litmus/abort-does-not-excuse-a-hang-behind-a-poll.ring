@@ -1,7 +1,8 @@
 // After the loss, the loop can deliver only while its probe is unpolled. Once that is polled, it may idle for ever
 // before it wakes the watchdog. Only waking it makes the poll matter to another arm.
 // expect: violation stuck
-fabric { loss = 1; failover = false; }
+fabric { loss = 1; }
+may_abort loss > 0;
 
 host a { mem bark: bool; }
 host b { mem x: bool; }

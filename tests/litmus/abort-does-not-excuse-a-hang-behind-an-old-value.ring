@@ -2,6 +2,7 @@
 // cannot, and may idle for ever before the load that wakes the watchdog.
 // expect: violation stuck
 fabric { loss = 1; cpu = arm; }
+may_abort loss > 0;
 
 host a { mem bark: bool; mem shut: bool; }
 host b { mem x: bool; }

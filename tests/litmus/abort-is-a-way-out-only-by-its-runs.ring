@@ -11,6 +11,7 @@ param SAYS = false;
 param IDLES = true;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { mem request: bool; }
 qp data: tx <-> rx;
@@ -22,7 +23,7 @@ service server on rx { await (request); deliver(out, 1); }
 
 service worker on rx {
   loop {
-    if (failed(data) && HOLDS == NO_ABORT) { abort(data); }
+    if (failed(data) && HOLDS == NO_ABORT) { abort; }
     progress(work);
   }
 }
@@ -41,6 +42,6 @@ service prober on rx {
     }
   }
   while (HOLDS == A_LAST_DRAIN && has_notice(data)) { deliver(out, 1); }
-  if (SAYS) { fair abort(data); }
-  abort(data);
+  if (SAYS) { fair abort; }
+  abort;
 }

@@ -6,6 +6,7 @@ param ASSUMES = false;
 param REPORTS = true;
 
 fabric { link_failures = 1; cpu = arm; stores = 2; }
+may_abort link_failures > 0;
 
 host a { mem code: 1..2; mem status: 0..2; mem beat: bool; }
 host b { mem x: bool; }

@@ -4,6 +4,7 @@
 param CLEARED = false;   // The word goes false again and again.
 
 fabric { link_failures = 1; cpu = arm; stores = 2; }
+may_abort link_failures > 0;
 
 host a { mem broken: bool; mem finished: bool; mem never: bool; }
 host b { mem x: bool; }

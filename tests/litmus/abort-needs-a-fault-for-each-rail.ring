@@ -1,7 +1,7 @@
 // Three rails, of which the last two may share a path. The sender must then not give up after two faults, however
 // it learns of an error, and whatever it does to the rail that it leaves.
-// expect with NAMED=false,true: safe
-// expect with PATHS=2 NAMED=false,true: violation abort
+// expect: safe
+// expect with PATHS=2: violation abort
 // expect with PATHS=2 LEARNS=IN_A_GUARD,FROM_ONE_QUEUE: violation abort
 // expect with LEARNS=IN_A_GUARD,FROM_ONE_QUEUE: safe
 // expect with PATHS=2 RESETS=true: violation abort
@@ -9,20 +9,20 @@
 // expect with PATHS=2 LEARNS=IN_A_GUARD fabric.link_failures=0 fabric.nic_failures=2: violation abort
 // expect with PATHS=2 fabric.cpu=arm: violation abort
 // expect with PATHS=1 fabric.link_failures=0 fabric.loss=3: safe
-// expect with PATHS=1 fabric.link_failures=0 fabric.crashes=1 NAMED=false,true: safe
+// expect with PATHS=1 fabric.link_failures=0 fabric.crashes=1: safe
 enum Learns { BY_POLLING, IN_A_GUARD, FROM_ONE_QUEUE }
 param LEARNS: Learns = BY_POLLING;
 param PATHS = 3;
-param NAMED = false;
 param RESETS = false;
 
 fabric { link_failures = 3; reuse = fresh; }
+may_abort faults > 2 || crashes > 0;
 host tx { mem answer: bool; }
 host rx crashes { mem alive: bool = true; }
 completions all on tx: 2;
-qp rail[i in 3]: tx <-> rx { path = min(i, PATHS - 1); failover = LEARNS != FROM_ONE_QUEUE; }
+qp rail[i in 3]: tx <-> rx { path = min(i, PATHS - 1); }
 qp pooled[i in 3]: tx <-> rx {
-  path = min(i, PATHS - 1); completions = all; reliable = LEARNS != FROM_ONE_QUEUE; failover = LEARNS == FROM_ONE_QUEUE;
+  path = min(i, PATHS - 1); completions = all; reliable = LEARNS != FROM_ONE_QUEUE;
 }
 
 fn works(i: 0..2) -> bool {
@@ -39,6 +39,5 @@ process sender on tx {
     if (ok) { return; }
     if (RESETS && i < 2) { reset(rail[i]); }
   }
-  if (NAMED) { abort(rail[0], rail[1], rail[2], rail[0]); }
   abort;
 }

@@ -1,4 +1,4 @@
-// An error that the protocol brings about by itself excuses no abort, whatever faults might have fired. In each
+// An error that the protocol brings about by itself permits no abort, whatever faults might have fired. In each
 // case but the first, some run puts an end in error without one.
 // expect: safe
 // expect with CAUSE=CLOSE: violation abort
@@ -10,6 +10,7 @@ param CAUSE: Cause = NONE;
 param LOSS = 1;
 
 fabric { loss = LOSS; }
+may_abort loss > 0;
 
 host tx { }
 host rx { mem slot: bool; }

@@ -15,9 +15,9 @@ host tx { mem ready: bool = WORKS; mem answer: bool; }
 host rx crashes { mem slot: bool; }
 host spare { mem ready: bool = WORKS; }
 qp primary: tx <-> rx;
-qp alarm: tx <-> rx { reliable = true; failover = false; }
-qp back: tx <-> rx { path = PATH; failover = BY != ANOTHER_HOST; }
-qp other: tx <-> spare { path = BY == A_HANDSHAKE ? 2 : PATH; failover = BY != A_PULL; }
+qp alarm: tx <-> rx { reliable = true; }
+qp back: tx <-> rx { path = PATH; }
+qp other: tx <-> spare { path = BY == A_HANDSHAKE ? 2 : PATH; }
 
 process sender on tx {
   write(primary, rx.slot, true);
@@ -36,6 +36,6 @@ service receiver on rx {
     if (poll(back) != OK || !slot) { abort; }
   } else if (BY == A_HANDSHAKE) {
     send(back, 0);
-    if (poll(back) != OK) { abort(back); }
+    if (poll(back) != OK) { abort; }
   }
 }

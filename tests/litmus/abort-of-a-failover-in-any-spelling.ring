@@ -1,25 +1,20 @@
 // A sender tries its standby, and gives up. That must take two faults, however it learns that a rail is dead.
 // expect with LEARNS=BY_POLLING,BY_A_TIMER,BY_DRAINING,OF_BOTH_AT_ONCE,FROM_A_POLLER: safe
-// expect with PATH=0 LEARNS=BY_POLLING,BY_A_TIMER,BY_DRAINING,OF_BOTH_AT_ONCE,FROM_A_POLLER NAMES=NONE,STANDBY: violation abort
-// expect with PATH=0 NAMES=STANDBY,STANDBY_TWICE fabric.link_failures=0 fabric.nic_failures=1 LEARNS=BY_A_TIMER: violation abort
+// expect with PATH=0 LEARNS=BY_POLLING,BY_A_TIMER,BY_DRAINING,OF_BOTH_AT_ONCE,FROM_A_POLLER: violation abort
+// expect with PATH=0 fabric.link_failures=0 fabric.nic_failures=1 LEARNS=BY_A_TIMER: violation abort
 // expect with BUG=NOBODY_ANSWERS RELIABLE=false,true LEARNS=BY_POLLING,BY_A_TIMER: violation abort
 // expect with BUG=NEVER_TURNS: violation abort
 // expect with RELIABLE=true: safe
-// expect with NAMES=STANDBY: safe
-// expect with PATH=0 NAMES=NONE,STANDBY fabric.link_failures=0 fabric.loss=2: safe
-//
-// With no standby meant, the same runs are those of a sender that asks on two channels.
-// expect with PATH=0 NAMES=NONE,STANDBY fabric.failover=false: safe
+// expect with PATH=0 fabric.link_failures=0 fabric.loss=2: safe
 enum Learns { BY_POLLING, BY_A_TIMER, BY_DRAINING, OF_BOTH_AT_ONCE, FROM_A_POLLER }
-enum Names { NONE, STANDBY, STANDBY_TWICE }
 enum Bug { NO_BUG, NOBODY_ANSWERS, NEVER_TURNS }
 param LEARNS: Learns = BY_POLLING;
-param NAMES: Names = NONE;
 param BUG: Bug = NO_BUG;
 param PATH = 1;
 param RELIABLE = false;
 
 fabric { link_failures = 2; }
+may_abort faults > 1;
 host tx { mem answer[2]: bool; mem polled[2]: bool; }
 host rx { mem yes: bool = true; mem no: bool; }
 qp rail[i in 2]: tx <-> rx { path = i * PATH; reliable = RELIABLE && i == 1; }
@@ -46,8 +41,6 @@ process sender on tx {
   }
   if (LEARNS == OF_BOTH_AT_ONCE) { await (answer[0] || answer[1] || (failed(rail[0]) && failed(rail[1]))); }
   if (answer[0] || answer[1]) { return; }
-  if (NAMES == STANDBY) { abort(rail[active]); }
-  if (NAMES == STANDBY_TWICE) { abort(rail[active], rail[1]); }
   abort;
 }
 

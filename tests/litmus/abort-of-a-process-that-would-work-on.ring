@@ -1,5 +1,5 @@
-// The sender closes its standby by mistake, and greets the peer there once. It cannot end from then on, but it has not
-// given up: it would work for ever if the greeting went through, which is a hang for a process that has a way to end.
+// The sender closes its standby by mistake, and greets the peer there once. It would work for ever if the greeting went
+// through, which is a hang for a process.
 // expect: violation abort
 // expect with LISTENS=true: violation abort
 // expect with HAS_A_GOAL=false: violation abort

@@ -1,4 +1,4 @@
-// A receiver that watches every rail gives up for lack of rails, so one dead adapter is no excuse.
+// A receiver that watches every rail outlives one dead adapter.
 // expect with fabric.nic_failures=1,2: safe
 // expect with PATH=0: violation abort
 // expect with CLOSES_THE_WRONG_ONE=true: violation abort
@@ -6,6 +6,7 @@ param PATH = 1;
 param CLOSES_THE_WRONG_ONE = false;
 
 fabric { nic_failures = 1; dead_adapter = flushes; }
+may_abort nic_failures > 1;
 host tx { }
 host rx { }
 qp rail[i in 2]: tx <-> rx { path = i * PATH; }

@@ -1,13 +1,11 @@
-// A dying adapter can lose a write that has completed, and then its host can only give up. No other fault excuses
-// that, so a receiver that rejects every failover is still found.
+// A dying adapter can lose a write that has completed, and then its host can only give up. A receiver that rejects
+// every failover gives up after a death too, so it takes a link failure in the budget to find it.
 // expect: safe
 // expect with REJECTS_ALL=true: violation abort
-// expect with REJECTS_ALL=true fabric.nic_failures=0 fabric.link_failures=1: violation abort
-// expect with ALSO_POSTS=true: violation abort
+// expect with REJECTS_ALL=true fabric.nic_failures=0: violation abort
 param REJECTS_ALL = false;
-param ALSO_POSTS = false;
 
-fabric { nic_failures = 1; dead_adapter = flushes; }
+fabric { nic_failures = 1; link_failures = 1; dead_adapter = flushes; }
 host tx { }
 host rx { mem slot: bool; }
 qp primary: tx <-> rx;
@@ -21,8 +19,9 @@ process sender on tx {
 }
 
 process receiver on rx {
-  if (ALSO_POSTS) { flush(primary); }
   var moved: bool = recv(standby);
   settle(primary);
   if (!slot || (moved && REJECTS_ALL)) { abort; }
 }
+
+may_abort nic_failures > 0 in receiver;

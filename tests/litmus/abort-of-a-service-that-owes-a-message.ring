@@ -9,6 +9,7 @@ param LINGERS = false;   // It leaves its work first, and may then idle.
 param FAIR = false;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 
 host a { mem never: bool; mem sent: bool; }
 host b { mem x: bool; }
@@ -16,8 +17,6 @@ host b { mem x: bool; }
 qp data: a <-> b;
 
 stream log: OWED;
-
-fn give_up() { if (FAIR) { fair abort; } abort; }
 
 process sender on a {
   write(data, b.x, true);
@@ -36,5 +35,5 @@ service logger on a {
     }
   }
   while (LINGERS) { choose { when (true) { } when (true) { break; } } }
-  give_up();
+  if (FAIR) { fair abort; } abort;
 }

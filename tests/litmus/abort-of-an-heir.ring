@@ -1,9 +1,10 @@
-// Only `suspects` links the heir with its leader. The crash is no excuse for the heir's own link.
+// The heir may give up once a loss follows its leader's crash, and not for the crash alone.
 // expect with fabric.loss=0,1: safe
 // expect with CLOSES_THE_WRONG_ONE=true: violation abort
 param CLOSES_THE_WRONG_ONE = false;
 
 fabric { crashes = 1; }
+may_abort crashes > 0 && loss > 0;
 host old crashes { }
 host new { }
 host store { mem log[2]: bool; }

@@ -1,6 +1,7 @@
-// Two rings share nothing but time, so their queue pairs are no rails.
+// Two rings share nothing but time, and each gives up at a loss.
 // expect: safe
 fabric { loss = 1; }
+may_abort loss > 0;
 host tx { }
 host rx { }
 qp q[2]: tx <-> rx;

@@ -8,6 +8,7 @@ param IDLES = true;
 param FAIR = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 
 host tx { }
 host rx { }

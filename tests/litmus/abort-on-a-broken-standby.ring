@@ -1,5 +1,4 @@
-// The primary fails by a fault, and the standby by the protocol's own mistake. However the sender learns of that,
-// the old fault is no excuse.
+// The primary fails by a fault, and the standby by the protocol's own mistake, however the sender learns of that.
 // expect: safe
 // expect with FAULTS=2: safe
 // expect with BUG=NO_RECEIVE: violation abort
@@ -22,6 +21,7 @@ param LOOK: Look = POLLS;
 param FAULTS = 1;
 
 fabric { link_failures = FAULTS; }
+may_abort link_failures > 1;
 host tx { }
 host rx { mem slot: bool; }
 region window on rx { slot }

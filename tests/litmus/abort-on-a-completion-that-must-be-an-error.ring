@@ -12,13 +12,14 @@ param BUG: Bug = NONE;
 param LOOK: Look = TESTS;
 
 fabric { link_failures = 2; }
+may_abort link_failures > 1;
 host tx { mem taken: bool; mem dead: bool; }
 host rx { mem slot: bool; }
 region window on rx { slot }
 receives spare on rx: 1 = BUG == NO_RECEIVE ? 0 : 1;
 qp primary: tx <-> rx;
 qp standby: tx <-> rx { receives = spare; rnr = fail; path = 1; signaled = false; }
-qp back: tx <-> rx { reliable = true; path = 2; failover = false; }
+qp back: tx <-> rx { reliable = true; path = 2; }
 
 process sender on tx {
   send(primary, 0);

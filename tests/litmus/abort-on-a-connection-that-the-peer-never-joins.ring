@@ -1,5 +1,5 @@
 // The sender reconnects after a fault. If it uses the new connection before its peer has reset too, the time-out is its
-// own doing. A second fault still excuses it.
+// own doing. It may give up after a second fault.
 // expect: safe
 // expect with fabric.reuse=same: safe
 // expect with BUG=PEER_NEVER_RESETS: violation abort
@@ -9,10 +9,11 @@ enum Bug { NONE, PEER_NEVER_RESETS, NO_HANDSHAKE }
 param BUG: Bug = NONE;
 
 fabric { loss = BUG == NONE ? 2 : 1; reuse = fresh; }
+may_abort loss > 1;
 host tx { }
 host rx { mem slot: bool; }
 qp data: tx <-> rx;
-qp manager: tx <-> rx { reliable = true; path = 1; failover = false; }
+qp manager: tx <-> rx { reliable = true; path = 1; }
 
 process sender on tx {
   write(data, rx.slot, true);

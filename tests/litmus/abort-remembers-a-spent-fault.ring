@@ -5,6 +5,7 @@
 param ONLY_AFTER_A_FAULT = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 
 host tx { }
 host rx { }

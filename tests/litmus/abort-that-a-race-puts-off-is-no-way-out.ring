@@ -9,6 +9,7 @@ enum Signal { CLOSES, COMPLETES, ROOM, FLICKERS, ECHOES, AT_ONCE }
 param SIGNAL: Signal = CLOSES;
 
 fabric { link_failures = 1; cpu = sc; }
+may_abort link_failures > 0;
 
 host a { mem never: bool; mem lamp: bool; }
 host b { mem x: bool; }
@@ -48,5 +49,5 @@ service watchdog on a {
   if (SIGNAL == FLICKERS) { await (lamp); }
   if (SIGNAL == ECHOES) { recv(bell); }
   await (failed(data));
-  abort(data);
+  abort;
 }

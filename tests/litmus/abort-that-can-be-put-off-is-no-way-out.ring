@@ -11,7 +11,8 @@
 enum Dog { GIVES_UP, TIMES_OUT, COUNTS_DOWN, IDLES, DRAWS, LEAVES_ITS_LOOP, TELLS_ANOTHER, HEARS_A_BEAT }
 param DOG: Dog = GIVES_UP;
 
-fabric { loss = 1; failover = false; }
+fabric { loss = 1; }
+may_abort loss > 0;
 
 host tx { mem never: bool; mem told: bool; }
 host rx { }

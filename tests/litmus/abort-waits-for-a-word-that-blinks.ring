@@ -5,12 +5,13 @@
 param BLINKS = true;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 
 host a { mem never: bool; mem lamp: bool; }
 host b { mem x: bool; }
 
 qp data: a <-> b;
-qp wire: b <-> a { reliable = true; unplaced = 1; failover = false; }
+qp wire: b <-> a { reliable = true; unplaced = 1; }
 
 process sender on a {
   write(data, b.x, true);

@@ -3,7 +3,8 @@
 // expect with WATCHED=1: violation stuck
 param WATCHED: 0..1 = 0;
 
-fabric { link_failures = 1; cpu = sc; failover = false; }
+fabric { link_failures = 1; cpu = sc; }
+may_abort link_failures > 0;
 
 host a { mem never: bool; }
 host b { mem x: bool; }

@@ -3,7 +3,8 @@
 // expect with DEATHS=0: safe
 param DEATHS = 1;
 
-fabric { nic_failures = DEATHS; failover = false; }
+fabric { nic_failures = DEATHS; }
+may_abort nic_failures > 0;
 
 host tx { }
 host rx { mem first: bool; mem second: bool; }

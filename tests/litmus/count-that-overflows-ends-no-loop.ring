@@ -7,6 +7,7 @@ const MOST = 0x7fffffffffffffff;
 const QUARTER = 1 << 62;
 
 fabric { loss = WATCHDOG; }
+may_abort loss > 0;
 
 host tx { }
 host rx { mem flag: bool; }

@@ -7,6 +7,7 @@ enum AtError { FINISH, GIVE_UP, WAIT, GIVE_UP_ANYWAY }
 param AT_ERROR: AtError = FINISH;
 
 fabric { crashes = 1; }
+may_abort crashes > 0;
 
 host tx { mem never: bool; }
 host rx crashes { mem x: 0..1 persistent; }
@@ -19,7 +20,7 @@ process sender on tx {
   write(q, rx.x, 1, imm = 1);
   if (poll(q) == OK && AT_ERROR != GIVE_UP_ANYWAY) { return; }
   if (AT_ERROR == WAIT) { await (never); }
-  if (AT_ERROR != FINISH) { abort(q); }
+  if (AT_ERROR != FINISH) { abort; }
 }
 
 service receiver on rx { loop { deliver(messages, recv(q)); } }

@@ -4,6 +4,7 @@
 param PROBES = 0;
 
 fabric { crashes = 1; }
+may_abort crashes > 0;
 
 host tx crashes { }
 host rx { }

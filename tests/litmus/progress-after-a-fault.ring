@@ -4,6 +4,7 @@
 param ABORT = false;
 
 fabric { loss = 1; }
+may_abort loss > 0;
 
 host tx { }
 host rx { }

@@ -28,14 +28,15 @@ enum Arm {
 param ARM: Arm = PICKS_IN_THE_LIVE_LANE;
 param SAYS = false;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem open: bool; }
 host rx { }
 qp q[i in 3]: tx <-> rx { reliable = i == 0; path = min(i, 1); }
 
 service both on tx {
   var dead: bool;
-  fn probe(link: qp) { flush(link); if (poll(link) != OK) { if (SAYS) { abort(link) for second; } abort(link); } }
+  fn probe(link: qp) { flush(link); if (poll(link) != OK) { if (SAYS) { abort for second; } abort; } }
   loop {
     choose {
       when (true) {

@@ -12,6 +12,7 @@ param DEAD: Dead = WAITS;
 param LIVE: Live = MAY_ABORT;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem never: bool; mem news: bool; }
 host rx { }
 qp link: tx <-> rx { depth = 1; }

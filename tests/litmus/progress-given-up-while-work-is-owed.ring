@@ -11,6 +11,7 @@ param MUST_ABORT = false;
 param SAYS = false;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem never: bool; }
 host rx { }
 qp link: tx <-> rx { depth = 1; }

@@ -17,6 +17,7 @@ param DRAINS = false;
 param SAYS = true;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem head: mod 2; }
 host rx { mem tail: mod 2; }
 qp data: tx <-> rx;

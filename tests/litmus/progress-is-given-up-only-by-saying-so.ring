@@ -21,7 +21,8 @@ param FORGETS = false;
 param SHARES = false;
 param SAYS = false;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem seen: bool; }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

@@ -11,6 +11,7 @@ param WAY: Way = CLOSES;
 param FAIR = false;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { mem tail: bool; mem guarded: bool; }
 region keyed on rx { guarded }
@@ -18,19 +19,17 @@ qp good: tx <-> rx { reliable = true; }
 qp control: tx <-> rx { reliable = true; }
 qp weak: tx <-> rx { path = 1; depth = 1; unplaced = 1; }
 
-fn give_up() { if (FAIR) { fair abort(weak); } abort(weak); }
-
 service both on tx {
   var busy: bool;
   var dead: bool;
   var n: bool;
   loop {
     choose {
-      when (true) { flush(good); if (poll(good) != OK) { give_up(); } progress; }
+      when (true) { flush(good); if (poll(good) != OK) { if (FAIR) { fair abort; } abort; } progress; }
       when (!busy && !dead) { write(weak, rx.tail, n); busy = true; progress; }
       when (has_completion(weak)) {
         if (poll(weak) != OK) {
-          if (WAY == RESETS) { give_up(); }
+          if (WAY == RESETS) { if (FAIR) { fair abort; } abort; }
           if (WAY == MUST_CLOSE) { close(good); }
           if (WAY == PEER_CLOSES) { send(control, 0); }
           dead = true;

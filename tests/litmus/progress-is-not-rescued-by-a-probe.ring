@@ -11,7 +11,8 @@
 enum Arm { PROBES, PROBES_ANOTHER, WATCHES, RETRIES, LOOKS_FIRST }
 param ARM: Arm = PROBES;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }
@@ -30,7 +31,7 @@ service both on tx {
         if (!dead) { progress(second); }
       }
       when (ARM == PROBES) { flush(weak); if (poll(weak) != OK) { abort; } }
-      when (ARM == PROBES_ANOTHER) { flush(control); if (poll(control) != OK) { abort(control); } }
+      when (ARM == PROBES_ANOTHER) { flush(control); if (poll(control) != OK) { abort; } }
       when (ARM == WATCHES) { if (failed(weak)) { abort; } }
       when (ARM == RETRIES && dead) { flush(weak); if (poll(weak) != OK) { abort for second; } dead = false; }
     }

@@ -18,7 +18,8 @@ enum Arm { POLLS_LATER, SHARES_THE_POLL, MAY_SERVE, RIDES_ALONG, RETRIES, QUITS,
 param ARM: Arm = POLLS_LATER;
 param GIVES_UP = -1;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem lost: bool; mem dead: bool; }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

@@ -6,7 +6,8 @@
 param SAYS = false;
 param MONITOR = false;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { }
 qp q[i in 3]: tx <-> rx { depth = 1; notices = 1; reliable = i == 0; path = min(i, 1); }

@@ -6,7 +6,8 @@
 enum Arm { PROBES, PROBES_IN_THE_LIVE_LANE, KEEPS_TRYING }
 param ARM: Arm = PROBES;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { }
 completions done on tx: 2;

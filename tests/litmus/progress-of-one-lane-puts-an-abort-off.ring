@@ -12,7 +12,8 @@ enum Lost { GOAL, MESSAGE, END }
 param LOST: Lost = GOAL;
 param GOES_ON = true;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }

@@ -23,13 +23,12 @@ param AT_ONCE = false;
 param SIBLING = false;  // The path can fail while the lane has no request on it.
 param FAIR = true;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { mem limit: 0..TRIES = TRIES; }
 host rx { mem tail[2]: bool; }
 qp q[i in 2]: tx <-> rx { depth = 1; unplaced = 1; path = i; reliable = i == 0; }
 qp other: tx <-> rx { path = 1; }
-
-fn give_up() { if (FAIR) { fair abort; } abort; }
 
 service sibling on tx { if (SIBLING) { flush(other); } }
 
@@ -50,10 +49,10 @@ service feeder on tx {
           if (CLEARS == ANY || CLEARS == ITS_OWN && i == 1) { errors[1] = 0; }
           if (WORK == IS_THE_ANSWER || WORK == IS_A_BATCH && !n[i]) { progress; }
         } else {
-          if (TRIES == 1) { give_up(); }
+          if (TRIES == 1) { if (FAIR) { fair abort; } abort; }
           if (TRIES > 1) {
             errors[i] += 1;
-            if (ASKS) { if (errors[i] == limit) { give_up(); } } else if (errors[i] == TRIES) { give_up(); }
+            if (ASKS) { if (errors[i] == limit) { if (FAIR) { fair abort; } abort; } } else if (errors[i] == TRIES) { if (FAIR) { fair abort; } abort; }
           }
           if (AT_ONCE) { write(q[i], rx.tail[i], n[i]); continue; }
         }

@@ -11,21 +11,20 @@ enum Weak { ABORTS, ABORTS_IN_ANOTHER_ARM, MAY_ABORT, ABORTS_IF_TOLD, IS_PROBED 
 param WEAK: Weak = ABORTS;
 param FAIR = false;
 
-fabric { link_failures = 1; failover = false; }
+fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host tx { }
 host rx { }
 qp good: tx <-> rx { reliable = true; }
 qp weak: tx <-> rx { path = 1; }
 qp probe: tx <-> rx { path = 1; }
 
-fn give_up() { if (FAIR) { fair abort; } abort; }
-
 service both on tx {
   var busy: bool;
   var told: bool;
   loop {
     choose {
-      when (true) { flush(good); if (poll(good) != OK || told) { give_up(); } progress(first); }
+      when (true) { flush(good); if (poll(good) != OK || told) { if (FAIR) { fair abort; } abort; } progress(first); }
       when (!busy) {
         flush(weak);
         busy = true;
@@ -35,20 +34,20 @@ service both on tx {
           busy = false;
           progress(second);
         } else if (WEAK == ABORTS) {
-          give_up();
+          if (FAIR) { fair abort; } abort;
         } else if (WEAK == MAY_ABORT) {
           var quits: bool = any(0, 1);
-          if (quits) { give_up(); }
+          if (quits) { if (FAIR) { fair abort; } abort; }
           busy = false;
         }
       }
       when (WEAK == ABORTS_IN_ANOTHER_ARM && has_completion(weak)) {
-        if (poll(weak) != OK) { close(weak); give_up(); }
+        if (poll(weak) != OK) { close(weak); if (FAIR) { fair abort; } abort; }
         busy = false;
         progress(second);
       }
       when (WEAK == ABORTS_IF_TOLD && busy) { told = true; }
-      when (WEAK == IS_PROBED) { flush(probe); if (poll(probe) != OK) { abort(probe); } }
+      when (WEAK == IS_PROBED) { flush(probe); if (poll(probe) != OK) { abort; } }
     }
   }
 }

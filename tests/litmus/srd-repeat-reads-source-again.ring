@@ -6,6 +6,7 @@ param POLLED = 0;
 param LOSS = 1;
 
 fabric { loss = LOSS; }
+may_abort loss > 0;
 
 host tx { mem page: 0..2 = 1; }
 host rx { mem inbox: 0..2; }

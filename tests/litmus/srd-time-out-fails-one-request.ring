@@ -5,6 +5,7 @@
 param CLOSE = 0;
 
 fabric { loss = 1; transport = srd; }
+may_abort loss > 0;
 
 host tx { mem retried: bool; }
 host rx { mem x: 0..2; }

@@ -4,7 +4,8 @@
 // expect with DEPTH=2: safe
 param DEPTH = 1;
 
-fabric { loss = 1; failover = false; }
+fabric { loss = 1; }
+may_abort loss > 0;
 host tx { }
 host rx { mem flag: bool; }
 qp data: tx <-> rx;

@@ -5,6 +5,7 @@ enum Count { ENDS, WRAPS, GOES_BACK, MAY_STAND }
 param COUNT = ENDS;
 
 fabric { link_failures = 1; }
+may_abort link_failures > 0;
 host old { mem leads: bool; }
 host new { mem leads: bool; }
 host user { }
@@ -28,5 +29,5 @@ service holder on old {
   start(lease);
 }
 process heir on new { recv(q); start(grace); await (expired(grace)); leads = true; }
-process client on user { send(data, 0); if (poll(data) != OK) { abort(data); } }
+process client on user { send(data, 0); if (poll(data) != OK) { abort; } }
 invariant !(old.leads && new.leads);

@@ -270,7 +270,7 @@ std::string Actions::stop() {
   if (dice_.chance(40)) {
     return fill("if ($1) { cover(\"$2\"); }", {condition(), world_.fresh_name("goal")});
   }
-  // Unless a thread has seen the error, this abort races with the fault or the close that excuses it.
+  // Unless a thread has seen the error, this abort races with the fault that permits it.
   return fill("if ($1) { abort; }", {dice_.chance(70) ? fill("failed($1)", {queue_pair()}) : condition()});
 }
 

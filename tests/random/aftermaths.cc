@@ -1,5 +1,7 @@
 #include "random/aftermaths.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -112,7 +114,7 @@ Variant random_aftermath(uint64_t seed) {
                     "final b.seen != 1 || b.x != 1;", "invariant b.x != 3;",
                     "process waiter on b { await (y != 0); }",
                     "service watchdog on a { await (drained(q)); got = 3; }"})});
-  Variant variant{{{"random.ring", text}}, {}};
+  Variant variant{{{"random.ring", generator::with_permit(text)}}, {}};
   if (theme.declarations.starts_with("receives") && dice.chance(80)) {
     variant.defines.emplace("fabric.late_receives.q", "1");
   }

@@ -2,6 +2,8 @@
 // that may or may not get there. A search that takes its delivery for due misses a hang in that state.
 #include "random/consumers.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -60,7 +62,7 @@ Variant random_consumers(uint64_t seed) {
        dice.one_of({"", "", "", "", "service other on b { x = 1; x = y; }", "service other on b { x = 1; }",
                     "service other on b { await (y == 2); close(p); }", "final b.x != 2;",
                     "service other on b { await (quiet()); assert(x != 1); }"})});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 }  // namespace ringcheck

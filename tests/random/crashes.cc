@@ -1,5 +1,7 @@
 #include "random/crashes.h"
 
+#include "random/permits.h"
+
 #include <fmt/format.h>
 
 #include "base/error.h"
@@ -53,7 +55,7 @@ std::string step_beside_crash(generator::Dice& dice) {
                       "await (quiet()); ",
                       "send(q, 1); if (poll(q) != OK) { abort; } ",
                       "await (x != 1); ",
-                      "flush(q); if (poll(q) != OK) { abort(q); } ",
+                      "flush(q); if (poll(q) != OK) { abort; } ",
                       "choose { when (suspects($1)) { n = x; } when (x == 0) { r = 1; } } ",
                       "x = 1; send(q, 2); await (suspects($1) || has_completion(q)); "});
 }
@@ -108,7 +110,7 @@ std::string draft_with_crashes(generator::Dice& dice) {
 
 Variant random_crashes(uint64_t seed) {
   for (generator::Dice dice(seed);;) {
-    const Variant variant{{{"random.ring", draft_with_crashes(dice)}}, {}};
+    const Variant variant{{{"random.ring", generator::with_permit(draft_with_crashes(dice))}}, {}};
     try {
       build_program(variant);
       return variant;

@@ -1,6 +1,8 @@
 // An event loop that posts, counts its completions, and has other arms that may look at the count.
 #include "random/event_loops.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -139,7 +141,7 @@ class EventLoop {
 
 std::string random_event_loop(uint64_t seed) {
   Dice dice(seed);
-  return EventLoop(dice).text();
+  return generator::with_permit(EventLoop(dice).text());
 }
 
 }  // namespace ringcheck

@@ -6,7 +6,7 @@
 
 #include "language/frontend.h"
 #include "random/crashes.h"
-#include "random/excuses.h"
+#include "random/giving_up.h"
 #include "random/reorderings.h"
 #include "random/signals.h"
 #include "reference/checker/checker.h"
@@ -32,7 +32,7 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   // So have Arm's locks, which are taken by an instruction of their own.
   for (uint64_t seed = 0; seed < 10; ++seed) texts.push_back(random_dated_loads(seed));
   // And lanes with goals of their own, whose services can end.
-  for (uint64_t seed = 0; seed < 30; ++seed) texts.push_back(random_excuses(6 * seed));
+  for (uint64_t seed = 0; seed < 30; ++seed) texts.push_back(random_giving_up(6 * seed));
   const auto note = [&](const Program& program) {
     for (const Thread& thread : program.threads) {
       for (const Instruction& instruction : thread.code) {

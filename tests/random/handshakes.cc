@@ -1,5 +1,7 @@
 #include "random/handshakes.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -30,7 +32,7 @@ Variant random_handshakes(uint64_t seed) {
        statements("a"),
        dice.one_of(
            {"", "final a.seen + b.seen + a.x + b.x < 99;", "final b.x != 2;", "final a.seen != 1;"})});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 }  // namespace ringcheck

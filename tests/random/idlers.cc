@@ -2,6 +2,8 @@
 // to. A proof that takes such a move for headway judges none of the hang's states.
 #include "random/idlers.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -113,7 +115,7 @@ Variant random_idlers(uint64_t seed) {
                     "process waiter on b { await (x != 2); y = 1; }\n",
                     "stream s: 1; process waiter on b { await (x != 1); deliver(s, 1); }\n",
                     "process waiter on b { }\n", "process waiter on b { }\nfinal b.y != 0 || b.go;\n"})});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 }  // namespace ringcheck

@@ -1,5 +1,7 @@
 #include "random/pieces.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -122,7 +124,7 @@ Variant random_pieces(uint64_t seed) {
        dice.maybe(35, dice.one_of({"rnr = wait;", "notice = early;", "frees = ack;"}))});
   const std::string sender = sender_of(dice, transport == "srd");
   const std::string receiver = receiver_of(dice, has_pool);
-  Variant variant{{{"random.ring", with_threads(dice, head, sender, receiver)}}, {}};
+  Variant variant{{{"random.ring", generator::with_permit(with_threads(dice, head, sender, receiver))}}, {}};
   if (has_pool && dice.chance(transport == "rc" ? 100 : 30)) {
     variant.defines.emplace("fabric.late_receives.q", "1");
   }

@@ -3,6 +3,8 @@
 // caught even in a safe variant.
 #include "random/races.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -359,7 +361,7 @@ Variant random_races(uint64_t seed) {
                                    {rivals.other, rivals.has_two_readers ? "stream t: 1;\n" : ""}),
        rivals.is_watched ? "invariant b.flag != 0 || b.m[0] != 2;\n" : "",
        rivals.delivers_last ? "process" : "service"});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 Variant random_marked_edges(uint64_t seed) {
@@ -394,7 +396,7 @@ Variant random_marked_edges(uint64_t seed) {
       {dice.one_of({"tso", "sc"}), rivals.faults, fill(rivals.writer, {value, wait}),
        fill(rivals.reader, {value, wait, load}), rivals.other, has_key ? "region keyed on b { x }" : "",
        rivals.faults.empty() ? "" : "crashes"});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 }  // namespace ringcheck

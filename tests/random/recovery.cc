@@ -1,5 +1,7 @@
 #include "random/drafts.h"
 
+#include "random/permits.h"
+
 namespace ringcheck::generator {
 namespace {
 
@@ -37,21 +39,20 @@ std::string recovering_transfer(Dice& dice) {
                                              "send(c, lane); poll(c); recv(c); reset(q[lane]);"});
   const std::string move_on = dice.one_of(
       {"", "", "lane += 1;", "lane += 1;", "lane = any(0, 1);", "if (lane == 1) { abort; } lane = 1;"});
-  return fill(
-             "fabric { $1 }\nhost a { mem x: mod 2; mem y: mod 2 = 1; }\nhost b { mem x: mod 2; mem y: mod "
-             "2; }\n"
-             "qp q[i in 2]: a <-> b {$2 }\nqp c: a <-> b { path = $3; reliable = true; depth = 1; }\n",
-             {dice.one_of({"link_failures = 1;", "link_failures = 1;", "nic_failures = 1;",
-                           "nic_failures = 1;", "nic_failures = 1; dead_adapter = flushes;", "loss = 1;"}),
-              rail_settings(dice, srd), dice.one_of({"0", "3"})}) +
-         fill(
-             "process t0 on a {\n  var lane: mod 2;\n  loop {\n    var ok: bool;\n    $1 $2\n    $3\n    $4\n"
-             "    if (ok) { return; }\n    $5\n    $6\n  }\n}\n",
-             {request, two_requests ? "write(q[lane], b.y, 1);" : "", wait, two_requests ? second_wait : "",
-              resets ? reconnect : "", move_on}) +
-         (resets ? "service t1 on b {\n  loop { var lane: 0..1 = recv(c); reset(q[lane]); send(c, 0); "
-                   "poll(c); }\n}\n"
-                 : "");
+  return with_permit(
+      fill("fabric { $1 }\nhost a { mem x: mod 2; mem y: mod 2 = 1; }\nhost b { mem x: mod 2; mem y: mod "
+           "2; }\n"
+           "qp q[i in 2]: a <-> b {$2 }\nqp c: a <-> b { path = $3; reliable = true; depth = 1; }\n",
+           {dice.one_of({"link_failures = 1;", "link_failures = 1;", "nic_failures = 1;", "nic_failures = 1;",
+                         "nic_failures = 1; dead_adapter = flushes;", "loss = 1;"}),
+            rail_settings(dice, srd), dice.one_of({"0", "3"})}) +
+      fill("process t0 on a {\n  var lane: mod 2;\n  loop {\n    var ok: bool;\n    $1 $2\n    $3\n    $4\n"
+           "    if (ok) { return; }\n    $5\n    $6\n  }\n}\n",
+           {request, two_requests ? "write(q[lane], b.y, 1);" : "", wait, two_requests ? second_wait : "",
+            resets ? reconnect : "", move_on}) +
+      (resets ? "service t1 on b {\n  loop { var lane: 0..1 = recv(c); reset(q[lane]); send(c, 0); "
+                "poll(c); }\n}\n"
+              : ""));
 }
 
 }  // namespace ringcheck::generator

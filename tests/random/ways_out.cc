@@ -1,5 +1,7 @@
 #include "random/ways_out.h"
 
+#include "random/permits.h"
+
 #include "random/dice.h"
 
 namespace ringcheck {
@@ -57,7 +59,7 @@ Variant random_quitters(uint64_t seed) {
        dice.one_of({"process waiter on a { await (go); }",
                     "stream s: 3;\nprocess waiter on a { deliver(s, 1); deliver(s, 2); await (go); "
                     "deliver(s, 3); }"})});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 Variant random_last_writes(uint64_t seed) {
@@ -86,7 +88,7 @@ Variant random_last_writes(uint64_t seed) {
       "qp r: a <-> b { path = 1; reliable = true; }\nprocess writer on a { $3 }\n$4\n$5",
       {dice.maybe(30, "link_failures = 1;"), dice.one_of({"sc", "tso", "arm"}), writes, reader,
        dice.maybe(25, "service local on b { y = 2; x = 1; }\n")});
-  return {{{"random.ring", text}}, {}};
+  return {{{"random.ring", generator::with_permit(text)}}, {}};
 }
 
 }  // namespace ringcheck

@@ -116,6 +116,7 @@ std::string World::render(const std::vector<std::string>& endings, const std::st
     threads += render_actor(*this, i, endings[i]);
   }
   threads += properties;
+  if (mentions(threads, "abort")) threads += "may_abort faults > 0;\n";
   std::string links = resources;
   for (const auto& [name, declaration] : queue_pairs) {
     links += mentions(threads, name) ? declaration : "";

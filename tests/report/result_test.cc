@@ -160,7 +160,7 @@ TEST(StoredResult, TakesTheCauseOfAnOldResultFromItsSentence) {
 TEST(Caveats, EveryRunAborts) {
   const auto caveats = caveats_of(
       "fabric { loss = 1; } host a { } host b { } qp q: a <-> b;"
-      "process p on a { send(q, 0); assume(poll(q) != OK); abort; }");
+      "process p on a { send(q, 0); assume(poll(q) != OK); abort; } may_abort loss > 0;");
   EXPECT_THAT(caveats, Contains(HasSubstr("No run finished")));
   EXPECT_THAT(caveats, Contains(HasSubstr("`abort`")));
 }

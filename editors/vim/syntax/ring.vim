@@ -4,7 +4,7 @@ if exists('b:current_syntax')
 endif
 
 syntax keyword ringDeclaration import param const enum require fabric host mem qp stream process service fn var
-syntax keyword ringDeclaration invariant final on unordered outlasts
+syntax keyword ringDeclaration invariant final on unordered outlasts may_abort exempt
 syntax keyword ringConditional if else choose when await
 syntax keyword ringRepeat while loop for in
 syntax keyword ringStatement break continue return abort mfence cover
@@ -19,7 +19,7 @@ syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetc
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|arm|has_event|get_event|start|stop|expired|suspects|crashed|quiet|deliver|assert|assume|any|min|max)\ze\s*\('
 syntax match ringSetting '\v<(loss|link_failures|nic_failures|crashes|cpu|stores|ownership|path|reliable|depth)\ze\s*\=\=@!'
 syntax match ringSetting '\v<(when_full|placement|notice|signaled|fence|id|imm|strict|type|words)\ze\s*\=\=@!'
-syntax match ringSetting '\v<(frees|unplaced|notices|stale|atomics|landing|arrival|receives|rnr|failover)\ze\s*\=\=@!'
+syntax match ringSetting '\v<(frees|unplaced|notices|stale|atomics|landing|arrival|receives|rnr)\ze\s*\=\=@!'
 syntax match ringConstant '\v<(poll|ack|fail)\ze\s*;'
 syntax match ringConstant '\v<(tso|sc|arm|wait|overflow|message|word|any|ordered|early|rc|srd|ud|fresh|same)\ze\s*;'
 syntax match ringDeclaration '\v<(completions|receives|region|lock|timer)\ze\s+\w+(\[.*\])?\s+on>'

@@ -47,4 +47,17 @@ void Codegen::for_word(const AddressSpace& space, Value address,
   }
 }
 
+void Codegen::spend(Budget budget) const {
+  std::array{&layout.loss, &layout.link_failures, &layout.nic_failures, &layout.crashes}[budget]->add(code,
+                                                                                                      -1);
+  if (!keeps_tally(program)) return;
+  const Value before = layout.tally.get(code);
+  Value after = before;
+  for (uint32_t tally = 0; tally < program.tally.size(); ++tally) {
+    if (const uint32_t next = program.tally[tally][budget]; next != tally)
+      after = select(before == tally, next, after);
+  }
+  layout.tally.set(code, after);
+}
+
 }  // namespace ringcheck::compiler

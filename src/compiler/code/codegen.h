@@ -71,6 +71,9 @@ class Codegen {
   void for_word(const AddressSpace& space, Value address,
                 const std::function<void(uint32_t, Value)>& body) const;
 
+  // Takes one fault off its budget, and counts it in the tally.
+  void spend(Budget budget) const;
+
   // Sets those bits of kOutcomeNote, and clears all others but `kept`.
   void note_outcome(Value bits, int64_t kept = -1) const {
     code.note(kOutcomeNote, (code.noted(kOutcomeNote) & kept) | bits);

@@ -35,7 +35,6 @@ int64_t lose_end(const Writing& at, EndId end) {
   const DirectionCode& sending = at.directions[end];
   see_doorbells(at.codegen, end);
   at.layout.directions[end].requests.truncate(at.code, 0);
-  sending.note_strike();
   const int64_t wakes = fail_end(at.directions, end, kFlushed);
   sending.stop_failed_requests();
   sending.clear_completions();
@@ -87,7 +86,7 @@ void fire_crash(const Writing& at, Value /*choice*/) {
     if (signal.host == host) at.layout.signals[id].set(at.code, 0);
     ++id;
   }
-  at.layout.crashes.add(at.code, -1);
+  at.codegen.spend(kCrashes);
   at.code.when(at.layout.crashes.get(at.code) == 0, [&] { blank_durable_words(at); });
   at.code.leave(wakes);
 }

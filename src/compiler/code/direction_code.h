@@ -146,18 +146,6 @@ class DirectionCode {
   void fall_silent() const;
   Value reaches_no_responder() const;  // It is in error, the path is cut, or all has vanished.
 
-  // What excuses an `abort` (direction_blame.cc). Each note comes before its step.
-  void note_strike() const;
-  void note_mistake_if(Value is_mistake) const;
-  void note_mistaken_close_if(Value is_mistake) const;
-  void note_mistake() const { note_mistake_if(1); }
-  void note_time_out(ActionKind kind) const;
-  void note_close() const;
-  void note_reset() const;
-  void note_reuse() const;
-  Value is_struck() const { return state_.struck.get(code_); }
-  Value has_erred() const { return erred().get(code_); }
-
   // Failed requests (direction_failed.cc).
   Value has_failed_requests() const { return plan_.late_errors ? error() && state_.requests.size(code_) : 0; }
   Value sending() const { return state_.sending.get(code_); }
@@ -208,7 +196,6 @@ class DirectionCode {
 
   Value has_any(const std::vector<const Column*>& columns) const;
   Value are_all_unseen() const;
-  const Column& erred() const { return codegen_.layout.erred[end_ / 2]; }
   AdapterMemory local_memory() const { return {codegen_, end_}; }
   AdapterMemory remote_memory() const { return {codegen_, peer_of(end_)}; }
   bool moves_notices() const { return plan_.eager_notices && state_.item_kinds.has(Item::kNotice); }

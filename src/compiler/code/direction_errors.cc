@@ -48,10 +48,10 @@ Value DirectionCode::can_time_out(ActionKind kind) const {
 void DirectionCode::pay_for_time_out(ActionKind kind) const {
   const Layout& layout = codegen_.layout;
   if (kind == ActionKind::kTimeOutByLoss) {
-    layout.loss.add(code_, -1);
+    codegen_.spend(kLosses);
     code_.reach(Points::kLoss);
   } else if (kind == ActionKind::kTimeOutByLinkFailure) {
-    layout.link_failures.add(code_, -1);
+    codegen_.spend(kLinkFailures);
     layout.failed_paths.set(code_, queue_pair_.path, 1);
     code_.reach(Points::kLinkFailure);
   }
@@ -144,7 +144,6 @@ void fire_time_out(const Writing& at, Value choice) {
   const DirectionCode& direction = at.direction();
   at.code.leave_if(!direction.has_requests(), kNotEnabled);
   direction.pay_for_time_out(at.action.kind);
-  direction.note_time_out(at.action.kind);
   if (fails_alone(at.program, at.actor)) {
     direction.fail_request(choice);
     return at.code.leave(direction.wake_senders());
@@ -185,7 +184,7 @@ void fire_kill(const Writing& at, Value way) {
   const bool silently = at.action.choice != 0 && can_fall_silent(at.program, at.actor);
   const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
   Value digits = at.action.choice == 0 ? 0 : silently ? way - 1 : way;
-  at.layout.nic_failures.add(at.code, -1);
+  at.codegen.spend(kNicFailures);
   at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
   at.code.reach(Points::kNicFailure);
   int64_t wakes = 0;
@@ -197,7 +196,6 @@ void fire_kill(const Writing& at, Value way) {
     if (silently) {
       std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
     }
-    at.directions[end].note_strike();
     wakes |= fail_end(at.directions, end, kFlushed);
     at.code.when(outlives_death(at.program, end) ? falls_silent : 1,
                  [&] { at.directions[end].stop_failed_requests(); });

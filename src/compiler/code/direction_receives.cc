@@ -165,7 +165,6 @@ void fire_no_receive(const Writing& at, Value /*choice*/) {
   at.direction().note_empty_pool();
   at.code.when(!at.direction().can_time_out(ActionKind::kTimeOutOnFailedPath),
                [&] { at.direction().drop_packets(); });
-  at.direction().note_mistake();
   at.code.leave(fail_end(at.directions, at.actor, kRnrExceeded));
 }
 
@@ -182,7 +181,6 @@ void fire_refusal_by_fault(const Writing& at, Value choice) {
                    kNoMoreChoices);
   at.direction().note_empty_pool();
   at.direction().pay_for_time_out(timer);
-  at.direction().note_mistake();
   at.code.leave(fail_end(at.directions, at.actor, kRnrExceeded));
 }
 

@@ -117,13 +117,11 @@ Value may_deny(const Writing& at) {
 
 void fire_deny(const Writing& at, Value choice) {
   at.direction().deny(choice);
-  at.direction().note_mistake();
   at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed));
 }
 
 void fire_get_denial(const Writing& at, Value /*choice*/) {
   at.code.leave_if(!at.direction().denial_is_next(), kNotEnabled);
-  at.direction().note_mistake();
   at.code.leave(fail_end(at.directions, at.actor, kAccess));
 }
 

@@ -329,7 +329,6 @@ void DirectionCode::lose_stale() const {
 int64_t reset_end(std::vector<DirectionCode>& directions, EndId end, Value number) {
   DirectionCode& sending = directions[end];
   DirectionCode& receiving = directions[peer_of(end)];
-  sending.note_reset();
   receiving.strays_meet_responders_reset();  // While the peer is still rejoining.
   sending.requester_resets(number & QueuePair::kConnectionMask);
   receiving.responder_resets();
@@ -351,10 +350,8 @@ void fire_discard(const Writing& at, Value /*choice*/) {
   DirectionCode& direction = at.direction();
   direction.discard();
   const Cell wakes = at.code.cell(direction.wake_on_accept());
-  at.code.when(!direction.error(), [&] {
-    direction.note_mistake();
-    wakes.set(wakes.get() | fail_end(at.directions, at.actor, kRetryExceeded));
-  });
+  at.code.when(!direction.error(),
+               [&] { wakes.set(wakes.get() | fail_end(at.directions, at.actor, kRetryExceeded)); });
   direction.drop_oldest_packet();
   at.code.leave(wakes.get());
 }

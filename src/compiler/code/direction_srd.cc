@@ -220,7 +220,6 @@ void DirectionCode::complete_any(Value first, Value index, Value request) const 
   const Value owner = plan_.late_errors
                           ? select(error(), sending() - count_requests(state_.pieces, index), request)
                           : request;
-  note_mistake_if(piece_is(index, PieceStage::kRefused));
   complete_alone(owner, piece_is(index, PieceStage::kRefused) * kRnrExceeded);
   state_.sending.add(code_, 0 - (sending() != 0));
   code_.for_range(first, index + 1, [&](Value) { state_.pieces.remove(code_, first); });
@@ -248,7 +247,7 @@ void DirectionCode::move_piece(ActionKind kind, Value choice) const {
       } else if (kind == ActionKind::kCompleteAny) {
         complete_any(first.get(), index, request.get());
       } else {
-        codegen_.layout.loss.add(code_, -1);
+        codegen_.spend(kLosses);
         code_.reach(Points::kLoss);
         kind == ActionKind::kResendWord ? move_at_requester(index) : accept_word(index);
       }

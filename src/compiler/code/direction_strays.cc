@@ -191,7 +191,6 @@ namespace {
 void fire_accept_copy(const Writing& at, Value choice) {
   at.direction().accept_copy(choice);
   if (at.plan.usage.ends[at.actor].posts_keys()) {
-    at.direction().note_mistake();
     at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed));
   }
 }

@@ -41,11 +41,11 @@ void DirectionCode::move_datagram(ActionKind kind, Value index) const {
                [&] { queue_notice({{Part::kValue, piece(index, Part::kValue)}}); });
   }
   if (kind == ActionKind::kDropByLinkFailure) {
-    layout.link_failures.add(code_, -1);
+    codegen_.spend(kLinkFailures);
     layout.failed_paths.set(code_, queue_pair_.path, 1);
     code_.reach(Points::kLinkFailure);
   } else if (is_fault(kind)) {
-    layout.loss.add(code_, -1);
+    codegen_.spend(kLosses);
     code_.reach(Points::kLoss);
   }
   if (kind != ActionKind::kRepeatDatagram) {

@@ -184,7 +184,6 @@ void ThreadWriter::write_post(Pc pc, EndId end) const {
     Value& data = values[&post.values[word]];
     data = codegen_.fit_value_of(post.values[word], data, codegen_.program.arrays[post.remote.array].type);
   }
-  if (thread_.code[pc].reuses) direction.note_reuse();
   if (codegen_.program.lends(end)) check_loan(post);
   direction.lend(post, value(post.local.index));
   buffer_.post(pc, end, direction, values);
@@ -265,69 +264,14 @@ void ThreadWriter::write_any(const Instruction& at) const {
   if (at.which_variable != kNone) set(at.which_variable, codegen_.layout.paths_are_cut.get(code_));
 }
 
-Value ThreadWriter::has_enough_faults(const Instruction& abort) const {
-  const Program& program = codegen_.program;
-  const Layout& layout = codegen_.layout;
-  const Failover& failover = thread_.failover;
-  if (program.counted_faults == 0) return 1;
-  std::vector<Value> named(program.queue_pairs.size(), 0);
-  for (const Pick& name : abort.named) {
-    const Value index = value(name.index);
-    for (size_t i = 0; i < name.ids.size(); ++i)
-      named[name.ids[i] / 2] = named[name.ids[i] / 2] || index == i;
-  }
-  Value names = 0;
-  for (const Value& is_named : named) names = names + is_named;
-  std::vector<Value> given_up = named;
-  for (const auto& [rail, twin] : failover.twins)
-    given_up[twin] = given_up[twin] || (named[rail] && names == 1);
-  for (const uint32_t rail : failover.rails) given_up[rail] = given_up[rail] || abort.named.empty();
-  Value needed = 0;
-  for (size_t pair = 0; pair < given_up.size(); ++pair) {
-    Value counts = given_up[pair];
-    for (const uint32_t host : program.queue_pairs[pair].hosts) {
-      if (can_crash(program, host))
-        counts = counts && !layout.memory[crash_mark_of(program, host)].get(code_, 0);
-    }
-    needed = needed + counts;
-  }
-  Value suffice = layout.fault_count.get(code_) >= needed;
-  if (!abort.named.empty()) return suffice;
-  for (const auto& [rail, witnesses] : failover.witnesses) {
-    Value was_struck = 0;
-    for (const uint32_t pair : witnesses) was_struck = was_struck || layout.was_struck[pair].get(code_);
-    suffice = suffice && was_struck;
-  }
-  return failover.may_lose_data ? suffice || layout.adapter_died[thread_.host].get(code_) : suffice;
-}
-
-Value ThreadWriter::is_excused(const Instruction& abort) const {
-  Value excused = codegen_.layout.fault_fired.get(code_) && has_enough_faults(abort);
-  for (const Pick& name : abort.named) {
-    const Value index = value(name.index);
-    for (size_t i = 0; i < name.ids.size(); ++i) {
-      const DirectionCode& direction = directions_[name.ids[i]];
-      excused = excused && (index != i || (direction.is_struck() && !direction.has_erred()));
-    }
-  }
-  if (!abort.named.empty()) return excused;
-  Value in_error = 0;
-  for (EndId end = 0; end < directions_.size(); ++end) {
-    if (std::ranges::count(thread_.failover.foreign, end / 2) != 0) continue;
-    const DirectionCode& direction = directions_[end];
-    const bool notes_strikes = codegen_.program.queue_pair_of(end).notes_strikes;
-    in_error = in_error || (direction.has_failed() && (!notes_strikes || direction.is_struck()));
-    excused = excused && !direction.has_erred();
-  }
-  return excused && in_error;
-}
-
 void ThreadWriter::write_abort(const Instruction& at) const {
-  const Value excused = is_excused(at);
-  code_.leave_if(excused && must_wait_for_clock(codegen_), kNotEnabled);
-  code_.reach_if(excused, Points::kAborted);
+  Value permitted = 0;
+  for (const uint32_t tally : thread_.may_abort)
+    permitted = permitted || codegen_.layout.tally.get(code_) == tally;
+  code_.leave_if(permitted && must_wait_for_clock(codegen_), kNotEnabled);
+  code_.reach_if(permitted, Points::kAborted);
   const bool is_cut = at.is_avoidable && codegen_.plan.cuts != Cuts::kWaysOut;
-  code_.leave(select(excused, is_cut ? kCutShort : kAborted, status_of(ViolationKind::kAbort)));
+  code_.leave(select(permitted, is_cut ? kCutShort : kAborted, status_of(ViolationKind::kAbort)));
 }
 
 void ThreadWriter::write_choose(const Instruction& at) const {

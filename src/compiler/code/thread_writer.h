@@ -48,8 +48,6 @@ class ThreadWriter {
   Value answer(const Instruction& test, EndId end) const;
   void write_test(Pc pc) const;
   void write_any(const Instruction& at) const;
-  Value has_enough_faults(const Instruction& abort) const;
-  Value is_excused(const Instruction& abort) const;
   void write_abort(const Instruction& at) const;
   void write_choose(const Instruction& at) const;
 

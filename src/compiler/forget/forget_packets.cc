@@ -70,11 +70,7 @@ class PacketForgetter {
 
   // They can only get completions. If nothing could tell which, they time out.
   void forget_requests() const {
-    const Cell stages = code_.cell(0);
-    code_.for_range(0, codegen_.program.queue_pair_of(end_).notes_mistakes ? direction_.pieces() : 0,
-                    [&](Value index) { stages.set(stages.get() | stage_bit(index)); });
     const Value shows = (codegen_.plan.directions[end_].shows_time_outs && !direction_.has_failed()) ||
-                        has(stages.get(), {PieceStage::kRefused}) ||
                         forgetting_.prospects.may_use(end_, Use::kSendQueue);
     code_.when(!shows, [&] {
       state_.requests.truncate(code_, 0);

@@ -575,26 +575,11 @@ void lay_out_faults(const Program& program, Layout& layout, Packer& packer, size
   place_counter(layout.link_failures, program.link_failures, packer, faults);
   place_counter(layout.nic_failures, program.nic_failures, packer, faults);
   place_counter(layout.crashes, program.crashes, packer, faults);
-  place_counter(layout.fault_fired, can_excuse_aborts(program) ? 1 : 0, packer, faults);
-  place_counter(layout.fault_count, program.counted_faults, packer, faults);
-  layout.adapter_died.resize(program.hosts.size());
-  for (uint32_t host = 0; host < layout.adapter_died.size(); ++host) {
-    place_counter(layout.adapter_died[host], notes_deaths(program, host) ? 1 : 0, packer, faults);
-  }
+  place_counter(layout.tally, keeps_tally(program) ? program.tally.size() - 1 : 0, packer, faults);
   const std::vector<SignalPlace> places = signals_of(program);
   layout.signals.resize(places.size());
   for (size_t id = 0; id < places.size(); ++id)
     place_counter(layout.signals[id], places[id].most, packer, faults);
-  layout.erred = layout.was_struck = std::vector<Column>(program.queue_pairs.size());
-  for (size_t pair = 0; pair < layout.erred.size(); ++pair) {
-    const QueuePair& queue_pair = program.queue_pairs[pair];
-    place_counter(layout.erred[pair], queue_pair.notes_mistakes ? 1 : 0, packer, faults);
-    place_counter(layout.was_struck[pair], queue_pair.is_witness ? 1 : 0, packer, faults);
-    for (const size_t end : {2 * pair, 2 * pair + 1}) {
-      place_counter(layout.directions[end].struck, queue_pair.notes_strikes ? 1 : 0, packer, faults);
-      place_counter(layout.directions[end].retired, queue_pair.notes_closes ? 1 : 0, packer, faults);
-    }
-  }
   const int64_t paths_fail = program.link_failures + program.nic_failures > 0 ? 1 : 0;
   layout.failed_paths = Column(Range(0, paths_fail), program.paths.size());
   packer.add(layout.failed_paths, faults);

@@ -129,8 +129,6 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column precursor;
   Column forestalled;
   Column denied;
-  Column struck;
-  Column retired;
   Column late_pieces;
   Column timed_out;
   Column vanished;
@@ -244,12 +242,8 @@ struct Layout {
   Column link_failures;
   Column nic_failures;
   Column crashes;
-  Column fault_fired;                // Only where that can excuse an `abort`.
-  Column fault_count;                // How many of them were no crashes, up to Program::counted_faults.
-  std::vector<Column> adapter_died;  // By host, if it notes_deaths().
-  std::vector<Column> was_struck;    // By queue pair, if it is a witness.
-  std::vector<Column> erred;         // By queue pair.
-  std::vector<Column> signals;       // See language/signals.h.
+  Column tally;                 // An index in Program::tally.
+  std::vector<Column> signals;  // See language/signals.h.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those, or a disconnected pair. Set only to judge `stuck`.
 

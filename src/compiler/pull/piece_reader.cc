@@ -53,8 +53,7 @@ uint32_t PieceReader::count_notices() const {
 bool PieceReader::needs_explicit_steps() const {
   for (uint32_t piece = 0; piece < pieces_; ++piece) {
     const PieceStage at = stage(piece);
-    if (at == PieceStage::kRead || at == PieceStage::kUnsampled || at == PieceStage::kResult ||
-        (at == PieceStage::kRefused && queue_pair_.notes_mistakes)) {
+    if (at == PieceStage::kRead || at == PieceStage::kUnsampled || at == PieceStage::kResult) {
       return true;
     }
   }

@@ -111,7 +111,6 @@ class Puller final : private Histories::Listener {
   void list_failures(EndId end);
   void list_for_death(EndId end);
   void list_for_crash(EndId end);
-  void list_mistakes();
   void list_commits(uint32_t thread);
 
   // `revoke` (revocations.cc).

@@ -38,16 +38,6 @@ void Puller::list_failures(EndId end) {
   }
 }
 
-// The time-outs that can be of a connection that the peer has not joined. No other mistake is an event.
-void Puller::list_mistakes() {
-  for (const EndId end : table_.used_ends) {
-    if (table_.program.queue_pair_of(end).notes_mistakes && table_.plan.usage.ends[end].resets() &&
-        events_.lanes(end).can_time_out(ActionKind::kTimeOut)) {
-      list_time_out(end);
-    }
-  }
-}
-
 void Puller::list_commits(uint32_t thread) { events_.list_pending(events_.commits(thread), histories_.list); }
 
 // A death cuts off what a `close` does, or at an end that falls silent what a time-out does. It also loses
@@ -151,14 +141,12 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
     case Code::kBeginRevoke:
       for (const EndId end : table_.used_ends) list_keyed_service(end, at.number);
       return Pull::kEachChoice;
-    case Code::kAbort:
-      list_mistakes();
-      return Pull::kUntilReady;
     case Code::kDrained:
       return is_ready ? Pull::kNothing : list_for_drained(operand, state);
     case Code::kBeginSettle:
     case Code::kPostRecv:
     case Code::kDeliver:
+    case Code::kAbort:
     case Code::kCut:
     case Code::kLeave:
     case Code::kLoadFence:

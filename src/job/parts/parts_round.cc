@@ -109,7 +109,6 @@ class PartsRound final : public Round {
     }
     if (!next.due.empty() || !next.cut.empty()) return go_on_with_part(std::move(next));
     SearchOutcome& proof = next.proof.value();
-    if (!keep_their_excuses(*program_, proof)) return go_on_with_whole();
     if (proof.coverage[Points::kDone] != 0 && !finish_together(parts_, next.aborting))
       return go_on_with_whole();
     settle_unknown_points(parts_, proof);

@@ -37,13 +37,6 @@ bool finish_together(const Parts& parts, std::span<const uint32_t> aborting) {
                                [&](uint32_t part) { return !finishes_calmly(parts.programs[part]); }) < 2;
 }
 
-bool keep_their_excuses(const Program& whole, const SearchOutcome& sum) {
-  return sum.coverage[Points::kAborted] == 0 || sum.coverage[Points::kCloseErred] == 0 ||
-         std::ranges::none_of(whole.threads, [&](const Thread& thread) {
-           return std::ranges::any_of(thread.code, is_plain_abort);
-         });
-}
-
 void add_part(std::optional<SearchOutcome>& sum, const SearchOutcome& part) {
   if (!sum) {
     sum = part;

@@ -18,7 +18,4 @@ void settle_unknown_points(const Parts& parts, SearchOutcome& whole);
 // Whether safe parts that can each finish can also finish together. `aborting` are those that can abort.
 bool finish_together(const Parts& parts, std::span<const uint32_t> aborting);
 
-// False if one part's mistaken `close` could take away the excuse of another's plain `abort`.
-bool keep_their_excuses(const Program& whole, const SearchOutcome& sum);
-
 }  // namespace ringcheck

@@ -4,6 +4,7 @@
 #include "language/evaluate.h"
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
+#include "language/lowering/may_abort.h"
 #include "language/lowering/parameters.h"
 #include "language/lowering/settings.h"
 #include "language/lowering/transport.h"
@@ -103,6 +104,8 @@ class Declarations {
         return declare_lock(builder_, declaration);
       case Declaration::kTimer:
         return declare_timer(builder_, declaration);
+      case Declaration::kMayAbort:
+        return permits_.push_back(&declaration);
     }
   }
 
@@ -119,6 +122,7 @@ class Declarations {
     connect_signals(program_);
     check_crashes(builder_, budget_of_crashes_);
     drop_needless_lock_fences(program_);
+    lower_may_abort(builder_, permits_);
     for (QueuePair& pair : program_.queue_pairs) {
       check_transport(program_, pair, globals_.find(pair.name.substr(0, pair.name.find('[')))->where);
       if (pair.any_arrival && pair.placement != Placement::kAny) {
@@ -171,12 +175,26 @@ class Declarations {
     }
   }
 
+  // The text of an old trace can have `failover`, on which no step depended.
+  std::vector<Setting> settings_of(const Declaration& declaration) const {
+    std::vector<Setting> block = declaration.settings;
+    const Setting* failover = find_setting(block, "failover");
+    if (failover != nullptr && !program_.old.infers_intent) {
+      refuse(
+          failover->key.where,
+          "there is no setting 'failover'; say at top level after which faults the variant may give up, as "
+          "in `may_abort link_failures > 0;`");
+    }
+    std::erase_if(block, [](const Setting& setting) { return setting.key.text == "failover"; });
+    return block;
+  }
+
   void fabric(const Declaration& declaration) {
     if (has_fabric_) {
       refuse(declaration.where, "the variant already has a fabric block");
     }
     has_fabric_ = true;
-    const std::vector<Setting>& block = declaration.settings;
+    const std::vector<Setting> block = settings_of(declaration);
     check_setting_names(block, kFabricSettings, kQueuePairSettings);
     const Setting* crashes = find_setting(block, "crashes");
     budget_of_crashes_ = crashes != nullptr ? crashes->key.where : declaration.where;
@@ -250,7 +268,7 @@ class Declarations {
   void fill(const Declaration& declaration, const Scope& scope, QueuePair& pair) {
     pair.hosts[0] = builder_.element(declaration.hosts[0], scope, Symbol::kHost);
     pair.hosts[1] = builder_.element(declaration.hosts[1], scope, Symbol::kHost);
-    check_setting_names(declaration.settings, kQueuePairSettings);
+    check_setting_names(settings_of(declaration), kQueuePairSettings);
     for_each_pair_.push_back(read_settings(builder_, scope, declaration.settings, kQueuePairSettings));
     apply_settings(kQueuePairSettings, for_each_pair_.back(), for_all_pairs_, program_.variant.fabric, pair);
     for (const Setting& setting : declaration.settings) {
@@ -294,6 +312,7 @@ class Declarations {
   Scope& globals_;
   bool has_fabric_ = false;
   Location budget_of_crashes_;
+  std::vector<const Declaration*> permits_;
   // The fabric block may come after a queue pair, whose settings are then worked out again.
   GivenSettings for_all_pairs_ = GivenSettings(kQueuePairSettings.size());
   std::vector<GivenSettings> for_each_pair_;

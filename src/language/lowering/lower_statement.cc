@@ -104,13 +104,21 @@ void Lowering::statement(const Statement& statement) {
 }
 
 void Lowering::give_up(const Statement& statement) {
+  if (!builder_.program.old.infers_intent && !statement.operands.empty()) {
+    refuse(statement.where,
+           "an 'abort' names no queue pairs; write `abort;`, and say at top level after which faults the "
+           "variant may give up, as in `may_abort link_failures > 1;`");
+  }
+  if (!builder_.program.old.infers_intent && statement.is_fair && frames_.back().routine != nullptr) {
+    refuse(statement.where,
+           "'fair abort' cannot stand in a routine, since some calls may be optional; let '{}' return a "
+           "status, and write `fair abort;` behind each call that the program is sure to make",
+           frames_.back().routine->name.text);
+  }
   const bool may_change =
       std::ranges::any_of(statement.operands, [&](const Node& name) { return sets_variable(name); });
+  for (const Node& name : statement.operands) end(name, may_change);  // An old trace has their steps.
   Instruction at{.code = Code::kAbort, .where = statement.where, .is_fair = statement.is_fair};
-  for (const Node& name : statement.operands) {
-    at.named.push_back(end(name, may_change));
-    builder_.spend_term(name.where, std::ssize(at.named.back().ids));
-  }
   if (statement.goal) {
     if (!statement.goal->is_unowned()) {
       refuse(statement.goal->where,

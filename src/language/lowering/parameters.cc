@@ -105,7 +105,7 @@ void check_defines(Program& program, const std::vector<Declaration>& declaration
   }
   for (const auto& [name, value] : program.variant.defines) {
     if (name.starts_with(kSettingPrefix)) {
-      check_setting_define(name);
+      if (name != "fabric.failover" || !program.old.infers_intent) check_setting_define(name);
       program.params.emplace_back(name, value.substr(0, limits::kNameBytes));
     } else if (!names.contains(name)) {
       refuse(

@@ -140,11 +140,10 @@ void add_leaves_to(Program& program, uint32_t id, bool has_one_goal) {
 }  // namespace
 
 void find_avoidable_ends(Program& program) {
-  const bool excuses_aborts =
-      can_excuse_aborts(program) && !(program.old.code_counts_as_written && program.variant.aborts_are_sure);
+  const bool are_sure = program.old.code_counts_as_written && program.variant.aborts_are_sure;
   for (uint32_t id = 0; id < program.threads.size(); ++id) {
     find_avoidable_assumptions(program.threads[id]);
-    if (excuses_aborts) find_avoidable_aborts(program, id);
+    if (!are_sure && !program.threads[id].may_abort.empty()) find_avoidable_aborts(program, id);
   }
 }
 

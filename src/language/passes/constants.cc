@@ -149,13 +149,9 @@ class ConstantSettler {
     }
     settle(at.post.signaled, 1);
     settle(at.post.fence, 1);
-    const auto settle_pick = [&](Pick& pick) {
-      if (const std::optional<int64_t> index = known(pick.index, pc);
-          index && *index >= 0 && *index < std::ssize(pick.ids))
-        pick = {{pick.ids[*index]}};
-    };
-    settle_pick(at.pick);
-    std::ranges::for_each(at.named, settle_pick);
+    if (const std::optional<int64_t> index = known(at.pick.index, pc);
+        index && *index >= 0 && *index < std::ssize(at.pick.ids))
+      at.pick = {{at.pick.ids[*index]}};
   }
 
   Program& program_;

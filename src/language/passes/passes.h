@@ -54,15 +54,6 @@ void find_avoidable_ends(Program& program);
 // Puts a kLeave ahead of each end of a service that could hide a hang of its goal beside the others.
 void add_leaves(Program& program);
 
-// Sets QueuePair::notes_strikes and notes_mistakes, and Instruction::reuses. The flow must be simplified.
-void find_excuses(Program& program);
-
-// Sets Thread::failover and Program::counted_faults. It is part of find_excuses().
-void find_rails(Program& program);
-
-// Whether that step on the queue pair can make it fail with no fault.
-bool may_break(const Instruction& at, const QueuePair& pair);
-
 // For `cpu = arm`: adds the ways in which a store passes earlier loads. Values must be apart. The flow must
 // be simplified, and stays so.
 void let_stores_pass_loads(Program& program);

@@ -9,9 +9,9 @@ namespace {
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
-      "import",      "param",   "const",   "enum", "require",   "fabric", "host",  "qp",
-      "stream",      "process", "service", "fn",   "invariant", "final",  "cover", "receives",
-      "completions", "region",  "struct",  "lock", "timer",     "recover"};
+      "import",      "param",   "const",   "enum", "require",   "fabric",    "host",   "qp",
+      "stream",      "process", "service", "fn",   "invariant", "final",     "cover",  "receives",
+      "completions", "region",  "struct",  "lock", "timer",     "may_abort", "recover"};
   return kWords;
 }
 
@@ -109,6 +109,12 @@ Declaration Parser::declaration() {
       break;
     case Declaration::kTimer:
       timer(result);
+      break;
+    case Declaration::kMayAbort:
+      if (at(";"))
+        refuse(keyword.where, "'may_abort' says after which faults, as in `may_abort link_failures > 1;`");
+      result.value = expression();
+      while (accept(result.threads.empty() ? "in" : ",")) result.threads.push_back(element());
       break;
     case Declaration::kInvariant:
     case Declaration::kFinal:

@@ -13,6 +13,7 @@ constexpr std::pair<std::string_view, std::string_view> kUsages[] = {
     {"exists", kGivesValue},
     {"struct", "belongs at top level"},
     {"enum", "belongs at top level"},
+    {"may_abort", "belongs at top level, where `may_abort loss > 0 in THREAD;` is for one thread"},
     {"lock", "declares a lock, and belongs at top level; `atomic (NAME) { }` takes it"},
 };
 
@@ -129,9 +130,7 @@ void Parser::simple_statement(Statement& statement) {
   } else if (accept("abort")) {
     statement.kind = Statement::kAbort;
     if (accept("(")) {
-      if (at(")")) {
-        refuse(peek().where, "write `abort;`, or name the queue pairs that it gives up for: `abort(link);`");
-      }
+      if (at(")")) refuse(peek().where, "write `abort;`, with no parentheses");
       do {
         statement.operands.push_back(expression());
       } while (accept(","));

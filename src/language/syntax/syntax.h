@@ -92,7 +92,7 @@ struct Statement {
     kReturn,   // operands, if any
     kBreak,
     kContinue,
-    kAbort,  // The queue pairs in operands, if it names any
+    kAbort,  // In the text of an old trace, the queue pairs that it names are its operands
     kFence,
     kLoadFence,
     kStoreFence,
@@ -137,6 +137,7 @@ struct Declaration {
     kRecord,       // name, bindings
     kLock,         // name, index, count, hosts
     kTimer,        // name, index, count, hosts, outlasts
+    kMayAbort,     // value, threads
     kRecover,      // Only a keyword: it gives a kProcess or a kService.
   };
   Kind kind = kImport;
@@ -151,6 +152,7 @@ struct Declaration {
   bool recovers = false;  // Of a thread.
   std::vector<Node> hosts;
   std::vector<Node> outlasts;
+  std::vector<Node> threads;
   std::vector<Name> members;
   std::vector<Binding> bindings;
   std::vector<Setting> settings;

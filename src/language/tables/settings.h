@@ -124,7 +124,6 @@ inline constexpr std::array kQueuePairSettings = {
     Pair{.name = "path", .field = kField<&QueuePair::path_number>},
     Pair{.name = "transport", .field = kField<&QueuePair::transport>, .kind = Pair::kChoice, .choices = {"rc", "srd", "uc", "ud"}, .reported = false},
     Pair{.name = "reliable", .field = kField<&QueuePair::reliable>, .kind = Pair::kFlag},
-    Pair{.name = "failover", .field = kField<&QueuePair::fails_over>, .kind = Pair::kFlag, .fallback = 1, .reported = false},
     Pair{.name = "depth", .field = kField<&QueuePair::depth>, .fallback = 4, .low = 1, .high = limits::kDepth, .stated = &QueuePair::states_depth},
     Pair{.name = "frees", .field = kField<&QueuePair::frees_on_ack>, .kind = Pair::kChoice, .first_fallback = kAlways<1>, .choices = {"poll", "ack"}, .weaker = {Weaker::kPosts, "poll",
          "with `frees = ack`, an unsignaled request frees its place when it is acknowledged"}},

@@ -281,11 +281,6 @@ inline constexpr Table<StepKind, step_row> kSteps;
 
 constexpr std::string_view name_of(StepKind kind) { return kSteps[kind].name; }
 constexpr bool is_fault(StepKind kind) { return kSteps[kind].is_fault; }
-// Whether an error that the step makes is a fault's doing. That of kTimeOut has the cause of the peer's.
-constexpr bool fails_by_fault(StepKind kind) {
-  return kind == StepKind::kTimeOutByLoss || kind == StepKind::kTimeOutByLinkFailure ||
-         kind == StepKind::kTimeOutOnFailedPath || kind == StepKind::kKillAdapter || kind == StepKind::kCrash;
-}
 constexpr bool is_of_thread(StepKind kind) { return kSteps[kind].actor == StepRow::kAThread; }
 constexpr bool is_of_adapter(StepKind kind) { return kSteps[kind].actor == StepRow::kAdapter; }
 constexpr bool is_of_host(StepKind kind) { return kSteps[kind].actor == StepRow::kHost; }

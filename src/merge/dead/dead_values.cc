@@ -262,7 +262,6 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
   const bool unseen = usage.threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
   const bool late_for_good = plan.can_fail[end] && unseen && !resets;
   const uint32_t pool = program.pool_of(peer_of(end));
-  const bool denial_shows = queue_pair.notes_mistakes && usage.posts_keys();  // To an `abort`.
   DeadRules rules{.completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone,
                   .notices = plan.can_fail[peer_of(end)] && usage.posts_notices(),
                   .late_probes = late_for_good && !queue_pair.is_srd() &&
@@ -273,7 +272,7 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
                   .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
                   .datagram_order = queue_pair.is_ud(),
                   .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
-                                !denial_shows && (pool == kNone || !program.pools[pool].is_private()),
+                                (pool == kNone || !program.pools[pool].is_private()),
                   .can_linger = can_linger(plan, end)};
   rules.unread_words = unseen && !resets && has_unread_words(plan, end);
   rules.late_unread_words =

@@ -6,11 +6,11 @@
 #include <boost/container/small_vector.hpp>
 
 #include "language/crashes.h"
+#include "language/faults.h"
 #include "language/length/length.h"
 #include "language/signals.h"
 #include "language/traverse.h"
 #include "merge/hang_graph.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 
@@ -157,16 +157,16 @@ bool Fabric::enabled(const State& state, Step step) const {
 Outcome Fabric::apply(State& state, Step step, Observer* observer) const {
   const StepKind kind = step.kind;
   rules::Move move{*this, program_, state, observer};
-  // A loss that is repaired shows to nobody, so it excuses nothing.
-  if (is_fault(kind) && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement &&
-      kind != StepKind::kWriteBack) {
-    state.fault_fired = notes_faults_;
-    if (notes_faults_ && is_counted(kind) && state.faults < program_.counted_faults) ++state.faults;
-    if (kind == StepKind::kKillAdapter) rules::note_death(move, adapters()[step.actor].host);
-  }
+  const FaultCounts before = budgets_of(state);
   if (needs_numbers(program_, kind, step.actor, step.which)) move.reach(Points::kNeededNumbers);
   rules::see_earlier_doorbells(move, step);
   rules::rule_of(kind).fire(move, step);
+  // A loss that is repaired shows to nobody, so it permits nothing.
+  if (keeps_tally_ && kind != StepKind::kLosePacket && kind != StepKind::kLoseAcknowledgement) {
+    for (size_t budget = 0; budget < kBudgets; ++budget) {
+      if (budgets_of(state)[budget] < before[budget]) state.tally = program_.tally[state.tally][budget];
+    }
+  }
   rules::update_completion_queues(move);
   rules::trim_settles(state);
   return std::move(move.outcome);

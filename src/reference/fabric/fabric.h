@@ -81,7 +81,7 @@ class Fabric {
  private:
   const Program& program_;
   FabricOptions options_;
-  bool notes_faults_ = can_excuse_aborts(program_);
+  bool keeps_tally_ = keeps_tally(program_);
   Liveness liveness_;
   StaleWords stale_;
   std::vector<Adapter> adapters_;

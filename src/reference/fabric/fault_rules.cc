@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "language/failures.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -86,7 +85,6 @@ void pay_for_time_out(Move& move, EndId end, StepKind kind) {
 
 void time_out(Move& move, Step step) {
   const auto [kind, end, which, request] = step;
-  note_time_out(move, end, kind);
   pay_for_time_out(move, end, kind);
   if (fails_alone(move.program, end)) {
     return fail_request(move.state, end, which);
@@ -167,15 +165,10 @@ uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter)
   return 1 + silent + (can_place ? std::max(silent, 1U) : 0);
 }
 
-static void strike(Move& move, EndId id) {
-  note_strike(move, id);
-  go_into_error(move, id, Status::kFlushed);
-}
-
 void cut_off(Move& move, EndId id) {
   State& state = move.state;
   EndState& end = state.ends[id];
-  strike(move, id);
+  go_into_error(move, id, Status::kFlushed);
   drop_atomics(state, peer_of(id));
   end.notices.resize(end.notices.size() - std::exchange(end.delayed, 0));
   end.revocations.clear();
@@ -203,7 +196,7 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
       end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
-    way > silent ? strike(move, id) : cut_off(move, id);
+    way > silent ? go_into_error(move, id, Status::kFlushed) : cut_off(move, id);
     if (answered <= end.requests.size() || !outlives_death(move.program, id)) stop_failed_requests(end);
   }
 }

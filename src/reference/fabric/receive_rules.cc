@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "language/doorbells.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -176,7 +175,6 @@ bool can_refuse_notice(const Program& program, const State& state, EndId request
 
 static void give_up_notice(Move& move, EndId requester) {
   note_missed_receive(move, requester, receive_wait(move.program, move.state, peer_of(requester)));
-  note_mistake(move, requester);
   go_into_error(move, requester, Status::kRnrExceeded);
 }
 

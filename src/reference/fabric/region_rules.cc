@@ -1,7 +1,6 @@
 // Regions and their keys.
 #include <algorithm>
 
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -82,7 +81,6 @@ Denied denied_by(const Program& program, const State& state, Step deny) {
 void deny(Move& move, Step step) {
   EndState& requester = move.state.ends[step.actor];
   requester.denied |= step.which == 0 && !requester.error;
-  note_mistake(move, step.actor);
   go_into_error(move, peer_of(step.actor), Status::kFlushed);
 }
 
@@ -112,11 +110,7 @@ constexpr auto kRegionTable = std::to_array<Rule>({
      .track = [](Tracking& taken) { taken.fail_all(peer_of(taken.step.actor)); }},
     {.kind = StepKind::kGetDenial,
      .enabled = [](const Attempt& at) { return at.step.which == 0 && can_get_denial(at.end()); },
-     .fire =
-         [](Move& move, Step step) {
-           note_mistake(move, step.actor);
-           go_into_error(move, step.actor, Status::kAccess);
-         },
+     .fire = [](Move& move, Step step) { go_into_error(move, step.actor, Status::kAccess); },
      .track = [](Tracking& taken) { taken.fail_all(taken.step.actor); }},
 });
 

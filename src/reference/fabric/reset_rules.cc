@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -309,7 +308,6 @@ void discard(Move& move, EndId requester) {
   if (takes_stale_result(end)) {
     end.unexecuted.back().stale = false;
   } else if (needs_reply && !end.error) {
-    note_mistake(move, requester);
     go_into_error(move, requester, Status::kRetryExceeded);
   }
   if (skip_packet(end).last && !needs_reply) {

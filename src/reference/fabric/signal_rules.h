@@ -13,7 +13,7 @@ bool holds_back(const Program& program, const State& state, uint32_t shorter, ui
 bool is_quit(const Program& program, const State& state, uint32_t timer);
 // Those for which a clock now waits.
 std::vector<uint32_t> watched_timers(const Program& program, const State& state);
-// Whether an excused `abort` or a false assumption must wait. See language/passes/clock.cc.
+// Whether a permitted `abort` or a false assumption must wait. See language/passes/clock.cc.
 bool must_wait_for_clock(const Program& program, const State& state);
 
 // These take the queue that the instruction names at this end.

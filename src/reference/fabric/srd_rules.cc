@@ -4,7 +4,6 @@
 #include <span>
 #include <utility>
 
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -102,7 +101,6 @@ void complete_request(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
   const auto request = owner_of(end, index);
   if (end.error) --end.with_pieces;
-  if (end.pieces[index].stage == kRefused) note_mistake(move, id);
   complete(end, end.pieces[index].stage == kRefused ? Status::kRnrExceeded : Status::kOk, request->id);
   end.requests.erase(request);
   end.pieces.erase(end.pieces.begin() + first_piece(end, index), end.pieces.begin() + index + 1);

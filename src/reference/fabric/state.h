@@ -196,9 +196,6 @@ struct EndAtRest {
   bool denied = false;       // Its peer has denied the oldest request that is not wholly served.
   uint32_t late_pieces = 0;  // So many of the first pieces are of requests that have timed out. 0 in error.
   bool timed_out = false;    // A request has, which `failed` shows as it does an error. False in error.
-  bool struck = false;       // These three are explained in blame.h.
-  bool erred = false;        // It is the same at both ends.
-  bool retired = false;
   Status next_error = Status::kFlushed;  // What the oldest failed request will get.
   uint32_t with_pieces = 0;  // Under `srd`, so many of the oldest failed requests still own the last pieces.
   bool vanished = false;     // Of its pieces, only what was served still counts. False if it has none.
@@ -309,11 +306,8 @@ struct State {
   uint32_t link_failures = 0;
   uint32_t nic_failures = 0;
   uint32_t crashes = 0;
-  bool fault_fired = false;           // Only where that can excuse an `abort`.
   bool seeks_way_out = false;         // Set only in the runs that judge `stuck`.
-  uint32_t faults = 0;                // How many of them were no crashes, up to Program::counted_faults.
-  std::vector<uint8_t> adapter_died;  // By host, if it notes_deaths(). It ends at the last that is set.
-  std::vector<uint8_t> was_struck;    // Likewise by queue pair, if it is a witness.
+  uint32_t tally = 0;                 // An index in Program::tally.
   std::vector<uint8_t> failed_paths;  // A PathHealth, by index in Program::paths.
   std::vector<StreamState> streams;
   std::vector<std::vector<EndId>>

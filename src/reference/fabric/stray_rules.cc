@@ -6,7 +6,6 @@
 #include <span>
 #include <utility>
 
-#include "reference/fabric/blame.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -43,7 +42,6 @@ Wait take_copy(Move& move, EndId id, uint32_t index) {
   EndState& end = move.state.ends[id];
   const uint32_t first = first_copy_taken(end, index);
   if (is_denied(move.state, end.copies[index])) {
-    note_mistake(move, id);
     go_into_error(move, peer_of(id), Status::kFlushed);
     return Wait::kNot;
   }

@@ -5,10 +5,10 @@
 #include <bit>
 
 #include "base/error.h"
+#include "language/faults.h"
 #include "language/frontend.h"
 #include "language/locks.h"
 #include "merge/usage.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/round_counter.h"
 #include "reference/fabric/rules.h"
@@ -16,6 +16,22 @@
 
 namespace ringcheck::rules {
 namespace {
+
+bool may_abort(const Program& program, const State& state, uint32_t thread) {
+  return std::ranges::count(program.threads[thread].may_abort, state.tally) != 0;
+}
+
+// Only a literal run, such as a replay, has all that is left of its budgets.
+std::string forbidden_abort(const Program& program, const State& state, const Thread& thread) {
+  FaultCounts fired{};
+  std::ranges::transform(budgets_of(program), budgets_of(state), fired.begin(), std::minus{});
+  if (fired == FaultCounts{}) return thread.name + " aborts, though no fault has fired";
+  const std::string told = fmt::format("{} aborts after {}", thread.name, in_words(fired));
+  return program.old.infers_intent
+             ? told
+             : fmt::format("{}. If it is meant to give up then, write `may_abort {} in {};`", told,
+                           as_condition(fired), thread.name.substr(0, thread.name.find('[')));
+}
 
 void join_send_queue(Move& move, EndId id, Request request) {
   const QueuePair& queue_pair = move.program.queue_pair_of(id);
@@ -126,7 +142,6 @@ class ThreadRun {
     }
     const uint32_t id =
         at.pick.ids.empty() ? 0 : move_.fabric.picked(state_, {StepKind::kThread, index_, which});
-    if (is_on_end(at.code)) note_call(move_, at, id);
     keep_events(move_.program, state_, at.code, id);
     // clang-format off
     switch (at.code) {
@@ -304,9 +319,8 @@ class ThreadRun {
   }
 
   void abort_run(const Instruction& at) {
-    if (const std::optional<std::string> though = lack_of_excuse(move_.fabric, state_, index_)) {
-      move_.violate(ViolationKind::kAbort, fmt::format("{} aborts, though {}", thread_.name, *though),
-                    at.where);
+    if (!may_abort(move_.program, state_, index_)) {
+      move_.violate(ViolationKind::kAbort, forbidden_abort(move_.program, state_, thread_), at.where);
     } else {
       move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable};
       if (move_.fabric.owes_nothing(state_)) move_.outcome.goals = at.own_goals;
@@ -515,7 +529,7 @@ Wait thread_wait(const Fabric& fabric, const State& state, uint32_t thread) {
   }
   if ((code == Code::kCut || code == Code::kAbort) && must_wait_for_clock(fabric.program(), state) &&
       (code == Code::kCut ? !fabric.instruction(state, thread).follows_pick
-                          : !lack_of_excuse(fabric, state, thread))) {
+                          : may_abort(fabric.program(), state, thread))) {
     return Wait::kForOthers;
   }
   return is_step(code) ? Wait::kNot : Wait::kForEver;

@@ -64,9 +64,7 @@ bool is_abandoned(const Plan& plan, const Fabric& fabric, const State& state, En
 // Whether its requests can only get completions, and nothing could tell which.
 bool requests_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   const EndState& end = state.ends[id];
-  const bool can_err = plan.program.queue_pair_of(id).notes_mistakes &&
-                       std::ranges::count(end.pieces, kRefused, &SrdPiece::stage) != 0;
-  return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].error && !can_err &&
+  return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].error &&
          (end.timed_out || !plan.directions[id].shows_time_outs) &&
          completions_are_dead(plan, fabric, state, id);
 }

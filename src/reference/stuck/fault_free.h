@@ -21,6 +21,7 @@ namespace ringcheck {
 inline State without_faults(const Program& program, State state) {
   state.loss = state.link_failures = state.nic_failures = state.crashes = 0;
   state.durable.clear();
+  if (program.old.infers_intent) state.tally = kOldHangTally;
   state.seeks_way_out = !program.old.half_resets_help;
   for (EndState& end : state.ends) {
     end.fading = false;

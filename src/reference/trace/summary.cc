@@ -10,7 +10,6 @@
 #include "language/frontend.h"
 #include "language/locks.h"
 #include "language/traverse.h"
-#include "reference/fabric/blame.h"
 #include "reference/fabric/names.h"
 #include "reference/fabric/rules.h"
 #include "reference/trace/guards.h"
@@ -149,48 +148,6 @@ std::string_view what_happened(Fate fate) {
   return "never ran";
 }
 
-// Whether names could excuse this `abort`. Each needs an end on its host that is still struck, and a lone one
-// brings in its twin.
-bool names_can_hold(const Program& program, const State& state, const Thread& thread) {
-  std::set<uint32_t> paths;
-  for (const EndId end : ends_of_host(program, thread.host)) {
-    const QueuePair& pair = program.queue_pair_of(end);
-    const bool was_struck = end / 2 < state.was_struck.size() && state.was_struck[end / 2] != 0;
-    if (!(pair.notes_strikes ? state.ends[end].struck : was_struck)) continue;
-    if (!thread.failover.twins.contains(end / 2)) return true;
-    paths.insert(pair.path);
-  }
-  return paths.size() > 1;
-}
-
-// Names come first where they can hold, since `failover = false` also passes a broken failover.
-void advise_on_rails(const Program& program, const State& state, const Thread& thread,
-                     const Instruction& abort, std::vector<std::string>& texts) {
-  const Failover& failover = thread.failover;
-  const auto has_twin = [&](EndId end) { return failover.twins.contains(end / 2); };
-  const bool by_rails = abort.named.empty()
-                            ? !failover.rails.empty()
-                            : abort.named.size() == 1 && std::ranges::any_of(abort.named[0].ids, has_twin);
-  if (by_rails || abort.named.size() > 1) {
-    texts.emplace_back(
-        "Each queue pair that an `abort` gives up for needs a fault of its own, so a standby must work, and "
-        "have its own `path`.");
-  }
-  if (abort.named.empty() && (!by_rails || names_can_hold(program, state, thread))) {
-    texts.push_back(
-        fmt::format("If the protocol is right to give up here, name what it has lost, one queue pair for "
-                    "each path: `abort(q, ...);` at {}.",
-                    file_and_line(program.variant, abort.where)));
-  } else if (abort.named.size() > 1) {
-    texts.emplace_back("Name only one for each path.");
-  }
-  if (by_rails) {
-    texts.emplace_back(
-        "On a queue pair that is no primary or standby, write `failover = false;`, which ends this check for "
-        "it.");
-  }
-}
-
 }  // namespace
 
 Summary::Summary(const Fabric& fabric, const History& history)
@@ -206,7 +163,6 @@ Summary::Summary(const Fabric& fabric, const History& history)
 void Summary::remember(const Event& event, uint32_t index) {
   const std::vector<Array>& arrays = fabric_.program().arrays;
   last_step_ = event.step;
-  last_deed_ = {event.step, event.code, event.where};
   if (!event.failed.empty()) {
     Step& cause = failing_.emplace(index, event).first->second.step;
     cause = cause.kind == StepKind::kCompleteInError ? failed_by_[cause.actor] : cause;
@@ -394,44 +350,6 @@ std::string Summary::two_sends() const {
                                      named(last));
 }
 
-// It proposes no names: the queue pairs that a fault has struck are just those that would excuse a broken
-// failover.
-void Summary::explain_abort(const State& last, std::vector<std::string>& texts) const {
-  const Program& program = fabric_.program();
-  const EndId end = rules::end_to_blame(fabric_, last, last_step_.actor);
-  if (!last.fault_fired) return;
-  if (end == kNone) {
-    if (!program.old.one_fault_excuses)
-      advise_on_rails(program, last, program.threads[last_step_.actor],
-                      fabric_.instruction(last, last_step_.actor), texts);
-    return;
-  }
-  const auto& [step, code, where] = mistakes_.at(end / 2);
-  std::string deed = "a notice found no receive";
-  if (step.kind == StepKind::kThread) {
-    deed =
-        fmt::format("{}, at {}, {}", program.threads[step.actor].name, file_and_line(program.variant, where),
-                    code == Code::kClose   ? "closed it before any fault"
-                    : code == Code::kReset ? "reset it before any fault"
-                                           : "posted on it after a `close`, though no fault had struck it");
-  } else if (step.kind == StepKind::kTimeOut) {
-    deed = "a request timed out on a connection that its peer had not joined";
-  } else if (step.kind == StepKind::kDiscard) {
-    deed = "a request was taken for a duplicate";
-  } else if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial ||
-             step.kind == StepKind::kAcceptCopy) {
-    deed = "a request had a wrong key";
-  }
-  const std::string& pair = program.queue_pair_of(end).name;
-  texts.push_back(fmt::format("The protocol's first error on {} was that {}.", pair, deed));
-  if (fabric_.instruction(last, last_step_.actor).named.empty()) {
-    texts.push_back(fmt::format(
-        "A plain `abort` answers for every queue pair of its ring. If this one does not give up for {}, "
-        "name all those that it does give up for: `abort(q, ...);`.",
-        pair));
-  }
-}
-
 std::string closing_sentence(const Program& program, const Violation& violation) {
   const std::string_view message = violation.message;
   const std::string stated = fmt::format("{}{}", message, message.ends_with('.') ? "" : ".");
@@ -458,7 +376,6 @@ std::vector<std::string> Summary::sentences(const Violation& violation, const St
   if (std::string sends = two_sends(); violation.kind == ViolationKind::kDuplicate && !sends.empty()) {
     texts.push_back(std::move(sends));
   }
-  if (violation.kind == ViolationKind::kAbort) explain_abort(last, texts);
   if (violation.kind == ViolationKind::kStuck || violation.kind == ViolationKind::kOverflow) {
     add_full_queues(fabric_, last, violation.kind == ViolationKind::kStuck, texts);
   }

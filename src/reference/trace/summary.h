@@ -104,18 +104,12 @@ class Summary {
     Sentence overrun;
     std::map<uint32_t, std::pair<uint32_t, Sentence>> past_post;  // By word: a post that its load passed.
   };
-  struct Deed {
-    Step step;
-    Code code = Code::kJump;
-    Location where;
-  };
   struct Holding {
     uint32_t holder = 0;
     bool disturbed = false;  // Something else has since written to the lock's host.
   };
 
   void watch_errors(const State& before, const Event& event, uint32_t index);
-  void watch_mistakes(const State& before);
   void watch_crash(const State& before, const Event& event, uint32_t index);
   void watch_answer(const State& before, EndId end, uint32_t index);
   void watch_denial(const State& before, const Event& event, uint32_t index);
@@ -143,7 +137,6 @@ class Summary {
   void explain_failures();
   void remember(const Event& event, uint32_t index);
   std::string intrusion(ViolationKind kind, const State& last) const;
-  void explain_abort(const State& last, std::vector<std::string>& texts) const;
   std::vector<std::string> hazards() const;
   std::string two_sends() const;
   std::string origin_of(uint32_t address) const;
@@ -160,8 +153,6 @@ class Summary {
   std::map<uint32_t, Holding> holdings_;  // By the address of a lock, since it was last taken.
   std::map<EndId, Step> failed_by_;  // The step that last put each end in error, unless that was a time-out.
   Step last_step_;
-  Deed last_deed_;
-  std::map<uint32_t, Deed> mistakes_;  // By queue pair that has erred, the first since it was last struck.
   Carriers carriers_;
   std::map<Hazard, Sentence> found_;
   std::optional<std::map<Hazard, Sentence>> before_continuation_;

@@ -29,7 +29,6 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   if (event.continuation && !before_continuation_) {
     before_continuation_ = found_;
   }
-  watch_mistakes(before);
   remember(event, index);
   carriers_.watch(before, event, index, effects.result);
   watch_errors(before, event, index);
@@ -110,17 +109,6 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
   }
   for (const Event::Write& write : event.writes) {
     watch_write(event, index, write);
-  }
-}
-
-// It looks at what the previous step has left.
-void Summary::watch_mistakes(const State& before) {
-  for (EndId end = 0; end < before.ends.size(); end += 2) {
-    if (before.ends[end].erred) {
-      mistakes_.try_emplace(end / 2, last_deed_);
-    } else {
-      mistakes_.erase(end / 2);
-    }
   }
 }
 

@@ -264,6 +264,8 @@ Violation replay(const Program& program, const Trace& trace, std::vector<Step>* 
     throw ReplayError(fmt::format("its violation is on line {}, not on line {}", met.where.line,
                                   trace.violation.where.line));
   }
+  // Nothing is left of the rules by which its release found no excuse.
+  if (met.kind == ViolationKind::kAbort && program.old.infers_intent) met.message = trace.violation.message;
   return met;
 }
 

@@ -1,13 +1,13 @@
-// The sender retries refusals, and gives up on a time-out, which replaces them. To retry the time-out and give up on
-// a refusal has no excuse.
+// The sender retries refusals, and gives up on a time-out. One that retries the time-out and gives up on a refusal does
+// so after the same faults. Nothing is checked of a permitted `abort`, so only an `assert` tells them apart.
 // expect: safe
-// expect with NAMES=true: safe
-// expect with RETRIES_THE_FAULT=true: violation abort
-// expect with RETRIES_THE_FAULT=true NAMES=true: violation abort
+// expect with RETRIES_THE_FAULT=true: violation assertion
+// expect with RETRIES_THE_FAULT=true ASSERTS=false: safe
 param RETRIES_THE_FAULT = false;
-param NAMES = false;
+param ASSERTS = true;
 
 fabric { loss = 1; transport = srd; }
+may_abort loss > 0;
 host tx { }
 host rx { }
 receives pool on rx: 1 = 0;
@@ -18,7 +18,7 @@ process sender on tx {
   while (status == RNR_EXC) { send(data, 0); status = poll(data); }
   if (status != OK && RETRIES_THE_FAULT) { send(data, 0); status = poll(data); }
   if (status == OK) { return; }
-  if (NAMES) { abort(data); }
+  if (ASSERTS) { assert(status == RETRY_EXC); }
   abort;
 }
 

@@ -1,4 +1,6 @@
-#include "random/excuses.h"
+#include "random/giving_up.h"
+
+#include "random/permits.h"
 
 #include "random/dice.h"
 
@@ -7,11 +9,6 @@ namespace {
 
 using generator::Dice;
 using generator::fill;
-
-std::string some_abort(Dice& dice) {
-  return dice.one_of(
-      {"abort;", "abort;", "abort;", "abort(probe);", "abort(q);", "abort(r);", "abort(probe, q);"});
-}
 
 // Runs `then` if the thread finds the queue pair in error.
 std::string look(Dice& dice, const std::string& pair, const std::string& then) {
@@ -47,13 +44,13 @@ std::string failover(Dice& dice) {
                  dice.maybe(is_srd ? 0 : 25, "signaled = false;")});
   };
   const std::string give_up =
-      dice.one_of<std::string>({some_abort(dice), some_abort(dice), "dead = true;", "send(alarm, 0);"});
+      dice.one_of<std::string>({"abort;", "abort;", "dead = true;", "send(alarm, 0);"});
   const std::string last = dice.chance(70) ? look(dice, dice.one_of({"q", "r"}), give_up) : give_up;
   return fill(
              "fabric { $1 $2 }\nhost a { mem dead: bool; }\nhost b { }\nreceives pool on b: 2 = $3;\n"
              "qp probe: a <-> b { path = 2; }\nqp alarm: a <-> b { reliable = true; }\n"
              "qp q: a <-> b { $4 }\nqp r: a <-> b { $5 }\n",
-             {dice.one_of({"loss = 1;", "loss = 2;", "link_failures = 2;",
+             {dice.one_of({"loss = 1; link_failures = 1;", "loss = 2;", "link_failures = 2;",
                            "nic_failures = 1; dead_adapter = flushes;"}),
               dice.maybe(70, "cpu = sc;"), dice.one_of({"0", "1", "2"}), settings(), settings()}) +
          fill(
@@ -61,10 +58,9 @@ std::string failover(Dice& dice) {
              "$3\n  $4\n}\n",
              {deeds(dice, 1, resets), deeds(dice, 1, resets), last, deeds(dice, 1, false)}) +
          fill("service neighbour on a {\n  $1\n}\nservice peer on b {\n  $2\n  $3\n}\n",
-              {give_up == "dead = true;" ? fill("await (dead); $1", {some_abort(dice)})
+              {give_up == "dead = true;" ? "await (dead); abort;"
                                          : dice.maybe(25, "if (failed(q)) { close(r); }"),
-               deeds(dice, 1, resets),
-               give_up == "send(alarm, 0);" ? fill("recv(alarm); $1", {some_abort(dice)}) : ""});
+               deeds(dice, 1, resets), give_up == "send(alarm, 0);" ? "recv(alarm); abort;" : ""});
 }
 
 // The sender tries one queue pair after another. It, a watchdog or a timer gives up.
@@ -87,13 +83,14 @@ std::string attempts(Dice& dice) {
                              "choose { when (quiet() && moved) { $3 } when (done) { } }",
                              "await (moved); await (quiet()); if (!done) { $3 }", "await (dead); abort;",
                              "if (failed($1)) { dead = true; }"}),
-                {pair(), pair(), dice.chance(66) ? some_abort(dice) : "dead = true;"});
+                {pair(), pair(), dice.chance(66) ? "abort;" : "dead = true;"});
   };
   return fill(
              "fabric { $1 $2 }\nhost a { mem moved: bool; mem done: bool; mem dead: bool; }\nhost b { }\n"
              "receives pool on b: 2 = $3;\nqp probe: a <-> b { $4 }\nqp q: a <-> b { $5 }\nqp r: a <-> b { "
              "$6 }\n",
-             {dice.one_of({"loss = 2;", "link_failures = 1;", "link_failures = 2;", "nic_failures = 1;"}),
+             {dice.one_of({"loss = 2;", "link_failures = 1; loss = 1;", "link_failures = 2;",
+                           "nic_failures = 1; loss = 1;"}),
               dice.maybe(70, "cpu = sc;"), dice.one_of({"0", "0", "1", "2"}), settings(10), settings(60),
               settings(20)}) +
          fill("service sender on a {\n  $1\n  send(probe, 0);\n  $2\n  moved = true;\n  $3\n  $4\n  $5\n}\n",
@@ -102,8 +99,7 @@ std::string attempts(Dice& dice) {
                             "await (quiet() && failed(probe));"}),
                teardown(),
                look(dice, "q",
-                    teardown() +
-                        look(dice, "r", dice.one_of<std::string>({"", some_abort(dice), "dead = true;"}))),
+                    teardown() + look(dice, "r", dice.one_of<std::string>({"", "abort;", "dead = true;"}))),
                dice.chance(40) ? watch() : dice.maybe(50, "done = true;")}) +
          fill("service watchdog on a { $1 }\nservice peer on b { $2 }\nprocess idle on b { }\n",
               {watch(), dice.maybe(40, fill("await (failed($1)); $2", {pair(), teardown()}))});
@@ -117,7 +113,7 @@ std::string unseen_mistakes(Dice& dice) {
     switch (kind) {
       case kResets:
         return dice.one_of({"reset(q[0]);", "reset(q[0]); send(q[0], 0);", "send(q[0], 0);", "close(q[0]);",
-                            "send(q[0], 0); poll(q[0]);", "if (failed(q[0])) { reset(q[0]); abort(q[0]); }",
+                            "send(q[0], 0); poll(q[0]);", "if (failed(q[0])) { reset(q[0]); abort; }",
                             on_a ? "fetch_add(q[0], b.x, 1, got);" : ""});
       case kCloses:
         return dice.one_of({"close(q[1]);", "close(q[1]);", "close(q[k]);", "send(q[1], 0);",
@@ -159,11 +155,10 @@ std::string unseen_mistakes(Dice& dice) {
                               : dice.maybe(kind == kKeys ? 90 : 50, deed(true)),
               dice.maybe(kind == kKeys ? 20 : 60, some(true)),
               dice.one_of({"abort;", "if (hit) { abort; }", "if (failed(probe)) { abort; }",
-                           "if (failed(q[1])) { abort(q[0]); }", "if (failed(q[k])) { abort(q[k]); }",
-                           "if (failed(q[1])) { abort(probe, q[1]); }"}),
+                           "if (failed(q[1])) { abort; }", "if (failed(q[k])) { abort; }",
+                           "if (failed(q[1])) { abort; }"}),
               dice.maybe(kind == kCloses ? 80 : 30, deed(true)), some(false),
-              dice.maybe(20,
-                         dice.one_of({"abort;", "abort(probe);", "if (failed(q[0])) { abort(q[0]); }"}))});
+              dice.maybe(20, dice.one_of({"abort;", "if (failed(q[0])) { abort; }"}))});
 }
 
 // It refuses, and may have nothing to do with attempts().
@@ -250,11 +245,9 @@ std::string some_protocol(Dice& dice, uint64_t seed) {
 
 }  // namespace
 
-// Among so many rails, few aborts would be excused.
-std::string random_excuses(uint64_t seed) {
+std::string random_giving_up(uint64_t seed) {
   Dice dice(seed);
-  std::string text = some_protocol(dice, seed);
-  return text.insert(text.find('}'), dice.maybe(75, "failover = false; "));
+  return generator::with_permit(some_protocol(dice, seed), seed % 3 == 0 ? 20 : 70);
 }
 
 }  // namespace ringcheck
