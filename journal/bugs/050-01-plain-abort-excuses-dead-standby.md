@@ -1,6 +1,6 @@
 # A failover that could never work passed by a plain `abort`
 
-State: partly fixed; the rest: tried and failed
+State: fixed
 
 Found by a reader of the project's lists (a model). The receiver closed the standby along with the primary, and the variant was `safe`.
 
@@ -29,3 +29,5 @@ Now [every queue pair is a rail](../when-a-protocol-may-give-up.md#every-queue-p
 `tests/cli/test_standbys.py`, `tests/litmus/abort-beside-probes-and-a-control-channel.ring` and `abort-beside-a-queue-pair-with-another-use.ring` show it.
 
 **Left.** A broken failover passes a plain `abort` if it has the very text of one of those shapes. The decision shows each pair, and `tests/known_issues/test_rails.py` is expected to fail for one.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: every `abort` is a violation unless a `may_abort` permits it. The standbys that passed are in `tests/cli/test_standbys.py`, and no test is expected to fail.

@@ -1,6 +1,6 @@
 # One fault that struck both rails excused any `abort`
 
-State: partly fixed; the rest: tried and failed
+State: fixed
 
 Found by a tester who wrote variants as a user would (a model). A standby with no `path` of its own was `safe`.
 
@@ -25,3 +25,5 @@ And any other queue pair of the ring on its path now counts for a lone name, whi
 It is one of the exceptions of [bug 1](050-01-plain-abort-excuses-dead-standby.md), whose expected failure stands for all.
 
 **A tester of the last narrowing** (a model) found that it had let one control channel pass for the standby of two rails. Each rail now needs a standby of its own (`test_one_control_channel_is_not_the_standby_of_two_rails`).
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: every `abort` is a violation unless a `may_abort` permits it. See `abort-of-a-failover-in-any-spelling.ring`.

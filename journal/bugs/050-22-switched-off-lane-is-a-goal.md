@@ -1,6 +1,6 @@
 # A lane that a routine switched off was still a goal
 
-State: partly fixed; the rest: tried and failed
+State: fixed
 
 Found by a reviewer of the code (a model). The same guard was `safe` in place, and `stuck` in a routine or a `?:`.
 
@@ -50,3 +50,5 @@ Now no `var` that starts at a constant switches a duty off, even at the top of i
 [Three tests changed](../changed-tests/var-is-state.md). Six new rows of `variable-that-nothing-moves-excuses-no-hang.ring` failed before the fix.
 
 **Left.** A lane whose credit is a routine's own parameter, is given a constant and is never set, is `safe`, where 0.5.0 says `stuck`. That is the text of `fn serve(i)` with `i < LANES`, which this bug is about. `test_a_lane_whose_credit_is_an_argument_that_nothing_moves_keeps_its_goal` is expected to fail.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: only an `exempt` lifts a duty. The lane whose credit is an argument is in `tests/cli/test_exempt.py`, and no test is expected to fail.

@@ -1,6 +1,6 @@
 # Correct variants get violations by the rules for `abort`
 
-State: partly fixed; the rest: no fix possible
+State: fixed
 
 Found by a reader of the project's lists (a model). A plain `abort` beside a routine error is a violation, and a retry or a timer beside a live lane is `stuck`.
 
@@ -17,3 +17,5 @@ Found by a reader of the project's lists (a model). A plain `abort` beside a rou
 
 A `reliable` second queue pair makes a sound plain `abort` a violation, which can mask a `duplicate` or a `corrupt` until it has its word. A tester of the rails (a model) found that. One that serves only refusals or credits is no rail
 (`abort-beside-a-queue-pair-with-another-use.ring`). A goodbye, an alarm, a manager or a second lane is one, since [each exception for those passed a broken failover](../when-a-protocol-may-give-up.md#every-queue-pair-is-a-rail).
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: every `abort` is a violation unless a `may_abort` permits it. A correct variant needs that one line, whatever other errors it meets, and the violation names it (`tests/cli/test_may_abort.py`).

@@ -1,6 +1,6 @@
 # The advice at an `abort` can hide a bug, or do nothing
 
-State: partly fixed; the rest: open
+State: fixed
 
 **Found by** a tester of [the rules for `abort`](../when-a-protocol-may-give-up.md#the-rules-as-they-stand) (a model).
 
@@ -25,3 +25,5 @@ Where the `abort` has rails, names are now advised only if its host has an end t
 `test_a_fair_abort_in_a_routine_does_not_make_an_optional_probe_sure` is expected to fail. It shows the harm, though the word does what the manual says.
 
 **Also left.** A correct failover that resets its first rail is advised to name one queue pair for each path, but only `abort(q[1])` or `failover = false` mends it. A tester of the last fix (a model) found that.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: every `abort` is a violation unless a `may_abort` permits it. `fair abort` in a routine is refused (`tests/language/errors_test.cc`).

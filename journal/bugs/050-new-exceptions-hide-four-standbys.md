@@ -1,6 +1,6 @@
 # A plain `abort` overlooked four broken standbys
 
-State: partly fixed; the rest: tried and failed
+State: fixed
 
 **Found by** a tester of [the last fix of bug 1](050-01-plain-abort-excuses-dead-standby.md) (a model). Each is `safe` in 0.5.0 too, and a violation once the `abort` names its rails.
 
@@ -33,3 +33,5 @@ No litmus line, field bug or example with an `abort` changed. The benchmarks hav
 `test_a_plain_abort_gives_up_for_a_standby_that_never_works` is expected to fail for both. By reading, a last resort that answers, and from which the sender goes on to another message, is still [a control channel](050-01-plain-abort-excuses-dead-standby.md).
 
 The tester also found [advice that does not work](050-new-advice-on-aborts-misleads.md).
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: every `abort` is a violation unless a `may_abort` permits it. The heir and the keep-alive are in `tests/cli/test_standbys.py`, and no test is expected to fail.

@@ -1,6 +1,6 @@
 # A process that forgets to count was taken to be endless
 
-State: partly fixed; the rest: open
+State: fixed
 
 **Found by** a tester of the fix of [bug 15](050-15-bounded-loop-excuses-deadlock.md) (a model). 0.5.0 rightly says `stuck`.
 
@@ -18,3 +18,5 @@ A count that starts at a parameter or a `const` was still endless, until [each `
 That made a new false `safe`, which `test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end` caught: a loop that a `var` switches off seemed to be on, and so made its process endless. A process must now be endless both with each `var` as state and with its true value.
 
 **Left.** One of the tester's dead processes stays `safe`: it has a shared goal, and is in a loop that an argument closes. The manual calls that endless. `test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless` is expected to fail.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: only an `exempt` lifts a duty. No process is endless (`tests/cli/test_exempt.py`).

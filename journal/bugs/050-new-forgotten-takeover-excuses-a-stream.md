@@ -1,6 +1,6 @@
 # A standby that forgot to take over owed nothing
 
-State: partly fixed; the rest: open
+State: fixed
 
 **Found by** a tester of the rules (a model).
 
@@ -23,3 +23,5 @@ A `var` that a statement sets can select any stream that its type allows, too, s
 A correct receiver with `var me: 0..1 = i;` is `stuck` beside a crash, as in 0.5.0. The violation says to make that a `const`.
 
 **Left.** A standby whose lane is a routine's own parameter, which nothing sets, owes only that lane. That is the text of bug 21's `hand_over(me)`. [Bug 22](050-22-switched-off-lane-is-a-goal.md) has the expected failure for arguments.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: only an `exempt` lifts a duty. No crash excuses a stream by itself (`tests/cli/test_exempt.py`).

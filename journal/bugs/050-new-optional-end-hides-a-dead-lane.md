@@ -1,6 +1,6 @@
 # A shutdown that need never come hid a dead lane
 
-State: partly fixed; the rest: open
+State: fixed
 
 **Found by** a tester who read the rules (a model).
 
@@ -28,3 +28,5 @@ We kept the fix, since the false `safe` is worse, and `progress;` before the `re
 So is a `send` that waits for an optional `recv`, since to count each such `poll` would cost counted loops their verdicts. By reading, so is a goal of several services that can each end. No fix of these was tried. `test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane` is expected to fail.
 
 **Test.** `tests/litmus/optional-end-beside-a-dead-lane.ring`, of which three lines were `safe`. `holder-that-ends-frees-its-heir.ring` has the false `stuck`, and `optional-close-beside-a-dead-lane.ring` and `optional-shutdown-frees-a-lock-or-a-poll.ring` the later cases. Of 120 drawn variants with such arms, 27 went from `safe` to `stuck`. Literal steps gave the same verdicts, and the engines agreed on all.
+
+**Fixed in 0.7.0.** [Stated intent](../stated-intent.md) replaced the rule: only an `exempt` lifts a duty. A shutdown that is still to come rescues nothing. Five ways of hiding the lane are in `tests/cli/test_exempt.py`, and no test is expected to fail.

@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 229 | 168 | 50 (32) | 7 (4) | 4 (3) |
+| of 0.5.0 or later | 229 | 177 | 46 (28) | 3 | 3 (2) |
 | earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
@@ -34,8 +34,8 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed; the rest: tried and failed | not its last fix |
-| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | partly fixed; the rest: tried and failed | not its last fix |
+| [1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
+| [2](050-02-standby-on-the-same-path.md) | One fault that struck both rails excused any `abort` | fixed | not its last fix |
 | [3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [4](050-04-probe-beside-a-computed-stream.md) | A computed stream index let a probe hide a lost message | fixed | yes |
 | [5](050-05-probe-beside-a-dead-deliver.md) | A `deliver` that an argument switched off let a probe hide a lost message | fixed | yes |
@@ -55,7 +55,7 @@ Each bug that is not fixed has a test that is expected to fail, which its file n
 | [19](050-19-engines-disagree-on-stale.md) | The engines disagreed on a small `stale` | fixed | yes |
 | [20](050-20-reconnect-to-a-dead-adapter.md) | A reconnect to a dead adapter did not excuse an `abort` | fixed | by its case and by reading |
 | [21](050-21-dead-hosts-stream-stays-owed.md) | A computed index kept a dead host's stream owed | fixed | yes, and its gap was mended |
-| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | partly fixed; the rest: tried and failed | yes |
+| [22](050-22-switched-off-lane-is-a-goal.md) | A lane that a routine switched off was still a goal | fixed | not its last fix |
 | [23](050-23-receive-passes-poll.md) | A `post_recv` showed ahead of the `poll` before it | fixed | yes |
 | [24](050-24-late-packet-is-never-due.md) | A fair run kept a late packet in flight for ever | fixed | yes |
 | [25](050-25-store-outlasts-grace.md) | A store stayed buffered through a grace period | fixed | yes, and found a gap |
@@ -161,11 +161,11 @@ A row that names a numbered bug is that bug, and is counted once.
 
 | bug | what | state | fix checked by a tester |
 |---|---|---|---|
-| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | partly fixed; the rest: tried and failed | not its last fix |
+| [K1, which is 1](050-01-plain-abort-excuses-dead-standby.md) | A failover that could never work passed by a plain `abort` | fixed | not its last fix |
 | [K2, which is 3](050-03-probe-with-progress.md) | A probe with a `progress` behind it hid a lost message | fixed | yes |
 | [K3, which is 26](050-26-minimal-ignores-strays.md) | A trace was `minimal` though a stray gives a shorter one | fixed | yes, and its gap was mended |
 | [K4, which is 33](050-33-stated-depth-is-ignored.md) | A stated `--max-depth 100000` was ignored | fixed | yes, and its gap was mended |
-| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | partly fixed; the rest: no fix possible | not its last fix |
+| [K5](050-k5-correct-aborts-need-a-word.md) | Correct variants get violations by the rules for `abort` | fixed | not its last fix |
 | [K6](050-k6-runs-that-the-model-lacks.md) | The model leaves out runs that hardware has | partly fixed; the rest: open | yes |
 | [K7](050-k7-bad-core.md) | A core that miscomputes can give a false `safe` | open |  |
 | [K8, which is 78](050-78-stopped-proof-reports-first-search.md) | A stopped proof reported only its first search | fixed | by its case and by reading |
@@ -249,10 +249,10 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-responder-that-resets-first-never-discards.md) | A responder that reset first never took an old write for a duplicate | fixed | not yet |
 | [new](050-new-rung-awaits-no-drained-worker.md) | A planned reboot made an accepted rung `incomplete` | fixed | not yet |
 | [new](050-new-abort-beside-a-spin-is-slow.md) | A process's `abort` beside a polling consumer multiplies the states | partly fixed; the rest: open | yes |
-| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | partly fixed; the rest: open | yes, and found a gap |
+| [new](050-new-advice-on-aborts-misleads.md) | The advice at an `abort` can hide a bug, or do nothing | fixed | not its last fix |
 | [new](050-new-clock-gives-false-violations.md) | The watch on timers gives false violations | fixed | not yet |
 | [new](050-new-deleted-logs-stay-charged.md) | Logs that somebody deleted made a worker small | fixed | not yet |
-| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | partly fixed; the rest: open | yes |
+| [new](050-new-forgotten-increment-is-endless.md) | A process that forgets to count was taken to be endless | fixed | not its last fix |
 | [new](050-new-two-faults-on-one-rail.md) | Two faults of the primary excuse a standby that never works | fixed | not yet |
 | [new](050-new-voided-reuse-ignores-finish-by.md) | A voided job that had reused a result ignores its `finish_by` | fixed | by reading |
 | [new](050-new-wait-for-memory-spends-time.md) | A wait for another job's memory used up `max_time` | fixed | not yet |
@@ -273,12 +273,12 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-unconfirmed-finish-passes.md) | A `safe` passed on a finish that no real run may have | partly fixed; the rest: open | yes |
 | [new](050-new-replay-drops-caveats.md) | `replay --on` called an edit safe, and dropped its caveats | fixed | yes |
 | [new](050-new-six-slips-of-the-tools.md) | Six small slips of the commands and the operator's tools | partly fixed; the rest: open | in part |
-| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | partly fixed; the rest: open | yes |
+| [new](050-new-forgotten-takeover-excuses-a-stream.md) | A standby that forgot to take over owed nothing | fixed | not its last fix |
 | [new](050-new-old-trace-beside-a-closed-standby.md) | A trace of 0.5.0 did not replay beside a standby that was switched off | fixed | yes |
 | [new](050-new-old-workers-cannot-vouch.md) | In an upgrade, no worker vouched for an upgraded coordinator | partly fixed; the rest: open | not yet |
 | [new](050-new-restarted-clock-hides-a-final.md) | A restarted clock kept a `final` from being judged | fixed | yes |
 | [new](050-new-doubtful-abort-ignores-cancel.md) | A job with a doubtful `abort` ignored `cancel` and `max_time` | fixed | yes |
-| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | partly fixed; the rest: tried and failed | not its last fix |
+| [new](050-new-exceptions-hide-four-standbys.md) | A plain `abort` overlooked four broken standbys | fixed | not its last fix |
 | [new](050-new-killed-child-spends-max-time.md) | The lost work of a killed child used up `max_time` | fixed | not yet |
 | [new](050-new-minimal-beside-a-visible-bound.md) | A trace was `minimal` though a longer queue gave a shorter one | fixed | not its last fix |
 | [new](050-new-minimal-beside-private-stores.md) | A trace was `minimal` though a larger store buffer gave a shorter one | fixed | yes |
@@ -296,7 +296,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-tables-grow-at-once.md) | A search ran out of memory though its disk had room | fixed | yes |
 | [new](050-new-due-delivery-puts-off-a-second-violation.md) | A state with a due delivery can show fewer kinds of violation | open |  |
 | [new](050-new-minimal-across-mixes.md) | A trace was `minimal` though another mix of sizes had a shorter one | fixed | yes |
-| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | partly fixed; the rest: open | not its last fix |
+| [new](050-new-optional-end-hides-a-dead-lane.md) | A shutdown that need never come hid a dead lane | fixed | not its last fix |
 | [new](050-new-bare-store-under-another-index.md) | A bare store was accepted under another coordinator's index | fixed | yes |
 | [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | yes |
 | [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | yes |

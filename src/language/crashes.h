@@ -25,16 +25,6 @@ inline bool restarts(const Program& program, uint32_t host) {
                              [&](const Thread& thread) { return thread.recovers && thread.host == host; });
 }
 
-// The marks of the hosts whose crash can end a process before its time.
-inline std::vector<uint32_t> marks_of_mortal_processes(const Program& program) {
-  std::vector<uint32_t> marks;
-  for (const Thread& thread : program.threads) {
-    if (!thread.is_service && !thread.recovers && can_crash(program, thread.host))
-      marks.push_back(crash_mark_of(program, thread.host));
-  }
-  return marks;
-}
-
 inline std::vector<EndId> ends_of_host(const Program& program, uint32_t host) {
   std::vector<EndId> found;
   for (EndId end = 0; end < program.ends(); ++end) {

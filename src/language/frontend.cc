@@ -26,20 +26,28 @@ Program lowered(const Variant& variant, bool keeps_values_apart) {
     if (!builder.length.name.empty()) {
       program.sequences = {{.least_length = builder.length.least()}};
     }
-    const Program duties = settled_for_duties(program);
-    add_clock(builder, duties);
-    number_points(program, builder.marks);
-    find_progress_goals(program, duties);
-    find_excused_streams(program, duties);
-    if (!program.old.code_counts_as_written) settle_constants(program);
-    exempt_endless_processes(program, duties);
+    if (program.old.infers_intent) {
+      const Program duties = settled_for_duties(program);
+      add_clock(builder, duties);
+      number_points(program, builder.marks);
+      infer_old_duties(program, duties);
+    } else {
+      if (!program.timers.empty()) {
+        Program settled = program;
+        settle_constants(settled);
+        add_clock(builder, settled);
+      }
+      number_points(program, builder.marks);
+      find_duties(builder, declarations);
+      find_fair_goals(program, builder.length.name);
+      settle_constants(program);
+    }
     if (program.old.signals_fence_as_written) drop_needless_waits(program);
     find_outrun_doorbells(program);
     buffer_receives(program);
     if (program.old.verbs_pass_stores) {
       keep_closes_behind_receives(program);
     }
-    find_fair_goals(program, builder.length.name);
   } catch (const BrokenRequirement& error) {
     throw Excluded(render(program.variant, error));
   } catch (const SourceError& error) {
@@ -115,6 +123,7 @@ Program build_program(const Variant& variant) {
   language::add_ends_for_crashes(program);
   language::find_left_timers(program);
   try {
+    language::check_exemptions(program);
     if (has_any_length(program)) {
       language::mark_sequences(program);
     }
@@ -126,8 +135,15 @@ Program build_program(const Variant& variant) {
 
 void require_goal(const Program& program) {
   const auto owes_no_work = [](const Thread& thread) { return thread.is_service || thread.is_clock; };
-  if (!program.has_progress && std::ranges::all_of(program.threads, owes_no_work) &&
-      std::ranges::all_of(program.streams, [](const Stream& stream) { return stream.messages == 0; })) {
+  const auto owes_no_message = [&](const Stream& stream) {
+    if (stream.exemption == kNone) return stream.messages == 0;
+    return stream.messages == 0 || program.exprs[program.exemptions[stream.exemption].holds].range.low > 0;
+  };
+  const auto is_statement = [](const ProgressGoal& goal) { return goal.stream == kNone && !goal.is_end; };
+  const bool has_goal =
+      program.old.infers_intent ? program.has_progress : std::ranges::any_of(program.goals, is_statement);
+  if (!has_goal && std::ranges::all_of(program.threads, owes_no_work) &&
+      std::ranges::all_of(program.streams, owes_no_message)) {
     const Location where = program.threads.empty() ? Location{0, 1, 1} : program.threads[0].code[0].where;
     throw InputError(language::render(
         program.variant,

@@ -255,7 +255,7 @@ struct Stream {
   bool ordered = true;
   uint32_t sequence = kNone;  // As in Type. If it is set, they say how many messages there are.
   int32_t excess = 0;
-  std::vector<uint32_t> excused_by;  // Crash marks. If it has any, no message is owed once all are set.
+  uint32_t exemption = kNone;  // An index in Program::exemptions.
 };
 
 // A class of cells that count towards a length of `any`.
@@ -382,8 +382,8 @@ struct Thread {
   bool stores_privately = false;  // Nothing can tell how large its store buffer is.
   bool buffers_signals = false;   // It starts or stops a timer, or arms a queue that is shared.
   int64_t revoke_bit = 0;         // It marks the words that the thread's `revoke` waits for.
+  uint32_t exemption = kNone;     // Of a process: an index in Program::exemptions.
   std::vector<uint32_t> may_abort;  // The tallies at which its `abort` is no violation.
-  std::vector<Location> unmoved;    // Each `var` that keeps a constant, and is taken for state all the same.
   std::vector<BufferedCall> buffered_calls;
   std::vector<BufferedCall> prompt_receives;  // Those that QueuePair::late_receives would add.
 
@@ -395,17 +395,28 @@ struct Thread {
   }
 };
 
-// Some `progress` statements, of which one must stay within reach until all their threads have ended: those
-// of one thread that name no goal, or all that name this one.
+// What needs a search for a way out of its own. See passes/duties.cc. Most are some `progress` statements:
+// those of one thread that name no goal, or all that name this one.
 struct ProgressGoal {
-  std::string name;  // Empty for a thread's own.
-  std::vector<uint32_t> threads;
-  uint32_t point = 0;    // Reached by each of the statements, and by the end of each of the threads.
-  bool is_fair = false;  // It must also recur in every fair run.
-  Location where;        // Of its first statement, if it is fair.
+  std::string name;               // Empty for a thread's own.
+  std::vector<uint32_t> threads;  // Those that can serve it.
+  uint32_t point = 0;             // Reached by each step that serves it.
+  bool is_fair = false;           // It must also recur in every fair run.
+  Location where;                 // Of its first statement, if it is fair.
+  uint32_t exemption = kNone;     // An index in Program::exemptions.
+  bool is_watched = false;        // That reads a word.
+  // Only a watched one can instead be the next message of this stream, or the end of its one thread.
+  uint32_t stream = kNone;
+  bool is_end = false;
 };
 
-// An `invariant`, a `final`, or a `cover "name": E;`.
+// A duty that an `exempt` lifts. Only results read it.
+struct Exempted {
+  std::string duty;  // "goal lane[1]".
+  Location where;    // Its line is 0 if constants lift the duty for good.
+};
+
+// An `invariant`, a `final`, a `cover "name": E;`, or the condition of an `exempt`.
 struct Property {
   ExprId holds = kNone;
   Location where;
@@ -530,8 +541,7 @@ struct Program {
   bool ownership = false;
   bool dead_adapters_flush = false;
 
-  // Some thread has a `progress` statement, even one that constants switch off. Then no state is done. The
-  // statement is progress once all processes have ended and all streams are delivered.
+  // Some thread has a `progress` statement, even one that is exempt. Then no state is done.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
   // By tally and Budget, the tally after one more fault. A run starts at 0. See lowering/may_abort.cc.
@@ -558,6 +568,8 @@ struct Program {
   std::vector<Property> invariants;
   std::vector<Property> finals;
   std::vector<Property> covers;
+  std::vector<Property> exemptions;  // None can fail.
+  std::vector<Exempted> exempted;
   Points points;
 
   const QueuePair& queue_pair_of(EndId end) const { return queue_pairs[end / 2]; }
@@ -653,32 +665,43 @@ inline bool has_step(const Program& program, Code code) {
   });
 }
 
-// The goals that the instruction serves, if the thread runs it.
+// The goals that the instruction serves, if the thread runs it, but for that of a stream.
 inline std::vector<uint32_t> goals_served(const Program& program, uint32_t thread, const Instruction& at) {
   std::vector<uint32_t> served;
-  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
-    if (at.code == Code::kEnd ? std::ranges::count(program.goals[goal].threads, thread) != 0
-                              : at.code == Code::kProgress && at.number == goal) {
-      served.push_back(goal);
+  for (uint32_t id = 0; id < program.goals.size(); ++id) {
+    const ProgressGoal& goal = program.goals[id];
+    if (at.code == Code::kEnd
+            ? (goal.is_end || program.old.infers_intent) && std::ranges::count(goal.threads, thread) != 0
+            : at.code == Code::kProgress && at.number == id) {
+      served.push_back(id);
     }
   }
   return served;
+}
+
+// kNone unless it is watched.
+inline uint32_t goal_of_stream(const Program& program, uint32_t stream) {
+  const auto found = std::ranges::find(program.goals, stream, &ProgressGoal::stream);
+  return found == program.goals.end() ? kNone : found - program.goals.begin();
+}
+
+// Whether a state that is stuck can lead to one that is not, so that a search must ask of each quiet state.
+inline bool watches_duties(const Program& program) {
+  return std::ranges::any_of(program.goals, &ProgressGoal::is_watched);
+}
+
+// Whether a `final` or a watched duty is judged in quiet states in which the thread has yet to end.
+inline bool is_judged_midway(const Program& program, const Thread& thread) {
+  return watches_duties(program) ||
+         ((thread.is_service || thread.exemption != kNone) && !program.finals.empty());
 }
 
 inline bool has_fair_goal(const Program& program) {
   return std::ranges::any_of(program.goals, &ProgressGoal::is_fair);
 }
 
-// Where a goal is asked for, this one stands for any progress at all.
+// Where a goal is asked for, this one stands for any delivery or end of a process.
 inline constexpr uint32_t kAnyGoal = kNone;
-
-// The thread whose kLeave is no way out for the goal, or kNone. One of several can leave it to another.
-inline uint32_t sole_thread_of(const Program& program, uint32_t goal) {
-  return goal != kAnyGoal && program.goals[goal].threads.size() == 1 ? program.goals[goal].threads[0] : kNone;
-}
-
-// At a kLeave, the question waits for the next step.
-constexpr bool owes_its_goals(Code at) { return at != Code::kEnd && at != Code::kLeave; }
 
 inline bool is_among(uint32_t goal, const std::vector<uint32_t>& goals) {
   return goal == kAnyGoal ? !goals.empty() : std::ranges::count(goals, goal) != 0;
@@ -687,12 +710,6 @@ inline bool is_among(uint32_t goal, const std::vector<uint32_t>& goals) {
 // Whether there are such goals, and to serve any of them is to serve that one.
 inline bool stands_for(uint32_t goal, const std::vector<uint32_t>& goals) {
   return is_among(goal, goals) && (goal == kAnyGoal || goals.size() == 1);
-}
-
-// The goals that `stuck` asks for besides that one, once no message and no end of a process is owed. A lone
-// goal is within reach whenever any progress is.
-inline uint32_t separate_goals(const Program& program) {
-  return program.goals.size() > 1 ? program.goals.size() : 0;
 }
 
 // Whether a state keeps its tally, since an `abort` can depend on it.

@@ -7,7 +7,7 @@
 namespace ringcheck::gaps {
 namespace {
 
-constexpr const char* kAvoidableEnd = "a run can put off an `abort`, a false `assume` or a service's end";
+constexpr const char* kAvoidableEnd = "a run can put off an `abort` or a false `assume`";
 constexpr const char* kArmsAQueue = "a thread arms a queue";
 constexpr const char* kAnyLength = "the length is `any`";
 
@@ -59,7 +59,7 @@ bool has_polling_arm(const Thread& thread) {
 Gaps of_pauses(const Plan& plan) {
   const char* why = plan.cuts == Cuts::kJudged
                         ? kAvoidableEnd
-                        : "a `quiet()` or a `final` can tell when it sets the fabric going";
+                        : "a `quiet()`, a `final` or an `exempt` can tell when it sets the fabric going";
   return among(plan.program.threads,
                [&](uint32_t thread) { return plan.usage.may_pause[thread] ? why : nullptr; });
 }
@@ -98,6 +98,7 @@ Gaps of_dead_values(const Plan& plan) {
 
 Gaps of_pulled_steps(const Plan& plan) {
   if (!plan.program.armed_queues.empty()) return {{kArmsAQueue}};
+  if (watches_duties(plan.program)) return {{"an `exempt` reads a word, so each quiet state is judged"}};
   if (!plan.program.timers.empty()) return {{"a timer orders threads that share no word or queue"}};
   if (Gaps gaps = of_strays(plan); !gaps.empty()) {
     return gaps;
@@ -136,8 +137,8 @@ Gaps of_outrun_values(const Plan& plan) {
 }
 
 Gaps of_due_deliveries(const Plan& plan) {
-  const auto can_be_excused = [](const Stream& stream) { return !stream.excused_by.empty(); };
-  if (std::ranges::any_of(plan.program.streams, can_be_excused)) return {{"a crash can excuse a stream"}};
+  const auto is_exempt = [](const Stream& stream) { return stream.exemption != kNone; };
+  if (std::ranges::any_of(plan.program.streams, is_exempt)) return {{"a stream can be exempt"}};
   return plan.program.streams.empty() ? Gaps() : of_sure_steps(plan);
 }
 

@@ -129,8 +129,8 @@ bool may_split(const Program& program) {
   const bool resets = has_step(program, Code::kReset);
   // While a queue pair is disconnected it times out for free, so a part could not always fail a path itself.
   const bool hides_failed_paths = resets && program.link_failures > 0;
-  return !program.has_progress && !has_avoidable(program, Code::kCut) && !hides_failed_paths &&
-         std::ranges::all_of(program.threads, [](const Thread& thread) {
+  return !program.has_progress && !watches_duties(program) && !has_avoidable(program, Code::kCut) &&
+         !hides_failed_paths && std::ranges::all_of(program.threads, [](const Thread& thread) {
            return std::ranges::all_of(thread.code, is_understood);
          });
 }

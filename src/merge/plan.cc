@@ -145,8 +145,7 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
   if (!may_hide_hangs(program, asked) || !program.sequences.empty()) return Cuts::kJudged;
   // A run may shun an `abort` that only an old value leads to. And a thread's flow has no crashes.
   const bool may_be_finite = asked.is_for_proof() && !asked.is_off(Reduction::kFiniteRuns) &&
-                             program.cpu != Cpu::kArm && program.crashes == 0 &&
-                             !has_avoidable(program, Code::kLeave);
+                             program.cpu != Cpu::kArm && program.crashes == 0;
   if (may_be_finite && runs_are_finite(plan)) return Cuts::kWaysOut;
   return (asked.waived & Preserved::kCutRuns) != 0 ? Cuts::kDoubted : Cuts::kJudged;
 }

@@ -16,7 +16,7 @@ Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
   if ((needs_of(program, asked) & ~row.preserves) == Preserved::kFairRuns) {
     return {{has_avoidable(program, Code::kCut)
                  ? "a run can put off a false `assume`, so the search must keep every fair run"
-                 : "a run can put off an `abort` or a service's end, and only a search of every fair run "
+                 : "a run can put off an `abort`, and only a search of every fair run "
                    "could tell if that is a hang"}};
   }
   return row.why_not != nullptr ? row.why_not(plan) : Gaps();

@@ -58,7 +58,7 @@ void note_end(const Instruction& instruction, uint32_t thread, const EndUse& use
   }
 }
 
-// Another thread's `quiet()` can pass in such a state, and `final` is asked of it if the thread is a service.
+// Another thread's `quiet()` can pass in such a state, and a `final` or a watched duty can be asked of it.
 void find_pauses(const Program& program, Usage& usage) {
   ThreadSet timed;
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
@@ -69,8 +69,7 @@ void find_pauses(const Program& program, Usage& usage) {
     }
   }
   for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
-    usage.may_pause.push_back(has_other(timed, thread) ||
-                              (program.threads[thread].is_service && !program.finals.empty()));
+    usage.may_pause.push_back(has_other(timed, thread) || is_judged_midway(program, program.threads[thread]));
   }
 }
 
@@ -212,7 +211,8 @@ Usage find_usage(const Program& program) {
       }
     }
   }
-  for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
+  for (const auto* properties :
+       {&program.invariants, &program.finals, &program.covers, &program.exemptions}) {
     for (const Property& property : *properties) {
       for_each_part(program, property.holds, [&](const Expr& part) {
         if (part.op == Op::kWord) {

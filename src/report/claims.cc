@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "language/faults.h"
+#include "language/frontend.h"
 #include "report/words.h"
 
 namespace ringcheck {
@@ -33,12 +36,26 @@ void claim_aborts(const Program& program, std::vector<std::string>& claims) {
   }
 }
 
+void claim_exemptions(const Program& program, std::vector<std::string>& claims) {
+  std::map<std::tuple<uint32_t, uint32_t, uint32_t>, std::vector<std::string>> by_line;
+  for (const auto& [duty, where] : program.exempted)
+    by_line[{where.file, where.line, where.column}].push_back(duty);
+  for (const auto& [place, duties] : by_line) {
+    const auto [file, line, column] = place;
+    const std::string names = listed(duties, kMostClaimed);
+    claims.push_back(line == 0 ? fmt::format("Never owes {}.", names)
+                               : fmt::format("Does not owe {} where the `exempt` at {} holds.", names,
+                                             file_and_line(program.variant, {file, line, column})));
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> claims_of(const Program& program) {
   std::vector<std::string> claims;
   if (program.old.infers_intent) return claims;
   if (has_step(program, Code::kAbort)) claim_aborts(program, claims);
+  claim_exemptions(program, claims);
   return claims;
 }
 

@@ -3,7 +3,7 @@ param CHECKED = true;
 param ENDLESS = false;   // Where the data is missing, a search finds billions of states and no violation.
 
 fabric { }
-may_abort loss > 0;
+may_abort faults > 0;
 
 host tx { }
 host rx { mem data: bool; mem flag: bool; }

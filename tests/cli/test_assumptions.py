@@ -50,7 +50,7 @@ def test_the_text():
     text = one_line(run("check", FLAGGED, "--assumptions", status=0).stdout)
     assert "It breaks with `placement = any`: violation (assertion)" in text
     assert "`-D fabric.placement=any` shows the trace." in text
-    assert "It stays safe with `loss = 1`, but with more caveats: Some runs end in a permitted `abort`" in text
+    assert "It stays safe with `loss = 1`, but with more caveats: Some runs end in a permitted" in text
 
 
 def test_a_weaker_fabric_that_holds_names_what_the_model_still_assumes(tmp_path):

@@ -16,7 +16,8 @@ def check(tmp_path):
 
 @pytest.mark.parametrize("engine", [[], ["--reference"]])
 @pytest.mark.parametrize("work", ["process p on h { assume(x); }",
-                                  "stream s: 1; service p on h { assume(x); deliver(s, 1); }"])
+                                  "stream s: 1; service p on h { assume(x); deliver(s, 1); }"
+                                  "exempt s when crashed(h);"])
 def test_a_run_that_a_crash_cut_short_has_not_finished(check, work, engine):
     text = "fabric { crashes = 1; } host h crashes { mem x: bool = %s; }" + work
     assert "No run finished" not in check(text % "true", *engine)

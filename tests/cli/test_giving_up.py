@@ -42,21 +42,11 @@ def test_a_proof_for_any_length_counts_no_work_that_a_service_could_have(tmp_pat
     assert check(tmp_path / "a.ring", "-DMESSAGES=any", status=1)["violation"]["with"] == "MESSAGES=1"
 
 
-@pytest.mark.parametrize("body, hangs_at", [
-    # It need not end only while it has a loop.
-    ("if (N != 30) { while (!failed(q)) { mfence; } } await (failed(q)); abort;", "N=30"),
-    ("var loops: bool = N != 30; if (loops) { while (!failed(q)) { mfence; } } await (failed(q)); abort;",
-     "N=30"),
-    ("for (i in 1..N) { mfence; } loop { mfence; }", None),
-    ("if (N != 7) { loop { mfence; } } else { loop { load_fence; mfence; } }", None)])
-def test_a_proof_for_any_length_exempts_no_process_that_one_length_holds_to_its_end(tmp_path, body, hangs_at):
-    (tmp_path / "a.ring").write_text("""param N = 5; fabric { loss = 1; unplaced = 2; }
-        may_abort loss > 0;
-        host tx { } host rx { mem x: bool; } qp q: tx <-> rx;
-        service beat on tx { loop { write(q, rx.x, true); poll(q); progress; } }
-        process watch on tx { %s }""" % body)
-    result = check(tmp_path / "a.ring", "-DN=any", "--no-second-search", status=1 if hangs_at else 0)
-    assert (result["violation"] or {}).get("with") == hangs_at
+def test_a_proof_for_any_length_holds_a_process_to_its_end(tmp_path):
+    (tmp_path / "a.ring").write_text("""param N = 5; fabric { } host h { }
+        service beat on h { loop { mfence; progress; } }
+        process watch on h { if (N == 30) { loop { mfence; } } }""")
+    assert check(tmp_path / "a.ring", "-DN=any", status=1)["violation"]["with"] == "N=30"
 
 
 def test_a_proof_for_any_length_finds_the_delivery_behind_a_raised_count(tmp_path):

@@ -86,11 +86,3 @@ def test_a_random_run_ends_once_its_services_only_poll(tmp_path):
     text = "fabric { } host h { mem x: bool; } process p on h { } service s on h { await (x); }"
     [result] = run_json("simulate", variant(tmp_path, text), "--runs", 10, status=3)
     assert result["transitions"] < 10_000
-
-
-def test_a_hang_names_the_variable_that_could_be_a_constant(tmp_path):
-    text = """fabric { } host h { } service s on h { loop { mfence; progress; } }
-        service spare on h { %s = false; loop { mfence; if (is_on) { progress; } } }"""
-    message = hang(tmp_path, variant(tmp_path, text % "var is_on: bool"))[0]["message"]
-    assert "Nothing changes the `var` at " in message and ".ring:2, but" in message
-    run("check", variant(tmp_path, text % "const is_on"), status=0)

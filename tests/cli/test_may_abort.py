@@ -28,12 +28,14 @@ def test_the_line_that_a_violation_names_mends_it_and_no_broken_twin(check, engi
     assert "failing_over aborts after 2 link failures" in message
     [line] = re.findall("`(may_abort .*)`", message)
     assert check(FAILOVER + line, *engine, status=0)["aborts_reached"]
-    assert "after 1 link failure" in check(FAILOVER + line, "-DPATH=0", *engine, status=1)["violation"]["message"]
+    broken = check(FAILOVER + line, "-DPATH=0", *engine, status=1)
+    assert "after 1 link failure" in broken["violation"]["message"]
 
 
 @pytest.mark.parametrize("line, status", [
     ("may_abort faults > 1;", 0), ("may_abort loss > 0;", 1), ("may_abort link_failures > 2;", 1),
-    ("may_abort link_failures > 1 in sender;", 1), ("may_abort link_failures > 1 in sender[1], failing_over;", 0),
+    ("may_abort link_failures > 1 in sender;", 1),
+    ("may_abort link_failures > 1 in sender[1], failing_over;", 0),
     ("may_abort loss > 0; may_abort link_failures > PATH;", 0)])
 def test_a_line_permits_only_its_own_threads_and_faults(check, line, status):
     check(FAILOVER + line, status=status)
@@ -45,19 +47,22 @@ def test_faults_of_another_kind_permit_nothing(check):
 
 
 def test_no_line_is_advised_for_an_abort_that_needs_no_fault(check):
-    message = check("fabric { loss = 1; } host a { } process p on a { abort; }", status=1)["violation"]["message"]
-    assert message == "p aborts, though no fault has fired"
+    result = check("fabric { loss = 1; } host a { } process p on a { abort; }", status=1)
+    assert result["violation"]["message"] == "p aborts, though no fault has fired"
 
 
 @pytest.mark.parametrize("line, options, claims", [
     ("may_abort link_failures > 1;", [], ["Survives 1 link failure.", "May give up after 2 link failures."]),
-    ("may_abort link_failures > 1;", ["-Dfabric.link_failures=1"], ["Survives 1 link failure.", "Never gives up."]),
+    ("may_abort link_failures > 1;", ["-Dfabric.link_failures=1"],
+     ["Survives 1 link failure.", "Never gives up."]),
     ("may_abort faults > 0 in failing_over;", [], ["failing_over may give up after 1 link failure."]),
     ("may_abort faults > 1;", ["-Dfabric.loss=1"],
-     ["Survives 1 loss, or 1 link failure.", "May give up after 1 loss and 1 link failure, or 2 link failures."])])
+     ["Survives 1 loss, or 1 link failure.",
+      "May give up after 1 loss and 1 link failure, or 2 link failures."])])
 def test_a_safe_tells_what_was_claimed(check, tmp_path, line, options, claims):
     assert check(FAILOVER + line, *options, status=0)["claims"] == claims
-    assert "Claimed: " + " ".join(claims) in one_line(run("check", tmp_path / "a.ring", *options, status=0).stdout)
+    text = run("check", tmp_path / "a.ring", *options, status=0).stdout
+    assert "Claimed: " + " ".join(claims) in one_line(text)
 
 
 def test_a_line_that_the_budget_cannot_meet_costs_no_states(check):

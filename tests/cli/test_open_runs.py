@@ -57,6 +57,7 @@ fabric { } host a { mem lit: bool; } stream s: N;
 process sender on a { for (n in 1..N) { deliver(s, n); } }
 service lamp on a { loop { lit = true; mfence; lit = !STARVES; mfence; progress; } }
 service moth on a { if (ONE) { loop { await (lit); fair progress; } } }
+exempt moth when !ONE;
 """
 
 

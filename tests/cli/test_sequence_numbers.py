@@ -105,7 +105,8 @@ def test_only_a_cycle_that_numbers_allow_starves(tmp_path):
     (tmp_path / "a.ring").write_text(RING % (
         CASES["a new packet has used the number"][0],
         "var lazy: bool; if (x == 2) { lazy = x == 1; } "
-        "loop { var skips: 0..1 = any(0, 1); if (!lazy || skips == 0) { fair progress; } }"))
+        "loop { var skips: 0..1 = any(0, 1); if (!lazy || skips == 0) { fair progress; } }")
+        + "exempt process receiver;")
     run("check", tmp_path / "a.ring", status=0)
     result, = run_json("check", tmp_path / "a.ring", "-DREAL=true", status=1)
     assert result["violation"]["kind"] == "starved"

@@ -74,16 +74,11 @@ def test_the_time_of_a_killed_child_is_given_back(tmp_path):
                     return 1.5
         return 0
 
-    (tmp_path / "a.ring").write_text("""fabric { loss = 1; } host a { }
-        host b { mem dead: bool; mem ring[1024]: 0..255; } receives pool on b: 2 = 0;
-        qp data: a <-> b { transport = srd; receives = pool; }
-        qp side: a <-> b { reliable = true; failover = false; }
-        qp log: a <-> b { reliable = true; failover = false; }
-        process p on a {
-          send(data, 0); send(data, 0); if (poll(data) == RETRY_EXC) { write(side, b.dead, true); }
-        }
-        service listener on b { await (dead); abort(data); }
-        process logger on a { for (i in 0..190) { write(log, b.ring[i], i); poll(log); } }""")
+    (tmp_path / "a.ring").write_text("""fabric { } host a { mem got[6]: mod 2; } host b { mem x: mod 2; }
+        qp q[6]: a <-> b { depth = 1; } qp r: a <-> b { depth = 6; }
+        service p[i in 6] on a {
+          loop { read(q[i], b.x, got[i]); poll(q[i]); flush(r); poll(r); fair progress(work); }
+        }""")
     before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     with started("check", tmp_path / "a.ring", "--max-time=3s", "--json") as process:
         lost = 0

@@ -27,6 +27,7 @@
 #include "random/crashes.h"
 #include "random/doorbells.h"
 #include "random/event_loops.h"
+#include "random/exemptions.h"
 #include "random/failures.h"
 #include "random/gates.h"
 #include "random/generator.h"
@@ -96,6 +97,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--tickets", file_of<random_ticket_draws>, "outrun values"},
     {"--rests", file_of<random_rests>, "quiet states and the edges of ranges"},
     {"--timed", file_of<random_timed>, "timers, datagrams, assumptions and atomic blocks"},
+    {"--exemptions", file_of<random_exemptions>, "lanes that hang or are shut down, with `exempt` lines"},
     {"--giving-up", file_of<random_giving_up>, "aborts after faults of several kinds, and several goals"},
     {"--reorderings", file_of<random_reordering>, "relaxed atomics, and stores or tests that pass loads"},
     {"--dates", file_of<random_dates>, "dependent loads and locks under `arm`"},

@@ -416,8 +416,7 @@ void compare_findings(const Model& model, Reduction row, uint64_t max_states) {
 void compare_rests(const Model& model, uint64_t max_states) {
   compare_findings(model, Reduction::kDueDeliveries, max_states);
   // With one goal, the futures tell if a race is left wrongly.
-  if (separate_goals(native(model).program) != 0)
-    compare_findings(model, Reduction::kUnreadRaces, max_states);
+  if (native(model).program.goals.size() > 1) compare_findings(model, Reduction::kUnreadRaces, max_states);
 }
 
 // Runs one more comparison, and names the switches if it fails.

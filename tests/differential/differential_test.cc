@@ -10,6 +10,7 @@
 #include "random/bystanders.h"
 #include "random/crashes.h"
 #include "random/doorbells.h"
+#include "random/exemptions.h"
 #include "random/failures.h"
 #include "random/generator.h"
 #include "random/giving_up.h"
@@ -70,6 +71,16 @@ TEST_P(RandomVariants, PulledStepsAgreeWhereMuchIsPending) {
   for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
     const std::string text = random_pending(seed);
     EXPECT_EQ(compare_pulled_steps(build_program(Variant{{{"random.ring", text}}, {}}), 10'000).disagreement,
+              "")
+        << text;
+  }
+}
+
+TEST_P(RandomVariants, EnginesAgreeOnExemptions) {
+  constexpr int kSeeds = 4;
+  for (int seed = GetParam() * kSeeds; seed < (GetParam() + 1) * kSeeds; ++seed) {
+    const std::string text = random_exemptions(seed);
+    EXPECT_EQ(compare_engines(build_program(Variant{{{"random.ring", text}}, {}}), 5'000, false).disagreement,
               "")
         << text;
   }

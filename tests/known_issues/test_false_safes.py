@@ -29,12 +29,3 @@ def test_a_dead_adapter_can_place_one_write_and_lose_the_next(expect_both_broken
         process p on a { write(q, b.x, 1, signaled = false); write(q, b.y, true); done = poll(q) == OK; }
         process r on b { if (failed(q)) { saw = true; x = 2; } }
         final !(a.done && b.saw && b.x == 1 && %s);""", caught="b.y", missed="!b.y")
-
-
-@known_bug("050-new-optional-end-hides-a-dead-lane")
-def test_a_process_that_waits_for_a_shutdown_hides_no_dead_lane(expect_both_broken):
-    expect_both_broken("""fabric { } host h { mem work: bool; mem stop: bool; }
-        service live on h { loop { await (!work); progress; } }
-        service dead on h { loop { choose { when (work) { progress; } when (stop) { return; } } } }
-        service operator on h { loop { choose { when (true) { stop = true; return; } when (true) { } } } }
-        %s waiter on h { await (stop); }""", caught="service", missed="process")

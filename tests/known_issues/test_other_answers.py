@@ -1,5 +1,5 @@
 """False alarms, missing verdicts, and input that is misread."""
-from known_bugs import ROOT, check, expect, known_bug
+from known_bugs import check, expect, known_bug
 
 
 @known_bug("verdicts-31-deadlock-beside-heartbeats")
@@ -77,23 +77,6 @@ def test_a_shortest_trace_beside_an_unread_heartbeat_is_minimal(tmp_path):
                      for bound in (["-Dfabric.unplaced.side=32"], []))
     assert stated["minimal"] and stated["depth"] == plain["depth"]
     expect(plain["minimal"], right=True, known=False)
-
-
-@known_bug("050-22-switched-off-lane-is-a-goal")
-def test_a_lane_whose_credit_is_an_argument_that_nothing_moves_keeps_its_goal(tmp_path):
-    text = """fabric { } host h { } service s on h { loop { mfence; progress; } }
-        fn run(credit: 0..1) { %s loop { mfence; if (credit == 1) { progress; } } }
-        service lane on h { run(0); }"""
-    assert check(tmp_path, text % "credit = 0;")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "")["verdict"], right="violation", known="safe")
-
-
-@known_bug("050-new-forgotten-increment-is-endless")
-def test_a_process_whose_count_is_an_argument_that_nothing_moves_is_not_endless(tmp_path):
-    text = """fabric { } host h { mem x: bool; } service s on h { loop { mfence; progress(ring); } }
-        fn run(n: 0..2) { while (n < 2) { await (x); progress(ring); %s } } process p on h { run(0); }"""
-    assert check(tmp_path, text % "n += 1;")["violation"]["kind"] == "stuck"
-    expect(check(tmp_path, text % "")["verdict"], right="violation", known="safe")
 
 
 @known_bug("050-16-lease-stops-time")

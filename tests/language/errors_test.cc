@@ -40,6 +40,7 @@ TEST(Errors, SayWhatNamesAGoal) {
   EXPECT_THAT(refusal("service s on h { progress(a); abort for 1; }"), HasSubstr("`abort for ring;`"));
   EXPECT_THAT(refusal("service s on h { progress(a); abort for b; }"), HasSubstr("has `progress(b);`"));
   EXPECT_EQ(refusal("service s on h { progress(a); if (false) { abort for b; } }"), "accepted");
+  EXPECT_EQ(refusal("service s on h { progress(a); progress(b); abort for b; } exempt b;"), "accepted");
   EXPECT_NE(refusal("service s on h { var n: 0..1; progress(lane[n]); }"), "accepted");
   EXPECT_EQ(refusal("fn progress(n: 0..1) { } process p on h { progress(1); }"), "accepted");
 }
@@ -220,6 +221,15 @@ TEST(Errors, InDeclarations) {
            {hosts + "qp q: a <-> b; process p on a { abort(q); }", "`may_abort link_failures > 1;`"},
            {hosts + "qp q: a <-> b { failover = false; }", "`may_abort link_failures > 0;`"},
            {hosts + "fn quit() { fair abort; } process p on a { quit(); }", "cannot stand in a routine"},
+           {hosts + "process worker on a { } exempt wroker;", "'worker'"},
+           {hosts + "service s on a { } exempt s;", "no goal, stream or process is called 's'"},
+           {hosts + "process p on a { progress; } exempt p;", "`exempt process p` or `exempt goal p`"},
+           {hosts + "process p[2] on a { } exempt p[i in 3];", "is called 'p[2]'"},
+           {hosts + "process p on a { exempt p; }", "belongs at top level"},
+           {"fabric { } host h { mem x: 0..2; } process p on h { x = 1; } exempt p when 1 / h.x;",
+            "divide by zero"},
+           {"fabric { } host h { mem x: bool; } process p on h { } exempt p when h.x; exempt p when !h.x;",
+            "`||`"},
            {hosts + "may_abort;", "says after which faults"},
            {hosts + "may_abort loss >= 0;", "holds with no fault"},
            {hosts + "may_abort loss > 0 in nobody;", "'nobody'"},

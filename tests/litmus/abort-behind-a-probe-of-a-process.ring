@@ -1,9 +1,7 @@
 // A message is lost, and its sender waits for the answer. It may probe and give up, but it need not.
 // expect: violation stuck
-// expect with HAS_A_GOAL=true: violation stuck
 // expect with IDLES=false: safe
 param IDLES = true;
-param HAS_A_GOAL = false;
 
 fabric { loss = 1; }
 may_abort loss > 0;
@@ -22,7 +20,6 @@ process sender on a {
       when (true) { flush(q); if (poll(q) != OK) { abort; } }
     }
   }
-  if (HAS_A_GOAL) { progress; }
 }
 
 service receiver on b { deliver(messages, recv(q)); send(side, 0); }

@@ -45,3 +45,5 @@ service prober on rx {
   if (SAYS) { fair abort; }
   abort;
 }
+
+exempt prober when HOLDS != A_LAST_DRAIN && HOLDS != A_GOAL_BEHIND_THE_PROBE;

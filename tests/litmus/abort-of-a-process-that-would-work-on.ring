@@ -2,11 +2,9 @@
 // through, which is a hang for a process.
 // expect: violation abort
 // expect with LISTENS=true: violation abort
-// expect with HAS_A_GOAL=false: violation abort
 // expect with CLOSES=false: violation stuck
 param CLOSES = true;
 param LISTENS = false;
-param HAS_A_GOAL = true;
 
 fabric { link_failures = 1; }
 host tx { }
@@ -22,7 +20,6 @@ process sender on tx {
   if (poll(standby) != OK) { abort; }
   loop {
     if (LISTENS) { recv(standby); } else { send(standby, 0); poll(standby); }
-    if (HAS_A_GOAL) { progress; }
   }
 }
 

@@ -1,4 +1,4 @@
-// A host that stays down owes nothing. Its peer must still finish, or give up.
+// The stream of a host that stays down is exempt. Its peer must still finish, or give up.
 // expect: safe
 // expect with AT_ERROR=GIVE_UP: safe
 // expect with AT_ERROR=WAIT: violation stuck
@@ -24,3 +24,5 @@ process sender on tx {
 }
 
 service receiver on rx { loop { deliver(messages, recv(q)); } }
+
+exempt messages when crashed(rx);

@@ -1,4 +1,4 @@
-// The goal of a thread that has crashed is owed no more. One that waits for that thread hangs.
+// The goal of a thread that has crashed is exempt. One that waits for that thread hangs.
 // expect: safe
 // expect with WAITS=1: violation stuck
 param WAITS = 0;
@@ -18,3 +18,5 @@ service receiver on rx {
     fair progress;
   }
 }
+
+exempt sender when crashed(tx);

@@ -1,12 +1,12 @@
-// The consumer stops taking notices, so a `send` never completes. Only a `close` that may never come ends the producer.
+// The consumer stops taking notices, so a `send` never completes. Only a `close` ends the producer.
 // expect: violation stuck
 // expect with DEAD=0: safe
-// expect with SURE=1: safe
+// expect with SURE=1: violation stuck
 param DEAD = true;
 param SURE = false;
 
 fabric { notices = 1; }
-host tx { mem halt: bool; }
+host tx { mem halt: bool; mem stop: bool; }
 host rx { }
 qp link: tx <-> rx;
 
@@ -15,4 +15,6 @@ service producer on tx {
   loop { send(link, 0); if (poll(link) != OK) { return; } progress; }
 }
 service consumer on rx { loop { recv(link); if (DEAD) { return; } } }
-service operator on tx { loop { choose { when (true) { close(link); return; } when (!SURE) { } } } }
+service operator on tx { loop { choose { when (true) { stop = true; close(link); return; } when (!SURE) { } } } }
+
+exempt producer when tx.stop;

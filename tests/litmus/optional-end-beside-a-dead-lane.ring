@@ -1,8 +1,8 @@
-// Lane 1 never returns its credit. Its consumer can end, but only if an operator unplugs it, who may never do so.
+// Lane 1 never returns its credit. Its consumer can end, but only if an operator unplugs it, which rescues nothing.
 // expect: violation stuck
 // expect with fabric.cpu=arm: violation stuck
 // expect with DEAD=0: safe
-// expect with SURE=1: safe
+// expect with SURE=1: violation stuck
 // expect with SHARED=1: safe
 // expect with OWN=1: violation stuck
 param DEAD = true;
@@ -35,3 +35,5 @@ service lane1 on rx {
   }
 }
 service operator on rx { loop { choose { when (true) { unplug = true; return; } when (!SURE) { } } } }
+
+exempt work[i in SHARED ? 1 : 2] when i == 1 && rx.unplug;

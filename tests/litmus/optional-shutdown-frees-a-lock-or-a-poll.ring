@@ -1,6 +1,6 @@
-// A lane is dead at a lock, or in the `poll` of a notice that nobody takes. Only a shutdown that may never come would end it.
+// A lane is dead at a lock, or in the `poll` of a notice that nobody takes. Only a shutdown would end it.
 // expect with AT_LOCK=0,1: violation stuck
-// expect with AT_LOCK=0,1 SURE=1: safe
+// expect with AT_LOCK=0,1 SURE=1: violation stuck
 param AT_LOCK = false;
 param SURE = false;
 
@@ -24,3 +24,5 @@ service hog on tx { if (AT_LOCK) { atomic { await (stop); } } }
 service operator on tx {
   loop { choose { when (true) { stop = true; send(control, 0, revoke = ring); return; } when (!SURE) { } } }
 }
+
+exempt lane when tx.stop;

@@ -1,24 +1,18 @@
-// A process is endless only in a loop that has no way out, or in which it makes progress. One that constants keep in
-// any other wait is deadlocked.
-// expect with THEN=AWAITS,CHOOSES,AWAITS_IN_A_LOOP,ASKS_A_ROUTINE: violation stuck
-// expect with THEN=AWAITS,CHOOSES,AWAITS_IN_A_LOOP,ASKS_A_ROUTINE OPEN=true: safe
-// expect with THEN=WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE,SPINS_IN_A_LOOP: violation stuck
-// expect with THEN=WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE,SPINS_IN_A_LOOP OPEN=true: safe
-// expect with THEN=RUNS_ON OPEN=false,true: safe
-// expect with THEN=RUNS_ON OPEN=true WORKS=false: violation stuck
+// A process must end, whether constants keep it in a wait or its loop has no way out.
+// expect with THEN=AWAITS,CHOOSES,WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE: violation stuck
+// expect with THEN=AWAITS,CHOOSES,WATCHES_TOO,SPINS,SPINS_IN_A_ROUTINE OPEN=true: safe
+// expect with THEN=AWAITS_IN_A_LOOP,ASKS_A_ROUTINE,SPINS_IN_A_LOOP OPEN=false,true: violation stuck
 enum Then {
-  AWAITS, CHOOSES, AWAITS_IN_A_LOOP, ASKS_A_ROUTINE, WATCHES_TOO, SPINS, SPINS_IN_A_ROUTINE, SPINS_IN_A_LOOP, RUNS_ON
+  AWAITS, CHOOSES, AWAITS_IN_A_LOOP, ASKS_A_ROUTINE, WATCHES_TOO, SPINS, SPINS_IN_A_ROUTINE, SPINS_IN_A_LOOP
 }
 param THEN: Then = AWAITS;
 param OPEN = false;
-param WORKS = true;
 
 fabric { }
 host a { mem ready: bool = true; }
 
 fn may_go(open: bool) -> bool { return open && ready; }
 fn spin(open: bool) { while (!ready || !open) { } }
-fn run(for_ever: bool) { while (for_ever) { await (ready); if (WORKS) { progress; } } }
 
 service clock on a { loop { mfence; progress; } }
 
@@ -34,5 +28,4 @@ process worker on a {
   if (THEN == SPINS) { while (!ready || !OPEN) { } }
   if (THEN == SPINS_IN_A_ROUTINE) { spin(OPEN); }
   if (THEN == SPINS_IN_A_LOOP) { loop { spin(OPEN); } }
-  if (THEN == RUNS_ON) { run(OPEN); }
 }

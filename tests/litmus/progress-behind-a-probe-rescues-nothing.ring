@@ -62,3 +62,5 @@ service both on tx {
     }
   }
 }
+
+exempt probed when ARM != SERVES_ITSELF;

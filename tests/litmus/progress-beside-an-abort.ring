@@ -40,3 +40,7 @@ service live on tx {
 }
 
 service bystander on rx { loop { mfence; progress; } }
+
+exempt rings when DEAD != SHARES_THE_GOAL;
+exempt dead when DEAD == SHARES_THE_GOAL;
+exempt live when DEAD == SHARES_THE_GOAL;

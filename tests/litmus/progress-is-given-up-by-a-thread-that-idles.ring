@@ -58,3 +58,5 @@ service consumer on rx {
 }
 
 service other on tx { loop { mfence; if (RELIEVED) { progress(sending); } else { progress; } } }
+
+exempt other when RELIEVED;

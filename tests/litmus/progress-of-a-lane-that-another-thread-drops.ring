@@ -30,7 +30,7 @@ service manager on tx {
     choose {
       when (lost != dead) { dead = lost; }
       when (ARM == LEAVES_IT_TO_THE_MANAGER) { }
-      when (ARM == LEAVES_IT_TO_THE_MANAGER && dead) { if (GIVES_UP >= 0) { abort for lane[GIVES_UP]; } abort; }
+      when (ARM == LEAVES_IT_TO_THE_MANAGER && dead) { if (GIVES_UP >= 0) { abort for lane[max(GIVES_UP, 0)]; } abort; }
     }
   }
 }
@@ -38,7 +38,7 @@ service manager on tx {
 service both on tx {
   var probing: bool;
   var busy: bool;
-  fn give_up() { if (GIVES_UP >= 0) { abort for lane[GIVES_UP]; } abort; }
+  fn give_up() { if (GIVES_UP >= 0) { abort for lane[max(GIVES_UP, 0)]; } abort; }
   fn probe() { flush(weak); if (poll(weak) != OK) { give_up(); } }
   loop {
     choose {

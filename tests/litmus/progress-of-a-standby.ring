@@ -29,3 +29,7 @@ service standby on tx {
 }
 
 service other on tx { loop { mfence; progress; } }
+
+exempt primary when SHARED;
+exempt standby when SHARED;
+exempt ring when !SHARED;

@@ -1,9 +1,9 @@
-// Each thread that marks progress must stay able to, until it ends. Threads that name a goal share it.
+// Each thread that marks progress must stay able to, and its end is no excuse. Threads that name a goal share it.
 // expect: safe
 // expect with SECOND=STARVES: violation stuck
 // expect with SECOND=SPINS: violation stuck
 // expect with SECOND=WAITS_FOR_NOTHING: violation stuck
-// expect with SECOND=ENDS: safe
+// expect with SECOND=ENDS: violation stuck
 // expect with SECOND=HAS_NO_WORK: safe
 // expect with SECOND=STARVES SHARED=true: safe
 // expect with SECOND=STARVES fabric.cpu=arm: violation stuck
@@ -36,3 +36,6 @@ service consumer[i in 2] on rx {
     if (i == 1 && (SECOND == STARVES || SECOND == SPINS)) { return; }
   }
 }
+
+exempt producer[i in 2] when SHARED || (i == 1 && SECOND == HAS_NO_WORK);
+exempt rings when !SHARED;

@@ -14,7 +14,7 @@ param GOES_ON = true;
 
 fabric { link_failures = 1; }
 may_abort link_failures > 0;
-host tx { }
+host tx { mem over: bool; }
 host rx { }
 qp good: tx <-> rx { reliable = true; }
 qp weak: tx <-> rx { path = 1; }
@@ -31,7 +31,7 @@ process both on tx {
         dead = poll(weak) != OK;
         if (LOST == GOAL && !dead) { progress(second); }
         if (LOST == MESSAGE && !dead && !delivered) { deliver(out, 1); delivered = true; }
-        if (LOST == END && !dead) { return; }
+        if (LOST == END && !dead) { over = true; progress(first); return; }
       }
       when (true) { }
       when (dead) { abort for first; }
@@ -40,3 +40,7 @@ process both on tx {
 }
 
 service bystander on rx { loop { mfence; progress; } }
+
+exempt both when LOST != END;
+exempt first when LOST == END && tx.over;
+exempt second when LOST != GOAL;

@@ -1,5 +1,4 @@
-// A clock that marks progress hides neither a lost message nor a process that waits for ever. A process that is
-// written never to end is as a service.
+// A clock that marks progress hides neither a lost message nor a process that waits for ever.
 // expect: safe
 // expect with LOSS=1: violation stuck
 // expect with WAITS=1: violation stuck
@@ -22,4 +21,4 @@ process sender on tx {
 
 service receiver on rx { loop { deliver(messages, recv(q)); } }
 
-process clock on rx { loop { tick += 1; progress; } }
+service clock on rx { loop { tick += 1; progress; } }

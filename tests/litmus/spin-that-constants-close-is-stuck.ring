@@ -32,3 +32,5 @@ fn claim(slots: 1..2) -> bool {
 process once on node { if (!GOAL) { claim(WANTED); } }
 service lane on node { if (GOAL) { loop { var got: bool = claim(WANTED); mfence; if (got) { progress; } } } }
 service heart on node { loop { mfence; progress; } }
+
+exempt lane when !GOAL;

@@ -36,3 +36,5 @@ service second[i in 1] on strong {
   if (FORGOT == A_FLAG) { await (suspects(weak)); if (active) { deliver(out[1], 1); } }
   if (FORGOT == A_RESULT) { var is_mine: bool = is_my_turn(); if (is_mine) { deliver(out[1], 1); } }
 }
+
+exempt out[1] when FORGOT == NOTHING && crashed(weak);

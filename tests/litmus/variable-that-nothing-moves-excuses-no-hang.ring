@@ -57,3 +57,7 @@ service lane on a {
     if (FORGOT == AN_ELEMENT && credits[1] > 0) { progress; }
   }
 }
+
+exempt late when FORGOT != AT_ONCE && FORGOT != A_COPY && FORGOT != AHEAD_OF_THE_LOOP;
+exempt lane when FORGOT == NOTHING || FORGOT == A_COUNT || FORGOT == A_COUNT_FROM_A_CONST ||
+  FORGOT == AT_ONCE || FORGOT == A_COPY || FORGOT == AHEAD_OF_THE_LOOP;

@@ -96,6 +96,8 @@ std::string draft_with_crashes(generator::Dice& dice) {
   }
   text += deliverer < threads ? "stream s: 1;\n" : "";
   text += code;
+  if (deliverer < threads)
+    text += fmt::format("exempt s when crashed({});\n", deliverer == 0 && both_crash ? "a" : "b");
   // The engines must agree on each cover, so these tell most outcomes apart.
   for (int outcome = 0; outcome < 27; ++outcome) {
     text +=

@@ -6,7 +6,6 @@
 
 #include "language/frontend.h"
 #include "random/crashes.h"
-#include "random/giving_up.h"
 #include "random/reorderings.h"
 #include "random/signals.h"
 #include "reference/checker/checker.h"
@@ -25,14 +24,12 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   std::set<Code> codes;
   std::set<Verb> verbs;
   std::vector<std::string> texts;
-  texts.reserve(1140);
+  texts.reserve(1110);
   for (uint64_t seed = 0; seed < 1000; ++seed) texts.push_back(random_draft(seed));
   // Timers and assumptions have drafts of their own. Every fourth has datagrams, and takes no time to make.
   for (uint64_t seed = 0; seed < 100; ++seed) texts.push_back(random_timed(4 * seed));
   // So have Arm's locks, which are taken by an instruction of their own.
   for (uint64_t seed = 0; seed < 10; ++seed) texts.push_back(random_dated_loads(seed));
-  // And lanes with goals of their own, whose services can end.
-  for (uint64_t seed = 0; seed < 30; ++seed) texts.push_back(random_giving_up(6 * seed));
   const auto note = [&](const Program& program) {
     for (const Thread& thread : program.threads) {
       for (const Instruction& instruction : thread.code) {
@@ -49,7 +46,8 @@ TEST(Generator, DraftsAreValidAndUseEveryInstructionAndVerb) {
   for (uint64_t seed = 0; seed < 50; ++seed) note(build_program(random_signals(seed)));
   EXPECT_EQ(verbs.size(), 7);
   for (auto code = static_cast<int>(Code::kLoad); code <= static_cast<int>(Code::kChoose); ++code) {
-    EXPECT_TRUE(codes.contains(static_cast<Code>(code))) << code;
+    // Only old traces have a kLeave.
+    EXPECT_TRUE(codes.contains(static_cast<Code>(code)) || static_cast<Code>(code) == Code::kLeave) << code;
   }
 }
 

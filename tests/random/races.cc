@@ -396,7 +396,8 @@ Variant random_marked_edges(uint64_t seed) {
       {dice.one_of({"tso", "sc"}), rivals.faults, fill(rivals.writer, {value, wait}),
        fill(rivals.reader, {value, wait, load}), rivals.other, has_key ? "region keyed on b { x }" : "",
        rivals.faults.empty() ? "" : "crashes"});
-  return {{{"random.ring", generator::with_permit(text)}}, {}};
+  const char* exemption = rivals.faults.empty() ? "" : "exempt s when crashed(b);\n";
+  return {{{"random.ring", generator::with_permit(text + exemption)}}, {}};
 }
 
 }  // namespace ringcheck

@@ -50,6 +50,18 @@ TEST(OldTraces, KeepTheStreamsThatACrashExcused) {
   EXPECT_EQ(replay(build_program(trace.variant), trace).message, trace.violation.message);
 }
 
+TEST(OldTraces, KeepTheirAbortsAndWhatTheirCodeOwed) {
+  for (const char* name : {"abort-with-names", "failover-is-defined", "fair-abort-in-a-routine",
+                           "endless-process-beside-an-abort", "service-makes-for-its-end",
+                           "crash-excuses-a-stream", "argument-switches-a-goal-off"}) {
+    const Trace trace = trace_of("0.6.0", name);
+    const Violation met = replay(build_program(trace.variant), trace);
+    EXPECT_TRUE(trace.violation.message.starts_with(met.message))
+        << name << ": " << met.message;  // Less advice.
+    EXPECT_EQ(met.where.line, trace.violation.where.line) << name;
+  }
+}
+
 TEST(OldTraces, ReplayWhereTheRulesOnlyGrewStricter) {
   for (const char* name : {"hang-beside-assume", "abort-without-error"}) {
     const Trace trace = trace_of("0.3.0", name);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <regex>
 #include <set>
 
 #include "language/syntax/lexer.h"
@@ -27,7 +28,7 @@ class Rewriter {
     std::string text;
     std::map<std::string, std::string> neighbours;  // By host, the last body that names no index.
     for (size_t at = 0; tokens_[at].kind != Token::kEnd;) {
-      const bool is_thread = is(at, "process") || is(at, "service");
+      const bool is_thread = (is(at, "process") && (at == 0 || !is(at - 1, "exempt"))) || is(at, "service");
       if (!is_thread && !is(at, "fn")) {
         text += spelling(at++);
         continue;
@@ -40,7 +41,9 @@ class Rewriter {
         text += fmt::format(
             "{{ var off_: bool = same_(false, 1); if (off_) {{ {} }} for (once_ in 0..0) {{ {} }} }}\n",
             neighbour, own);
-        if (is_single) neighbour = own;
+        // Even a dead `progress` would give its thread a goal.
+        if (is_single)
+          neighbour = std::regex_replace(own, std::regex("(^|[{}] |\\n)(fair )?progress ;"), "$1mfence ;");
       } else {
         text += fmt::format("{{ {} }}\n", own);
       }
@@ -75,13 +78,6 @@ class Rewriter {
     });
   }
 
-  // A `var` that could hold another value switches off no goal, stream or clock.
-  std::string type_for(const std::string& value) const {
-    const bool has_duties = program_.has_progress || !program_.timers.empty() ||
-                            (program_.crashes > 0 && !program_.streams.empty());
-    return has_duties ? fmt::format("{0}..{0}", value) : "-9999..9999";
-  }
-
   // The bounds of `i in K..K`, and a timer's index, must stay constants.
   std::string body(size_t open) const {
     std::set<std::string> passed;
@@ -99,7 +95,7 @@ class Rewriter {
     }
     std::string text;
     for (const std::string& name : passed)
-      text += fmt::format("var {0}_: {1} = same_(true, {0});\n", name, type_for(name));
+      text += fmt::format("var {0}_: -9999..9999 = same_(true, {0});\n", name);
     return text + statements;
   }
 

@@ -180,7 +180,8 @@ TEST(Tables, EachRowCoversWhatItsStepDoes) {
   }
   for (const Code code : kInstructions) {
     const std::string_view name = kInstructions[code].name;
-    EXPECT_TRUE(!is_step(code) || code == Code::kAbort || code == Code::kCut || audit.taken.contains(name))
+    EXPECT_TRUE(!is_step(code) || code == Code::kAbort || code == Code::kCut || code == Code::kLeave ||
+                audit.taken.contains(name))
         << name;
   }
 }

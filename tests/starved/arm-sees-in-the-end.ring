@@ -18,3 +18,6 @@ service spinner on rx {
   }
 }
 service reader on rx { if (SPIN == LATE) { loop { await (beat && copy != 0); fair progress; } } }
+
+exempt spinner when SPIN == LATE;
+exempt reader when SPIN != LATE;

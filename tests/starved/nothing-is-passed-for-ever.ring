@@ -14,3 +14,6 @@ service sender on tx {
 }
 service near on tx { if (LOCAL) { loop { await (flag && beat); fair progress; } } }
 service far on rx { if (!LOCAL) { loop { await (flag); fair progress; } } }
+
+exempt near when !LOCAL;
+exempt far when LOCAL;

@@ -41,3 +41,6 @@ service worker[i in CLIENTS] on client[i] {
     }
   }
 }
+
+exempt anyone when GOAL != ANYONE;
+exempt worker when GOAL == ANYONE;

@@ -1,4 +1,4 @@
-// A host that stays down is owed no more turns.
+// A goal that is exempt after a crash is owed no more turns.
 //
 // expect: safe
 fabric { crashes = 1; }
@@ -6,3 +6,5 @@ host mortal crashes { mem x: bool; }
 host other { mem x: bool; }
 service one on mortal { loop { x = !x; mfence; fair progress; } }
 service two on other { loop { x = !x; mfence; fair progress; } }
+
+exempt one when crashed(mortal);

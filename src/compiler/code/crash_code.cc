@@ -175,14 +175,6 @@ void write_back(const Codegen& codegen, uint32_t array, Value index) {
   });
 }
 
-Value is_excused(const Codegen& codegen, const Stream& stream) {
-  Value all_down = stream.excused_by.empty() ? 0 : 1;
-  for (const uint32_t mark : stream.excused_by) {
-    all_down = all_down && codegen.layout.memory[mark].get(codegen.code);
-  }
-  return all_down;
-}
-
 constinit const std::span<const NativeRule> kCrashRules = kCrashTable;
 
 }  // namespace ringcheck::compiler

@@ -14,6 +14,5 @@ void flush_to_media(const Codegen& codegen, EndId requester, Value entry);
 void write_back(const Codegen& codegen, uint32_t array, Value index);
 
 // Whether all the hosts that could deliver the stream are down.
-Value is_excused(const Codegen& codegen, const Stream& stream);
 
 }  // namespace ringcheck::compiler

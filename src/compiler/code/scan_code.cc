@@ -31,13 +31,39 @@ Value progress_made(const Codegen& codegen) {
   return progress;
 }
 
+Value is_exempt(const Codegen& codegen, uint32_t exemption) {
+  return exemption == kNone ? 0 : codegen.evaluate(codegen.program.exemptions[exemption].holds, {}) != 0;
+}
+
+Value has_ended(const Codegen& codegen, uint32_t thread) {
+  return rests_where(codegen, thread,
+                     [&](Pc pc) { return codegen.program.threads[thread].code[pc].code == Code::kEnd; });
+}
+
 Value is_done(const Codegen& codegen) {
   const Program& program = codegen.program;
-  Value done = processes_ended(codegen) == std::ranges::count(program.threads, false, &Thread::is_service);
+  Value done = 1;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    if (const Thread& thread = program.threads[id]; !thread.is_service)
+      done = done && (has_ended(codegen, id) || is_exempt(codegen, thread.exemption));
+  }
   for (uint32_t stream = 0; stream < program.streams.size(); ++stream) {
-    done = done && (is_delivered(codegen, stream) || is_excused(codegen, program.streams[stream]));
+    done = done && (is_delivered(codegen, stream) || is_exempt(codegen, program.streams[stream].exemption));
   }
   return done;
+}
+
+void write_owes_goal(const Codegen& codegen) {
+  for (uint32_t id = 0; const ProgressGoal& goal : codegen.program.goals) {
+    codegen.code.when(goal.exemption != kNone ? codegen.code.argument() == id : 0, [&] {
+      const Value is_met = goal.stream != kNone ? is_delivered(codegen, goal.stream)
+                           : goal.is_end        ? has_ended(codegen, goal.threads[0])
+                                                : 0;
+      codegen.code.leave(!is_met && !is_exempt(codegen, goal.exemption));
+    });
+    ++id;
+  }
+  codegen.code.leave(1);
 }
 
 Value has_crashed(const Codegen& codegen) {
@@ -202,6 +228,7 @@ void define_checks(const Codegen& codegen, std::vector<DirectionCode>& direction
     codegen.code.leave(select(codegen.program.has_progress ? is_done(checks) : 0, Kernel::kNothingOwed,
                               progress_made(codegen)));
   });
+  codegen.code.define("owes_goal", [&] { write_owes_goal(checks); });
   checks.writing = Codegen::Writing::kFinals;
   codegen.code.define("check_finals",
                       [&] { check_properties(checks, codegen.program.finals, ViolationKind::kFinal); });

@@ -1,4 +1,5 @@
-// Writes the functions that look at a state and change nothing: Kernel's scan, progress and check_finals.
+// Writes the functions that look at a state and change nothing: Kernel's scan, progress, owes_goal and
+// check_finals.
 #pragma once
 
 #include "compiler/actions/actions.h"

@@ -162,6 +162,8 @@ void ThreadWriter::write_delivery(const Instruction& at, uint32_t stream) const 
     state.seen.set(code_, index, 1);
   }
   state.delivered.add(code_, 1);
+  if (const uint32_t goal = goal_of_stream(codegen_.program, stream); goal != kNone)
+    code_.reach(codegen_.program.goals[goal].point);
 }
 
 void ThreadWriter::write_post(Pc pc, EndId end) const {

@@ -135,9 +135,7 @@ bool RestJudge::is_quiet() {
 // After is_quiet(). No fair run goes on from a state in which a thread can take an avoidable end of it.
 bool RestJudge::must_be_cut() {
   here_ = rest_;
-  return any_candidate(kCuts, kCuts, [&](uint32_t action) {
-    return !is_leave(plan_.program, actions_[action]) && is_enabled(take_first_choice(action));
-  });
+  return any_candidate(kCuts, kCuts, [&](uint32_t action) { return is_enabled(take_first_choice(action)); });
 }
 
 int64_t RestJudge::take_first_choice(uint32_t action) {
@@ -388,14 +386,11 @@ bool RestJudge::take_phase(uint64_t stop_work) {
 
 void RestJudge::take_next_goal() {
   const Program& program = plan_.program;
-  const auto lives = [&](uint32_t thread) {
-    const ThreadLayout& layout = layout_.threads[thread];
-    return owes_its_goals(
-        program.threads[thread].code[layout.rests[layout.position.read(rest_.data())]].code);
-  };
-  if (end_.before != Kernel::kNothingOwed) return;
-  for (uint32_t goal = goal_ == kAnyGoal ? 0 : goal_ + 1; goal < separate_goals(program); ++goal) {
-    if (std::ranges::any_of(program.goals[goal].threads, lives)) return begin_walk(goal);
+  for (uint32_t id = goal_ == kAnyGoal ? 0 : goal_ + 1; id < program.goals.size(); ++id) {
+    const ProgressGoal& goal = program.goals[id];
+    if ((owes_nothing_ || goal.is_watched) &&
+        (goal.exemption == kNone || stepper_.run(stepper_.kernel->owes_goal, state_.data(), id) != 0))
+      return begin_walk(id);
   }
 }
 
@@ -421,6 +416,11 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
   // Only a quiet state's answer counts, and that has nothing under way on a failed path.
   layout_.paths_are_cut.initialise(rest_, 1);
   begin_walk(kAnyGoal);
+  owes_nothing_ = end_.before == Kernel::kNothingOwed;
+  if (owes_nothing_) {
+    phase_ = Phase::kJudged;
+    take_next_goal();
+  }
 }
 
 void RestJudge::begin_walk(uint32_t goal, Phase phase) {

@@ -1,12 +1,13 @@
 // Asks `final` and `stuck` of a state, if it is quiet.
 //
-// `stuck` is asked for any progress, and then for each open goal in turn. A short walk with no visited set
-// finds progress from nearly every state. The others are decided by a WayChain, for one team after another.
-// One that is stuck or undecided there is a Suspect, and can take a second. A level may have millions of
-// them, so only the least counts, and a state that cannot be the least is not put to the chain: n suspects
-// cost about ln n chains. Suspects and those states get a short search, whose hangs always count. So what a
-// level gives depends on its states alone, however they are shared out. Walks from neighbouring states soon
-// meet, so it remembers how each went on, which changes no answer. For one thread at a time.
+// `stuck` is asked for any delivery or end that is owed, and then for each open goal in turn. A short walk
+// with no visited set finds progress from nearly every state. The others are decided by a WayChain, for one
+// team after another. One that is stuck or undecided there is a Suspect, and can take a second. A level may
+// have millions of them, so only the least counts, and a state that cannot be the least is not put to the
+// chain: n suspects cost about ln n chains. Suspects and those states get a short search, whose hangs always
+// count. So what a level gives depends on its states alone, however they are shared out. Walks from
+// neighbouring states soon meet, so it remembers how each went on, which changes no answer. For one thread at
+// a time.
 #pragma once
 
 #include <map>
@@ -136,6 +137,7 @@ class RestJudge {
   std::optional<ViolationKind> violation_;
   uint32_t team_ = 0;
   Way way_of_teams_ = Way::kNone;  // Of those before it.
+  bool owes_nothing_ = false;      // But its goals.
   uint32_t goal_ = kAnyGoal;
   WayEnd end_;
   int steps_walked_ = 0;

@@ -63,9 +63,9 @@ class Stepper {
   }
   std::span<const uint8_t> coverage() const { return const_cast<Stepper*>(this)->coverage(); }
 
-  int64_t run(NativeFunction function, const uint64_t* state) {
+  int64_t run(NativeFunction function, const uint64_t* state, uint32_t argument = 0) {
     count_work(kCallWork + words);
-    return function(const_cast<uint64_t*>(state), coverage().data(), 0, candidates.data());
+    return function(const_cast<uint64_t*>(state), coverage().data(), argument, candidates.data());
   }
 
   // Gives the ScanFlags, and fills `candidates`.

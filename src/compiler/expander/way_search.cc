@@ -33,16 +33,10 @@ bool loads_old(const Program& program, const Action& action) {
          !polls_shared_queue(program.threads[action.actor].code[action.pc]);
 }
 
-bool is_leave(const Program& program, const Action& action) {
-  return action.kind == ActionKind::kThread &&
-         program.threads[action.actor].code[action.pc].code == Code::kLeave;
-}
-
 WaySearch::WaySearch(Stepper& stepper, std::span<const Action> actions, const Plan& plan, AtCuts at_cuts)
     : stepper_(stepper),
       actions_(actions),
       program_(plan.program),
-      has_leaves_(has_step(plan.program, Code::kLeave)),
       has_cuts_(plan.cuts == Cuts::kJudged && at_cuts == AtCuts::kJudge),
       avoids_cuts_(plan.cuts == Cuts::kJudged && at_cuts == AtCuts::kAvoid),
       doubts_cuts_(plan.cuts == Cuts::kDoubted),
@@ -121,8 +115,6 @@ void WaySearch::start(std::span<const uint64_t> root) {
   states_ = 0;
   slots_.assign(kFirstSlots, 0);
   end_ = begin_way(stepper_, program_, team_->goal, next_.data());
-  leaver_ = has_leaves_ ? sole_thread_of(program_, team_->goal) : kNone;
-  has_met_leave_ = false;
   if (has_cuts_) {
     const uint8_t is_void = stepper_.coverage()[Points::kTooNarrow];
     std::ranges::fill(stepper_.coverage(), 0);
@@ -181,7 +173,7 @@ Way WaySearch::take_next_step() {
       start(state_at(0));
       return way_;
     }
-    if (path_.empty() && (avoids_cuts_ || has_met_leave_)) {
+    if (path_.empty() && avoids_cuts_) {
       return Way::kUndecided;
     }
     if (path_.empty()) {
@@ -201,7 +193,6 @@ Way WaySearch::take_next_step() {
   if (!is_enabled(status)) {
     return Way::kUnfinished;
   }
-  if (actions_[action].actor == leaver_ && is_leave(program_, actions_[action])) status = kCutShort;
   Way way = way_after(stepper_, status, next_.data(), end_, has_cuts_ || avoids_cuts_);
   if (status == kCutShort && doubts_cuts_) {
     return Way::kUndecided;
@@ -223,22 +214,7 @@ Way WaySearch::take_next_step() {
     if (!avoids_cuts_) graph_.add_cut(frame.state + 1, deed.thread, first_step_of(actions_[action]));
     return Way::kUnfinished;
   }
-  if (way == Way::kUnfinished && !has_cuts_ && is_left(next_.data())) {
-    has_met_leave_ = true;  // Another way may be real.
-    return way;
-  }
   return way != Way::kUnfinished ? way : enter(StateHash(next_), deed);
-}
-
-// Whether the goal's only thread stands at a kLeave.
-bool WaySearch::is_left(const uint64_t* state) {
-  if (leaver_ == kNone) return false;
-  stepper_.scan(state);
-  bool is_there = false;
-  stepper_.for_each_candidate([&](uint32_t action) {
-    is_there |= actions_[action].actor == leaver_ && is_leave(program_, actions_[action]);
-  });
-  return is_there;
 }
 
 // The action has come to an avoidable end. An `abort` is never eager, so it begins an action.
@@ -334,12 +310,10 @@ Way WaySearch::enter(const StateHash& hash, const HangGraph::Deed& deed) {
 
 // Gives false if the state breaks an invariant.
 bool WaySearch::list_actions(const uint64_t* state, const StateHash& hash) {
-  const bool only_leaves = has_cuts_ && is_left(state);
   const int64_t flags = stepper_.scan(state);
   order_.clear();
   stepper_.for_each_candidate([&](uint32_t action) {
     const Action& step = actions_[action];
-    if (only_leaves && (step.kind != ActionKind::kThread || step.actor != leaver_)) return;
     if (step.kind == ActionKind::kThread ? team_->has_thread[step.actor]
                                          : !is_never_a_way(program_, step.kind, step.actor, step.choice)) {
       order_.push_back(action);

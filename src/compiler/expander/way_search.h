@@ -49,7 +49,7 @@ struct WayEnd {
 inline WayEnd begin_way(Stepper& stepper, const Program& program, uint32_t goal, const uint64_t* root) {
   const uint32_t point = goal == kAnyGoal ? uint32_t{Points::kProgress} : program.goals[goal].point;
   stepper.coverage()[point] = stepper.coverage()[Points::kCountRaised] = 0;
-  return {stepper.run(stepper.kernel->progress, root), point};
+  return {goal == kAnyGoal ? stepper.run(stepper.kernel->progress, root) : Kernel::kNothingOwed, point};
 }
 
 // What the step that gave `status` and `state` settles, or kUnfinished.
@@ -71,7 +71,6 @@ inline Way way_after(Stepper& stepper, int64_t status, const uint64_t* state, Wa
 
 // Whether the action loads an old value.
 bool loads_old(const Program& program, const Action& action);
-bool is_leave(const Program& program, const Action& action);
 
 class WaySearch {
  public:
@@ -118,7 +117,6 @@ class WaySearch {
   size_t bytes() const;
   Way take_next_step();
   const Instruction& first_step_of(const Action& action) const;
-  bool is_left(const uint64_t* state);
   Way way_by_cuts() const;
   HangGraph::Deed take_deed(const Action& action, uint32_t choice);
   Way enter(const StateHash& hash, const HangGraph::Deed& deed);
@@ -130,7 +128,6 @@ class WaySearch {
   Stepper& stepper_;
   std::span<const Action> actions_;
   const Program& program_;
-  bool has_leaves_;
   bool has_cuts_;  // They are judged.
   bool avoids_cuts_;
   bool doubts_cuts_;
@@ -143,8 +140,6 @@ class WaySearch {
   uint64_t ceiling_ = 0;
   size_t most_states_ = 0;
   WayEnd end_;
-  uint32_t leaver_ = kNone;     // The thread whose kLeave ends a run.
-  bool has_met_leave_ = false;  // Only if cuts are not judged.
   Way way_ = Way::kUnfinished;
   // Old values that are in doubt are left out at first. If there is no way without them, it starts again.
   enum class Old : uint8_t { kTrusted, kNotMet, kLeftOut, kTaken } old_ = Old::kTrusted;

@@ -80,7 +80,7 @@ std::vector<bool> find_loop_heads(const Program& program, const Thread& thread,
   heads.reserve(thread.code.size());
   for (const Instruction& at : thread.code) {
     heads.push_back(at.code == Code::kChoose || at.code == Code::kAbort || at.code == Code::kCut ||
-                    at.code == Code::kLeave || (at.in_guard && is_step(at.code)));
+                    (at.in_guard && is_step(at.code)));
   }
   const Loops loops(program, thread);
   // A loop is best cut where the thread often waits anyway.

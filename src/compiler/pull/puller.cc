@@ -37,11 +37,10 @@ Puller::Puller(const PullTable& table, Stepper& stepper, bool keeps_paths, RestJ
   }
 }
 
-// Beside an avoidable end a hang can have steps that leave it, so only a way out will do. One to a kLeave
-// leaves it too, and that state is not asked.
+// Beside an avoidable end a hang can have steps that leave it, so only a way out will do.
 inline bool Puller::makes_headway(const Move& move, size_t step, const uint64_t* state) const {
   const uint64_t* next = tape_.steps.state(step);
-  return tape_.steps.status(step) == kTaken && move.thread->position_in(next).at->code != Code::kLeave &&
+  return tape_.steps.status(step) == kTaken &&
          (table_.plan.may_hide_hangs ? headway_->delivers(state, next)
                                      : headway_->is_made(move.thread->id, state, next));
 }

@@ -148,7 +148,6 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
     case Code::kDeliver:
     case Code::kAbort:
     case Code::kCut:
-    case Code::kLeave:
     case Code::kLoadFence:
     case Code::kStoreFence:
       return Pull::kNothing;

@@ -42,7 +42,8 @@ class Marking {
         rewrite(at);
       }
     }
-    for (std::vector<Property>* properties : {&program_.invariants, &program_.finals, &program_.covers}) {
+    for (std::vector<Property>* properties :
+         {&program_.invariants, &program_.finals, &program_.covers, &program_.exemptions}) {
       for (Property& property : *properties) {
         property.holds = shapes_.truth(property.holds);
       }

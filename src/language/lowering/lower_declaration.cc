@@ -62,6 +62,7 @@ class Declarations {
   void add(const Declaration& declaration) {
     switch (declaration.kind) {
       case Declaration::kImport:
+      case Declaration::kExempt:
         return;
       case Declaration::kParam:
         return declare_parameter(builder_, declaration.bindings[0]);
@@ -303,7 +304,7 @@ class Declarations {
   }
 
   Property property(const Declaration& declaration) {
-    return {Lowering::lower_property(builder_, *declaration.value), declaration.where,
+    return {Lowering::lower_property(builder_, *declaration.value, globals_), declaration.where,
             declaration.kind == Declaration::kCover ? builder_.goal_mark(declaration.name) : kNone};
   }
 

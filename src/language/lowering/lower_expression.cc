@@ -6,9 +6,10 @@
 
 namespace ringcheck::language {
 
-ExprId Lowering::lower_property(ProgramBuilder& builder, const Node& node) {
+ExprId Lowering::lower_property(ProgramBuilder& builder, const Node& node, const Scope& scope) {
   Thread nobody{.host = kNone};
-  return Lowering(builder, nobody, builder.globals).value(node);
+  Scope inner(&scope);
+  return Lowering(builder, nobody, inner).value(node);
 }
 
 bool Lowering::is_constant(const Node& node) {

@@ -24,7 +24,7 @@ class Lowering {
   // Both throw SourceError.
   static void lower_thread(ProgramBuilder& builder, const Declaration& declaration, const Scope& scope,
                            Thread& thread);
-  static ExprId lower_property(ProgramBuilder& builder, const Node& node);
+  static ExprId lower_property(ProgramBuilder& builder, const Node& node, const Scope& scope);
 
  private:
   struct Loop {

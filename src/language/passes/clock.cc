@@ -80,11 +80,11 @@ void let_it_skip_to(Pc end, Emitter& out, Location where) {
 
 }  // namespace
 
-void add_clock(ProgramBuilder& builder, const Program& duties) {
+void add_clock(ProgramBuilder& builder, const Program& settled) {
   Program& program = builder.program;
   if (program.timers.empty() || program.old.timers_hold_for_ever) return;
   std::map<Clock, std::map<uint32_t, Location>> watched;
-  for (const auto& timer : awaited_longer_timers(duties)) {
+  for (const auto& timer : awaited_longer_timers(settled)) {
     for (const Clock clock : clocks_for(program, program.timers[timer.first])) watched[clock].insert(timer);
   }
   for (const auto& [clock, timers] : watched) {

@@ -6,10 +6,10 @@
 // that waits for it is dead, not switched off. So is a result that is returned from within a wait. No step
 // gives a constant, so every dependency on a load is kept.
 //
-// What a thread owes is decided with fewer constants, since the statement that should move a variable may be
-// the one that is missing. There, a `var` is state, and so is a result that each `return` spells out alike.
-// But a condition cannot hold every call, so a `var` that is computed may stand in for its value, up to the
-// next step or loop.
+// Fabric 6 decided what a thread owes with fewer constants, since the statement that should move a variable
+// may be the one that is missing. There, a `var` is state, and so is a result that each `return` spells out
+// alike. But a condition cannot hold every call, so a `var` that is computed may stand in for its value, up
+// to the next step or loop.
 #include <functional>
 #include <map>
 #include <optional>
@@ -201,7 +201,6 @@ void settle_for_duties(Program& program, Thread& thread) {
     if (at.code != Code::kAssign || !may_be_state(at.variable)) continue;
     const Variable& variable = thread.variables[at.variable];
     const bool is_constant = settler.is_constant(at.variable);
-    if (is_constant && !variable.name.empty()) thread.unmoved.push_back(at.where);
     if (variable.given == kComputed && !is_constant && !moved[at.variable]) continue;
     at.code = Code::kAny;
     at.value = settler.constant(variable.type.low, at.where);
@@ -215,13 +214,10 @@ void settle_constants(Program& program) {
   for (Thread& thread : program.threads) ConstantSettler(program, thread).run();
 }
 
-Program settled_for_duties(Program& program) {
-  Program duties = program;
-  for (size_t id = 0; id < program.threads.size() && !program.old.code_counts_as_written; ++id) {
-    settle_for_duties(duties, duties.threads[id]);
-    program.threads[id].unmoved = duties.threads[id].unmoved;
-  }
-  return duties;
+Program settled_for_duties(Program program) {
+  if (program.old.code_counts_as_written) return program;
+  for (Thread& thread : program.threads) settle_for_duties(program, thread);
+  return program;
 }
 
 }  // namespace ringcheck::language

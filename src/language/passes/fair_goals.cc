@@ -1,4 +1,5 @@
-// `fair` is said at a `progress` statement, but is a property of its goal.
+// `fair` is said at a `progress` statement, but is a property of its goal. A parameter may pick between a
+// fair statement and a plain one.
 #include "language/passes/passes.h"
 #include "language/syntax/diagnostics.h"
 
@@ -7,8 +8,11 @@ namespace ringcheck::language {
 void find_fair_goals(Program& program, std::string_view length) {
   std::vector<const Instruction*> firsts(program.goals.size());
   for (const Thread& thread : program.threads) {
-    for (const Instruction& at : thread.code) {
-      if (at.code != Code::kProgress || at.number == kNone) continue;
+    if (std::ranges::count(thread.code, Code::kProgress, &Instruction::code) == 0) continue;
+    const std::vector<bool> is_on = switched_on(program, thread);
+    for (Pc pc = 0; pc < thread.code.size(); ++pc) {
+      const Instruction& at = thread.code[pc];
+      if (at.code != Code::kProgress || at.number == kNone || !is_on[pc]) continue;
       ProgressGoal& goal = program.goals[at.number];
       const Instruction*& first = firsts[at.number];
       if (first == nullptr) first = &at;

@@ -16,18 +16,25 @@ void number_points(Program& program, const std::vector<Mark>& marks);
 // must not be simplified yet.
 void settle_constants(Program& program);
 
-// The same for a copy, the *duties*, by which to decide what each thread owes: its goals, its end and its
-// streams. There, a `var` is state. `program` must not be settled yet, and gets Thread::unmoved.
-Program settled_for_duties(Program& program);
+// For OldRules::infers_intent: the same for a copy, by which to decide what each thread owes. There, a `var`
+// is state. `program` must not be settled yet.
+Program settled_for_duties(Program program);
 
 // By pc: constants do not switch it off. What follows a wait is on. See waits.h.
 std::vector<bool> switched_on(const Program& program, const Thread& thread);
 
 // Adds the threads that find a timer which is held back for ever. The points must not be numbered yet.
-void add_clock(ProgramBuilder& builder, const Program& duties);
+// `settled` is a copy of the program that tells which timers are awaited.
+void add_clock(ProgramBuilder& builder, const Program& settled);
 
-// Fills Program::goals, and gives each a point.
-void find_progress_goals(Program& program, const Program& duties);
+// Fills Program::goals, gives each a point, and applies each `exempt`. Throws SourceError.
+void find_duties(ProgramBuilder& builder, const std::vector<Declaration>& declarations);
+
+// Refuses an `exempt` whose condition can fail. The ranges must be tight. Throws SourceError.
+void check_exemptions(const Program& program);
+
+// For OldRules::infers_intent, in place of find_duties(). It also settles the constants.
+void infer_old_duties(Program& program, const Program& duties);
 
 // Marks those that are fair. `length` names the parameter that is `any`, if one is. Throws SourceError.
 void find_fair_goals(Program& program, std::string_view length);
@@ -44,14 +51,10 @@ void place_remainders(Program& program);
 // Sets Points::Mod::lowered_at. The flow must be simplified.
 void find_hand_wraps(Program& program);
 
-// In a variant with `progress`, makes a service of each process that, at every length, loops and has no way
-// to end.
-void exempt_endless_processes(Program& program, const Program& duties);
-
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
-// Puts a kLeave ahead of each end of a service that could hide a hang of its goal beside the others.
+// For fabric 6: puts a kLeave ahead of each end of a service that could hide a hang of its goal.
 void add_leaves(Program& program);
 
 // For `cpu = arm`: adds the ways in which a store passes earlier loads. Values must be apart. The flow must
@@ -123,9 +126,6 @@ std::vector<std::vector<bool>> find_shared_writes(const Program& program);
 
 // Sets Thread::stores_privately.
 void find_private_stores(Program& program);
-
-// Sets Stream::excused_by.
-void find_excused_streams(Program& program, const Program& duties);
 
 // Gives a kEnd to each endless thread that a crash can end or start. No code leads there, so it comes last.
 // A `recover` block also gets a first step that does nothing, so that a crash itself runs none of its code.

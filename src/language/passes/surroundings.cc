@@ -15,7 +15,7 @@ Surroundings::Surroundings(const Program& program, const Thread& self)
       changes_(program.arrays.size()),
       is_shared_(program.arrays.size()),
       takes_turns_(program.streams.size()),
-      may_rest_(self.is_service && !program.finals.empty()) {
+      may_rest_(is_judged_midway(program, self)) {
   for (const Thread& thread : program.threads) {
     for (const Instruction& at : thread.code) {
       if (at.code == Code::kPost) {

@@ -210,7 +210,8 @@ void tighten(Program& program) {
     narrow_picks(program, thread);
     simplify_flow(program, thread);
   }
-  for (std::vector<Property>* properties : {&program.invariants, &program.finals, &program.covers}) {
+  for (std::vector<Property>* properties :
+       {&program.invariants, &program.finals, &program.covers, &program.exemptions}) {
     for (Property& property : *properties) {
       property.holds = folder.fold(property.holds, {});
     }

@@ -11,7 +11,7 @@ const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
       "import",      "param",   "const",   "enum", "require",   "fabric",    "host",   "qp",
       "stream",      "process", "service", "fn",   "invariant", "final",     "cover",  "receives",
-      "completions", "region",  "struct",  "lock", "timer",     "may_abort", "recover"};
+      "completions", "region",  "struct",  "lock", "timer",     "may_abort", "exempt", "recover"};
   return kWords;
 }
 
@@ -116,6 +116,9 @@ Declaration Parser::declaration() {
       result.value = expression();
       while (accept(result.threads.empty() ? "in" : ",")) result.threads.push_back(element());
       break;
+    case Declaration::kExempt:
+      exemption(result);
+      break;
     case Declaration::kInvariant:
     case Declaration::kFinal:
       result.value = expression();
@@ -147,6 +150,22 @@ void Parser::shared_queue(Declaration& declaration) {
 void Parser::timer(Declaration& declaration) {
   owned_head(declaration);
   while (accept(declaration.outlasts.empty() ? "outlasts" : ",")) declaration.outlasts.push_back(element());
+}
+
+void Parser::exemption(Declaration& declaration) {
+  if ((at("goal") || at("stream") || at("process")) && peek(1).kind == Token::kWord && !at("when", 1))
+    declaration.name = name();
+  if (at("[", 1) && at("in", 3)) {
+    declaration.threads.push_back({.kind = Node::kReference, .where = peek().where, .name = name()});
+    take();
+    declaration.index = name();
+    take();
+    declaration.count = expression();
+    expect("]");
+  } else {
+    declaration.threads.push_back(element());
+  }
+  if (accept("when")) declaration.value = expression();
 }
 
 void Parser::members(Declaration& declaration) {

@@ -14,6 +14,7 @@ constexpr std::pair<std::string_view, std::string_view> kUsages[] = {
     {"struct", "belongs at top level"},
     {"enum", "belongs at top level"},
     {"may_abort", "belongs at top level, where `may_abort loss > 0 in THREAD;` is for one thread"},
+    {"exempt", "belongs at top level"},
     {"lock", "declares a lock, and belongs at top level; `atomic (NAME) { }` takes it"},
 };
 

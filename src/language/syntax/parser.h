@@ -61,6 +61,7 @@ class Parser {
   void parameter(Declaration& declaration);
   void shared_queue(Declaration& declaration);
   void timer(Declaration& declaration);
+  void exemption(Declaration& declaration);
   void members(Declaration& declaration);
   void host(Declaration& declaration);
   void record(Declaration& declaration);

@@ -138,6 +138,7 @@ struct Declaration {
     kLock,         // name, index, count, hosts
     kTimer,        // name, index, count, hosts, outlasts
     kMayAbort,     // value, threads
+    kExempt,       // name (the kind of duty, if it is given), threads[0] (its name), index, count, value
     kRecover,      // Only a keyword: it gives a kProcess or a kService.
   };
   Kind kind = kImport;

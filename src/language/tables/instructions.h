@@ -51,7 +51,7 @@ enum class Code : uint8_t {
   kDeliver,       // Message `value`.
   kAbort,         // With a `text`, it gives up the goal of that name, which is `number`.
   kCut,           // The assumption `number` was false, so the run ends.
-  kLeave,  // Does nothing. From here a service can only end, which is no way out for a goal of its own.
+  kLeave,         // Does nothing. Only traces of fabric 6 have it: see passes/old_duties.cc.
   kFence,
   kAwaitStores,  // As kFence, but it orders no loads. No statement says this.
   kLoadFence,

@@ -28,7 +28,8 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
                  !program.arrays[id].is_crash_mark && program.arrays[id].size <= DeadValues::kMostWords &&
                  !plan.stale.is_dated(id) && !plan.readers.keeps_values[id];
   }
-  for (const auto* properties : {&program.invariants, &program.finals, &program.covers}) {
+  for (const auto* properties :
+       {&program.invariants, &program.finals, &program.covers, &program.exemptions}) {
     for (const Property& property : *properties) {
       for_each_part(program, property.holds, [&](const Expr& part) {
         if (part.op == Op::kWord) {

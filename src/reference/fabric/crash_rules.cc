@@ -164,12 +164,6 @@ void write_back(const Move& move, uint32_t address) {
   }
 }
 
-bool is_excused(const Program& program, const State& state, const Stream& stream) {
-  return !stream.excused_by.empty() && std::ranges::all_of(stream.excused_by, [&](uint32_t mark) {
-    return is_marked(program, state, mark);
-  });
-}
-
 constinit const std::span<const Rule> kCrashRules = kCrashTable;
 
 }  // namespace ringcheck::rules

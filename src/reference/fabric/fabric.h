@@ -48,7 +48,10 @@ class Fabric {
   // Takes an enabled step.
   Outcome apply(State& state, Step step, Observer* observer = nullptr) const;
 
-  bool owes_nothing(const State& state) const;  // All processes have ended, and all streams are delivered.
+  // These three are the rules of language/passes/duties.cc. `exemption` can be kNone.
+  bool is_exempt(const State& state, uint32_t exemption) const;
+  bool owes_nothing(const State& state) const;  // No end of a process, and no message.
+  bool owes_goal(const State& state, uint32_t goal) const;
   bool done(const State& state) const { return !program_.has_progress && owes_nothing(state); }
   bool quiet(const State& state) const;
   // The first `invariant`, or `final`, that is false or cannot be evaluated in the state's memory.

@@ -98,16 +98,31 @@ Evaluation rules::evaluate_in(const Fabric& fabric, const State& state, uint32_t
   return evaluate(fabric.program(), expr, StateEnvironment(fabric, state, thread, observer));
 }
 
+bool Fabric::is_exempt(const State& state, uint32_t exemption) const {
+  return exemption != kNone &&
+         rules::evaluate_in(*this, state, kNone, program_.exemptions[exemption].holds).value != 0;
+}
+
+bool Fabric::owes_goal(const State& state, uint32_t goal) const {
+  const ProgressGoal& owed = program_.goals[goal];
+  if (is_exempt(state, owed.exemption)) return false;
+  if (owed.stream != kNone)
+    return state.streams[owed.stream].delivered < program_.streams[owed.stream].messages;
+  const auto lives = [&](uint32_t thread) { return instruction(state, thread).code != Code::kEnd; };
+  return !(owed.is_end || program_.old.infers_intent) || std::ranges::any_of(owed.threads, lives);
+}
+
 bool Fabric::owes_nothing(const State& state) const {
   for (uint32_t thread = 0; thread < program_.threads.size(); ++thread) {
-    if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd) {
+    if (!program_.threads[thread].is_service && instruction(state, thread).code != Code::kEnd &&
+        !is_exempt(state, program_.threads[thread].exemption)) {
       return false;
     }
   }
-  return std::ranges::equal(
-      state.streams, program_.streams, [&](const StreamState& sofar, const Stream& stream) {
-        return sofar.delivered == stream.messages || rules::is_excused(program_, state, stream);
-      });
+  return std::ranges::equal(state.streams, program_.streams,
+                            [&](const StreamState& sofar, const Stream& stream) {
+                              return sofar.delivered == stream.messages || is_exempt(state, stream.exemption);
+                            });
 }
 
 bool Fabric::quiet(const State& state) const {

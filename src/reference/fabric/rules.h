@@ -284,7 +284,6 @@ void disown_unflushed(const Move& move, EndId requester);  // No flush of its ne
 void note_unflushed(const Move& move, EndId requester, uint32_t address);  // Its word has just been placed.
 void flush_to_media(const Move& move, EndId requester, const Request& flush);
 void write_back(const Move& move, uint32_t address);
-bool is_excused(const Program& program, const State& state, const Stream& stream);
 
 // buffered_call_rules.cc
 

@@ -122,11 +122,13 @@ class ThreadRun {
     move_.outcome.progress |= !move_.program.has_progress || !move_.program.old.progress_is_all;
   }
 
+  void serve(uint32_t goal) {
+    move_.reach(move_.program.goals[goal].point);
+    move_.outcome.goals.push_back(goal);
+  }
+
   void serve_goals(const Instruction& at) {
-    for (const uint32_t goal : goals_served(move_.program, index_, at)) {
-      move_.reach(move_.program.goals[goal].point);
-      move_.outcome.goals.push_back(goal);
-    }
+    for (const uint32_t goal : goals_served(move_.program, index_, at)) serve(goal);
   }
 
   void mark_progress(const Instruction& at) {
@@ -315,6 +317,7 @@ class ThreadRun {
         sofar.seen[message - 1] = 1;
       }
       come_nearer_to_done();
+      if (const uint32_t goal = goal_of_stream(move_.program, index); goal != kNone) serve(goal);
     }
   }
 
@@ -323,7 +326,8 @@ class ThreadRun {
       move_.violate(ViolationKind::kAbort, forbidden_abort(move_.program, state_, thread_), at.where);
     } else {
       move_.outcome = {.kind = Outcome::kAborted, .cut = at.is_avoidable};
-      if (move_.fabric.owes_nothing(state_)) move_.outcome.goals = at.own_goals;
+      move_.outcome.goals = at.own_goals;
+      move_.outcome.progress = !at.own_goals.empty() && move_.fabric.owes_nothing(state_);
       move_.reach(Points::kAborted);
     }
   }

@@ -177,13 +177,9 @@ Conduct Fairness::conduct(const Taken& taken, Duties due) const {
   conduct.neglects = std::move(due);
   std::erase_if(conduct.neglects, [&](Duty duty) { return does(taken, duty); });
   add_debts(taken, conduct);
-  const auto lives = [&](uint32_t thread) {
-    return fabric_.instruction(taken.after, thread).code != Code::kEnd;
-  };
   const std::vector<ProgressGoal>& goals = fabric_.program().goals;
   for (uint32_t goal = 0; goal < goals.size(); ++goal) {
-    if (goals[goal].is_fair && std::ranges::any_of(goals[goal].threads, lives) &&
-        !is_among(goal, taken.outcome.goals))
+    if (goals[goal].is_fair && fabric_.owes_goal(taken.after, goal) && !is_among(goal, taken.outcome.goals))
       conduct.lacks.push_back(goal);
   }
   if (clocks_ == Clocks::kHeeded) add_held_time(fabric_, taken.before, taken.step, conduct);

@@ -32,7 +32,7 @@ struct Conduct {
   Duties neglects;
   Duties owes;
   Duties pays;
-  std::vector<uint32_t> lacks;  // The fair goals that still have a thread, and that it does not serve.
+  std::vector<uint32_t> lacks;  // The fair goals that are still owed, and that it does not serve.
 
   void add(const Conduct& next);  // Makes it that of both steps together.
   auto operator<=>(const Conduct&) const = default;

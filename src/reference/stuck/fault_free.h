@@ -30,25 +30,44 @@ inline State without_faults(const Program& program, State state) {
   return state;
 }
 
-// kAnyGoal comes first.
-inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state) {
+// Up to fabric 6, kAnyGoal also stood for any `progress` once nothing else was owed, and so for a lone goal.
+inline std::vector<uint32_t> open_old_goals(const Fabric& fabric, const State& state) {
+  const std::vector<ProgressGoal>& goals = fabric.program().goals;
   std::vector<uint32_t> open = {kAnyGoal};
-  const auto lives = [&](uint32_t thread) { return owes_its_goals(fabric.instruction(state, thread).code); };
-  for (uint32_t goal = 0; goal < separate_goals(fabric.program()) && fabric.owes_nothing(state); ++goal) {
-    if (std::ranges::any_of(fabric.program().goals[goal].threads, lives)) open.push_back(goal);
+  const auto stays = [&](uint32_t thread) {
+    const Code at = fabric.instruction(state, thread).code;
+    return at != Code::kEnd && at != Code::kLeave;
+  };
+  for (uint32_t goal = 0; goals.size() > 1 && goal < goals.size() && fabric.owes_nothing(state); ++goal) {
+    if (std::ranges::any_of(goals[goal].threads, stays)) open.push_back(goal);
+  }
+  return open;
+}
+
+// kAnyGoal comes first, if it is among them.
+inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state) {
+  const Program& program = fabric.program();
+  if (program.old.infers_intent) return open_old_goals(fabric, state);
+  const bool owes_nothing = fabric.owes_nothing(state);
+  std::vector<uint32_t> open;
+  if (!owes_nothing) open.push_back(kAnyGoal);
+  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
+    if ((owes_nothing || program.goals[goal].is_watched) && fabric.owes_goal(state, goal))
+      open.push_back(goal);
   }
   return open;
 }
 
 inline bool is_progress(const Outcome& outcome, uint32_t goal) {
-  if (outcome.cut) return stands_for(goal, outcome.goals);
+  if (outcome.cut) return stands_for(goal, outcome.goals) && (goal != kAnyGoal || outcome.progress);
   return !outcome.ok() || (goal == kAnyGoal ? outcome.progress : is_among(goal, outcome.goals));
 }
 
 // Whether the goal's only thread stands at a kLeave, which these runs take for an avoidable end.
 inline bool is_left(const Fabric& fabric, const State& state, uint32_t goal) {
-  const uint32_t thread = sole_thread_of(fabric.program(), goal);
-  return thread != kNone && fabric.instruction(state, thread).code == Code::kLeave;
+  if (goal == kAnyGoal) return false;
+  const std::vector<uint32_t>& threads = fabric.program().goals[goal].threads;
+  return threads.size() == 1 && fabric.instruction(state, threads[0]).code == Code::kLeave;
 }
 
 inline HangGraph::Deed deed_of(const Transition& transition) {
@@ -66,7 +85,7 @@ bool any_progress(const Semantics& semantics, const State& state, uint32_t goal,
     return true;
   }
   if (is_left(semantics.fabric(), state, goal)) {
-    const uint32_t thread = sole_thread_of(semantics.fabric().program(), goal);
+    const uint32_t thread = semantics.fabric().program().goals[goal].threads[0];
     cut(thread, semantics.fabric().instruction(state, thread));
     return false;
   }

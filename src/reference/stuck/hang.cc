@@ -89,6 +89,21 @@ Hang hang_beside_cuts(const Fabric& fabric, const State& start, uint32_t goal, L
   return Hang{.violation = message.violation(start)};
 }
 
+// A run from a state that is stuck can come to where the goal is no longer owed, which shows nothing.
+bool ends_exempt(const Hang& hang, const Fabric& fabric, State state) {
+  const uint32_t goal = hang.violation.goal;
+  if (goal == kAnyGoal ? !watches_duties(fabric.program()) : !fabric.program().goals[goal].is_watched)
+    return false;
+  for (const Step step : hang.continuation) fabric.apply(state, step);
+  return goal == kAnyGoal ? fabric.owes_nothing(state) : !fabric.owes_goal(state, goal);
+}
+
+Hang hang_ahead_of_exemption(const Fabric& fabric, const State& start, uint32_t goal) {
+  HangMessage message(fabric, goal);
+  message.add_passing(start);
+  return Hang{.violation = message.violation(start)};
+}
+
 std::optional<Hang> hang_short_of(uint32_t goal, const Fabric& fabric, const State& start,
                                   std::string_view told) {
   const std::unique_ptr<Semantics> literal = literal_semantics(fabric.program());
@@ -117,7 +132,8 @@ std::optional<Hang> find_hang(const Fabric& fabric, const State& state, std::str
   }
   const State start = without_faults(fabric.program(), state);
   for (const uint32_t goal : open_goals(fabric, start)) {
-    if (std::optional<Hang> hang = hang_short_of(goal, fabric, start, told)) return hang;
+    if (std::optional<Hang> hang = hang_short_of(goal, fabric, start, told))
+      return ends_exempt(*hang, fabric, start) ? hang_ahead_of_exemption(fabric, start, goal) : *hang;
   }
   return std::nullopt;
 }

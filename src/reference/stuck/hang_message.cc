@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
+#include "language/crashes.h"
 #include "language/frontend.h"
 #include "language/locks.h"
 #include "language/signals.h"
@@ -22,6 +22,23 @@ std::string about_clock(const Program& program, const Instruction& at) {
   return fmt::format(
       "the timer {} can never expire, since one that it outlasts is never stopped or restarted",
       program.timers[at.number].name);
+}
+
+// The advice for a duty whose threads are all on hosts that are down for good. Otherwise it is empty.
+std::string for_crashes(const Program& program, const State& state, const std::string& duty,
+                        const std::vector<uint32_t>& threads) {
+  std::vector<std::string> tests;
+  for (const uint32_t thread : threads) {
+    const uint32_t host = program.threads[thread].host;
+    if (!can_crash(program, host) || restarts(program, host) ||
+        state.memory[program.arrays[crash_mark_of(program, host)].first] == 0)
+      return "";
+    const std::string test = fmt::format("crashed({})", program.hosts[host]);
+    if (std::ranges::count(tests, test) == 0) tests.push_back(test);
+  }
+  if (tests.empty()) return "";
+  return fmt::format(". If that is not owed after such a crash, write `exempt {} when {};`", duty,
+                     fmt::join(tests, " && "));
 }
 
 }  // namespace
@@ -71,6 +88,11 @@ void HangMessage::add(const State& state) {
   }
 }
 
+void HangMessage::add_passing(const State& state) {
+  add(state);
+  is_passing_ = true;
+}
+
 std::string HangMessage::about_thread(const State& rest, uint32_t thread) const {
   const Program& program = fabric_.program();
   const Activity& activity = threads_[thread];
@@ -85,7 +107,7 @@ std::string HangMessage::about_thread(const State& rest, uint32_t thread) const 
                               : fmt::format("waits at {} for the lock {}", place, lock);
   }
   if (activity.moves) {
-    return fmt::format("loops for ever through {}, `{}`", place,
+    return fmt::format("{} {}, `{}`", is_passing_ ? "stands at" : "loops for ever through", place,
                        statement_at(program.variant, activity.where));
   }
   if (is_early_end(fabric_.instruction(rest, thread))) {
@@ -114,6 +136,8 @@ std::string HangMessage::lost_progress(const State& rest) const {
   const Program& program = fabric_.program();
   if (goal_ != kAnyGoal) {
     const ProgressGoal& goal = program.goals[goal_];
+    if (goal.stream != kNone) return "no run delivers the next message of " + goal.name;
+    if (goal.is_end) return "no run ends " + goal.name;
     return goal.name.empty()
                ? fmt::format("no run reaches the `progress` of {}", program.threads[goal.threads[0]].name)
                : fmt::format("no run reaches `progress({})`", goal.name);
@@ -125,7 +149,7 @@ std::string HangMessage::lost_progress(const State& rest) const {
 
 std::string HangMessage::how_to_share_goal() const {
   const Program& program = fabric_.program();
-  if (goal_ == kAnyGoal || !program.goals[goal_].name.empty()) return "";
+  if (goal_ == kAnyGoal || !program.goals[goal_].name.empty() || program.goals.size() < 2) return "";
   return fmt::format(
       ". If {} may idle while another thread works, as a standby does, write `progress(NAME);` with one NAME "
       "in both",
@@ -137,28 +161,52 @@ std::string HangMessage::how_to_run_for_ever(const State& rest) const {
   if (goal_ != kAnyGoal || !program.has_progress || program.old.code_counts_as_written) return "";
   for (uint32_t id = 0; id < threads_.size(); ++id) {
     if (!program.threads[id].is_service && !program.threads[id].is_clock &&
-        fabric_.instruction(rest, id).code != Code::kEnd)
+        fabric_.instruction(rest, id).code != Code::kEnd &&
+        !fabric_.is_exempt(rest, program.threads[id].exemption))
       return fmt::format(". If {} is meant to run for ever, declare it a `service`",
                          program.threads[id].name);
   }
   return "";
 }
 
-std::string HangMessage::how_to_name_a_constant() const {
+// It guesses at no condition on words, since one that fits this state would pass any hang like it.
+std::string HangMessage::how_to_exempt(const State& rest) const {
   const Program& program = fabric_.program();
-  if (!program.has_progress && (program.crashes == 0 || program.streams.empty()) && !has_clock(program))
+  if (program.old.infers_intent) return "";
+  if (goal_ == kAnyGoal) {
+    const Usage usage = find_usage(program);
+    for (uint32_t id = 0; id < program.streams.size(); ++id) {
+      const Stream& stream = program.streams[id];
+      if (rest.streams[id].delivered == stream.messages || stream.exemption != kNone) continue;
+      const std::vector<uint32_t> threads(usage.deliverers[id].begin(), usage.deliverers[id].end());
+      if (std::string how = for_crashes(program, rest, "stream " + stream.name, threads); !how.empty())
+        return how;
+    }
     return "";
-  std::set<std::string> places;
-  for (uint32_t id = 0; id < threads_.size(); ++id) {
-    if (goal_ != kAnyGoal && std::ranges::count(program.goals[goal_].threads, id) == 0) continue;
-    for (const Location where : program.threads[id].unmoved)
-      places.insert(file_and_line(program.variant, where));
   }
-  if (places.empty()) return "";
+  const ProgressGoal& goal = program.goals[goal_];
+  if (goal.exemption != kNone) {
+    return fmt::format(
+        ". The `exempt` at {} does not hold yet, and one that is still to come rescues nothing",
+        file_and_line(program.variant, program.exemptions[goal.exemption].where));
+  }
+  const std::string duty = "goal " + (goal.name.empty() ? program.threads[goal.threads[0]].name : goal.name);
+  if (std::string how = for_crashes(program, rest, duty, goal.threads); !how.empty()) return how;
+  const auto can_serve = [&](uint32_t thread) {
+    return std::ranges::any_of(program.threads[thread].code, [&](const Instruction& at) {
+      return at.code == Code::kProgress && at.number == goal_;
+    });
+  };
+  if (std::ranges::none_of(goal.threads, can_serve)) {
+    return fmt::format(
+        ". Constants keep every run from it. If that is meant, write `exempt {} when CONDITION;` with the "
+        "parameters that switch it off",
+        duty);
+  }
   return fmt::format(
-      ". Nothing changes the `var` at {}, but a `var` switches nothing off. If it is meant to, make it a "
-      "`const`, or write its value where it is used",
-      fmt::join(places, " or "));
+      ". If it is meant to stop here, write `exempt {} when CONDITION;` with the word that orders that, such "
+      "as a shutdown's",
+      duty);
 }
 
 std::string HangMessage::how_to_give_up() const {
@@ -213,13 +261,13 @@ Violation HangMessage::violation(const State& rest) const {
   }
   for (size_t stream = 0; stream < program.streams.size(); ++stream) {
     if (rest.streams[stream].delivered < program.streams[stream].messages &&
-        !rules::is_excused(program, rest, program.streams[stream])) {
+        !fabric_.is_exempt(rest, program.streams[stream].exemption)) {
       clauses.push_back(fmt::format("stream {} has delivered {} of {}", program.streams[stream].name,
                                     rest.streams[stream].delivered, program.streams[stream].messages));
     }
   }
   violation.message =
-      fmt::format("{}: {}{}{}{}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_name_a_constant(),
+      fmt::format("{}: {}{}{}{}{}", lost_progress(rest), fmt::join(clauses, "; "), how_to_exempt(rest),
                   how_to_share_goal(), how_to_run_for_ever(rest), how_to_give_up());
   return violation;
 }

@@ -17,6 +17,9 @@ class HangMessage {
   // To be called with every state of the hang.
   void add(const State& state);
 
+  // Or else with one state alone, which threads may leave.
+  void add_passing(const State& state);
+
   // `rest` is a quiet one of those states.
   Violation violation(const State& rest) const;
 
@@ -31,7 +34,7 @@ class HangMessage {
 
   std::string about_thread(const State& rest, uint32_t thread) const;
   std::string lost_progress(const State& rest) const;
-  std::string how_to_name_a_constant() const;
+  std::string how_to_exempt(const State& rest) const;
   std::string how_to_share_goal() const;
   std::string how_to_run_for_ever(const State& rest) const;
   std::string how_to_give_up() const;
@@ -40,6 +43,7 @@ class HangMessage {
   uint32_t goal_;
   Location shunned_;
   std::vector<Activity> threads_;
+  bool is_passing_ = false;
   bool awaits_stores_ = false;
   std::vector<bool> room_tested_;     // For each end, whether a thread asks `has_room` in the hang.
   std::vector<bool> tries_cut_path_;  // For each queue pair, whether it has requests on a failed path.

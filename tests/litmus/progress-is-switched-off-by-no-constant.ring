@@ -1,14 +1,15 @@
-// A constant switches a goal off by way of an argument, a result, a `?:` or a `const`. A `var` does so only if it is
-// computed and tested at once. What follows an `await` is always on.
-// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST: safe
-// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST ON=true: violation stuck
+// No constant switches a goal off, by whatever way it comes, since a bug can keep it there. Only a line does.
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST: violation stuck
 // expect with BY=A_VARIABLE,A_CREDIT_THAT_NEVER_COMES,A_FORGOTTEN_FLAG,A_WAIT,A_SPIN,A_FORGOTTEN_GRANT: violation stuck
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST,A_VARIABLE SAYS=true: safe
+// expect with BY=AN_ARGUMENT,A_RESULT,A_SELECTION,A_CONST,A_VARIABLE SAYS=true ON=true: violation stuck
 enum By {
   AN_ARGUMENT, A_RESULT, A_SELECTION, A_CONST, A_VARIABLE, A_CREDIT_THAT_NEVER_COMES, A_FORGOTTEN_FLAG, A_WAIT, A_SPIN,
   A_FORGOTTEN_GRANT
 }
 param BY: By = AN_ARGUMENT;
 param ON = false;
+param SAYS = false;
 
 fabric { }
 host a { mem work: bool; }
@@ -39,3 +40,5 @@ service worker on a {
     if (BY == A_WAIT) { await (has_work(ON)); progress(spare); }
   }
 }
+
+exempt spare when SAYS && !ON;

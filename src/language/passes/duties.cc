@@ -1,0 +1,219 @@
+// The rule: each process must end, each stream must be delivered, and each goal that a `progress` names must
+// stay within reach. These are the *duties*. A quiet state is stuck if one of them is still open there, and
+// no run without faults can serve it. Only an `exempt` that holds in that very state lifts a duty, except
+// that a crash ends its host's processes. So a shutdown that is still to come rescues nothing, and the end of
+// a thread neither serves its goals nor lifts them.
+//
+// What the searches may do depends on what the condition reads:
+//
+// - Only constants. Then the process is a service, the goal is left out, or the stream is never owed.
+// - Crashes too. No run that judges `stuck` has one, so a state that is stuck stays so. It is then enough to
+//   ask for any delivery or end while one is owed, since those run out, and for each goal after that. And a
+//   reduction may pass over a quiet state if it asks of a later one.
+// - A word. The duty is *watched*: a later state may be exempt, so it has a search of its own in each quiet
+//   state, for which a process or a stream gets a goal. No step is pulled, which takes away all that rests on
+//   pulled steps, and each thread may pause. The eager steps that are left change no word and keep a quiet
+//   state quiet. So each quiet state has an image that the search asks, with the same words, in which what
+//   was out of reach still is. As for a `final`, those words are never dead.
+#include <map>
+#include <set>
+
+#include "language/evaluate.h"
+#include "language/limits.h"
+#include "language/lowering/lowering.h"
+#include "language/passes/passes.h"
+#include "language/syntax/diagnostics.h"
+#include "language/traverse.h"
+
+namespace ringcheck::language {
+namespace {
+
+// Only a goal's statements say that it exists.
+using GoalKey = std::pair<std::string, uint32_t>;  // Its name, or else its thread.
+
+GoalKey key_of(const Instruction& progress, uint32_t thread) {
+  return {progress.text, progress.text.empty() ? thread : kNone};
+}
+
+struct Duty {
+  std::string_view kind;  // As an `exempt` can name it.
+  std::string name;
+  uint32_t index = 0;  // Of a stream or a thread.
+  GoalKey key;         // Of a goal.
+  bool is_lifted = false;
+  Property exemption;  // Of all its other lines.
+
+  std::string in_words() const { return fmt::format("{} {}", kind, name); }
+};
+
+std::vector<Duty> duties_of(const Program& program) {
+  std::vector<Duty> duties;
+  std::set<GoalKey> goals;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    const Thread& thread = program.threads[id];
+    if (!thread.is_service && !thread.is_clock) duties.push_back({"process", thread.name, id});
+    for (const Instruction& at : thread.code) {
+      if (at.code == Code::kProgress && goals.insert(key_of(at, id)).second)
+        duties.push_back({"goal", at.text.empty() ? thread.name : at.text, id, key_of(at, id)});
+    }
+  }
+  for (uint32_t id = 0; id < program.streams.size(); ++id)
+    duties.push_back({"stream", program.streams[id].name, id});
+  return duties;
+}
+
+// The name of an array stands for all of it.
+std::vector<Duty*> duties_named(const std::string& name, const Declaration& line, std::vector<Duty>& duties) {
+  std::vector<Duty*> found;
+  for (Duty& duty : duties) {
+    if ((line.name.text.empty() || duty.kind == line.name.text) &&
+        (duty.name == name || duty.name.starts_with(name + "[")))
+      found.push_back(&duty);
+  }
+  const Location where = line.threads[0].where;
+  if (found.empty()) {
+    std::vector<std::string> names;
+    std::ranges::transform(duties, std::back_inserter(names), &Duty::name);
+    std::erase(names, name);
+    refuse(where, "no {} is called '{}'{}",
+           line.name.text.empty() ? "goal, stream or process" : line.name.text, name,
+           suggestion(name, names));
+  }
+  for (const Duty* other : found) {
+    if (other->kind != found[0]->kind) {
+      refuse(where, "'{0}' is both a {1} and a {2}; write `exempt {1} {0}` or `exempt {2} {0}`", name,
+             found[0]->kind, other->kind);
+    }
+  }
+  return found;
+}
+
+bool reads_a_word(const Program& program, ExprId id) {
+  bool reads = false;
+  for_each_part(program, id, [&](const Expr& part) {
+    reads |= part.op == Op::kWord && !program.arrays[part.value].is_crash_mark;
+  });
+  return reads;
+}
+
+void exempt(ProgramBuilder& builder, const Declaration& line, const Scope& scope, const std::string& name,
+            std::vector<Duty>& duties) {
+  Program& program = builder.program;
+  const ExprId holds = line.value ? Lowering::lower_property(builder, *line.value, scope) : kNone;
+  const std::optional<int64_t> known =
+      line.value ? known_value(program, holds, [](uint32_t) { return std::nullopt; }) : 1;
+  if (!known && !builder.length.name.empty()) {
+    refuse(line.where, "{} cannot be 'any', because this 'exempt' depends on it or on the state",
+           builder.length.name);
+  }
+  for (Duty* duty : duties_named(name, line, duties)) {
+    builder.spend_term(line.where);
+    if (known == 0) continue;
+    program.exempted.push_back({duty->in_words(), known ? Location() : line.where});
+    duty->is_lifted |= known.has_value();
+    if (known) continue;
+    if (duty->exemption.holds != kNone) {
+      refuse(line.where, "the 'exempt' on line {} also has a condition for {}; join the two with `||`",
+             duty->exemption.where.line, duty->in_words());
+    }
+    duty->exemption = {holds, line.where};
+  }
+}
+
+void read_line(ProgramBuilder& builder, const Declaration& line, std::vector<Duty>& duties) {
+  const Node& named = line.threads[0];
+  std::string name = named.name.text;
+  for (const Node& index : named.children)
+    name += fmt::format("[{}]", builder.constant(index, builder.globals));
+  if (!line.count) return exempt(builder, line, builder.globals, name, duties);
+  const int64_t count = builder.bounded(*line.count, builder.globals, "the count", 0, Unrolled::kMost);
+  for (int64_t i = 0; i < count; ++i) {
+    Scope scope(&builder.globals);
+    scope.declare(line.index, {.value = i});
+    exempt(builder, line, scope, fmt::format("{}[{}]", name, i), duties);
+  }
+}
+
+uint32_t add_goal(Program& program, ProgressGoal goal) {
+  goal.point = program.points.count++;
+  program.goals.push_back(std::move(goal));
+  return program.goals.size() - 1;
+}
+
+std::vector<uint32_t> deliverers_of(const Program& program, uint32_t stream) {
+  std::vector<uint32_t> threads;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    if (std::ranges::any_of(program.threads[id].code, [&](const Instruction& at) {
+          return is_on_stream(at.code) && std::ranges::count(at.pick.ids, stream) != 0;
+        }))
+      threads.push_back(id);
+  }
+  return threads;
+}
+
+// Gives its index in Program::goals, or kNone if it needs none.
+uint32_t settle(Program& program, Duty& duty) {
+  if (duty.is_lifted && duty.kind == "stream") {
+    program.exprs.push_back({.value = 1, .range = {1, 1}});
+    duty.exemption.holds = program.exprs.size() - 1;
+  } else if (duty.is_lifted) {
+    if (duty.kind == "process") program.threads[duty.index].is_service = true;
+    return kNone;
+  }
+  ProgressGoal goal{.name = duty.kind == "goal" ? duty.key.first : duty.name};
+  if (duty.exemption.holds != kNone) {
+    goal.exemption = program.exemptions.size();
+    goal.is_watched = reads_a_word(program, duty.exemption.holds);
+    program.exemptions.push_back(duty.exemption);
+  }
+  if (duty.kind == "stream") {
+    program.streams[duty.index].exemption = goal.exemption;
+    goal.stream = duty.index;
+    goal.threads = deliverers_of(program, duty.index);
+  } else if (duty.kind == "process") {
+    program.threads[duty.index].exemption = goal.exemption;
+    goal.is_end = true;
+    goal.threads = {duty.index};
+  }
+  return duty.kind == "goal" || goal.is_watched ? add_goal(program, std::move(goal)) : kNone;
+}
+
+}  // namespace
+
+void find_duties(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
+  Program& program = builder.program;
+  std::vector<Duty> duties = duties_of(program);
+  for (const Declaration& line : declarations) {
+    if (line.kind == Declaration::kExempt) read_line(builder, line, duties);
+  }
+  std::map<GoalKey, uint32_t> numbers;
+  for (Duty& duty : duties) {
+    const uint32_t number = settle(program, duty);
+    if (duty.kind == "goal") numbers[duty.key] = number;
+  }
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    Thread& thread = program.threads[id];
+    for (Instruction& at : thread.code) {
+      if (at.code != Code::kProgress && (at.code != Code::kAbort || at.text.empty())) continue;
+      const auto found = numbers.find(key_of(at, id));
+      if (found == numbers.end() && switched_on(program, thread)[&at - thread.code.data()])
+        refuse(at.where, "this 'abort' gives up the goal '{0}', but no thread has `progress({0});`", at.text);
+      at.number = found == numbers.end() ? kNone : found->second;
+      if (at.number == kNone) {
+        at.text.clear();
+      } else if (std::vector<uint32_t>& threads = program.goals[at.number].threads;
+                 at.code == Code::kProgress && (threads.empty() || threads.back() != id)) {
+        threads.push_back(id);
+      }
+    }
+  }
+}
+
+void check_exemptions(const Program& program) {
+  for (const Property& exemption : program.exemptions) {
+    if (program.exprs[exemption.holds].may_fail)
+      refuse(exemption.where, "the condition of this 'exempt' could divide by zero or pass a range");
+  }
+}
+
+}  // namespace ringcheck::language
