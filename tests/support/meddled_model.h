@@ -23,6 +23,7 @@ class MeddledModel : public Model {
   std::span<const BitField> progress_fields() const override { return real_->progress_fields(); }
   uint64_t most_progress(size_t field) const override { return real_->most_progress(field); }
   void optimise() const override { real_->optimise(); }
+  const Model& for_runs() const override { return real_->for_runs(); }
   std::unique_ptr<Expander> expander() const override {
     return std::make_unique<Steps>(real_->expander(), expand_);
   }
