@@ -22,6 +22,17 @@ struct Probe {
   Partition* partition;
   const uint64_t* record;
 
+  // Finds its slice, and starts to fetch what a look into that will read. False if there is no memory.
+  [[gnu::always_inline]] bool aim() {
+    slice = partition->visited.slice_for(progress, fingerprint);
+    if (slice == nullptr) [[unlikely]] {
+      return false;
+    }
+    slice->table.prefetch(fingerprint);
+    ++slice->heat;
+    if (slice->run) slice->run->prefetch(fingerprint);
+    return true;
+  }
   bool may_be_on_disk() const { return slice->run != nullptr && slice->run->may_hold(fingerprint); }
 };
 

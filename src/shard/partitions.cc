@@ -106,14 +106,10 @@ std::span<Probe> Partitions::without_repeats(std::span<Probe> probes) {
 std::span<Probe> Partitions::prefetch(std::span<Probe> probes) {
   for (const Probe& probe : probes) probe.partition->visited.prefetch(probe.progress);
   for (Probe& probe : probes) {
-    probe.slice = probe.partition->visited.slice_for(probe.progress, probe.fingerprint);
-    if (probe.slice == nullptr) [[unlikely]] {
+    if (!probe.aim()) [[unlikely]] {
       out_of_memory = true;
       return {};
     }
-    probe.slice->table.prefetch(probe.fingerprint);
-    ++probe.slice->heat;
-    if (probe.slice->run) probe.slice->run->prefetch(probe.fingerprint);
   }
   return probes;
 }

@@ -19,9 +19,9 @@ namespace ringcheck::shard {
 class RecentStates {
  public:
   // Forgets everything, and makes room for a level of about so many states.
-  void start_level(size_t states) {
+  void start_level(size_t states, size_t most_entries = kMostEntries) {
     ensure(++level_ != 0, "too many levels");
-    const size_t size = std::bit_ceil(std::min(4 * states, kMostEntries));
+    const size_t size = std::bit_ceil(std::min(4 * states, most_entries));
     if (size > entries_.size()) entries_.assign(size, {});
     index_mask_ = entries_.size() - 1;
   }

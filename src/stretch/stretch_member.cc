@@ -19,64 +19,44 @@ StretchMember::StretchMember(std::shared_ptr<const Model> model, const MemberCon
                              MemberEnvironment environment)
     : setup_{std::move(model), config, environment, job_by_stretches(config)},
       begun_us_(setup_.now_us()),
-      vault_(setup_) {}
+      vault_(setup_),
+      group_(setup_, kProbeSlackening * config.tuning.probe_after_us,
+             [this](MemberId dealer) { enter(dealer); }) {}
 
 void StretchMember::assign(const Assignment& assignment) {
-  if (assignment.term <= assignment_.term) return;
-  ensure(std::ranges::count(assignment.members, assignment.leader) == 1,
-         "a leader must be one of the members");
-  earlier_members_ = std::exchange(assignment_, assignment).members;
+  std::vector<MemberId> earlier = group_.assignment().members;
+  if (!group_.assign(assignment)) return;
+  earlier_members_ = std::move(earlier);
   if (assignment.leader != setup_.config.self) dealer_.reset();
   if (dealer_) dealer_->assign(assignment);
 }
 
-void StretchMember::enter(search::Epoch epoch, MemberId dealer) {
+void StretchMember::enter(MemberId dealer) {
+  if (dealer != setup_.config.self) dealer_.reset();
   vault_.clear_out();
-  SearchTuning tuning = setup_.config.tuning;
-  tuning.probe_after_us *= kProbeSlackening;
-  links_ = std::make_unique<search::Links>(epoch, search::Framer{setup_.job, setup_.config.self},
-                                           *setup_.environment.network, tuning);
-  owner_.enter(*links_, dealer);
-}
-
-void StretchMember::receive(MemberId from, const Message& message) {
-  const search::Framer framer{setup_.job, setup_.config.self};
-  const std::optional<search::FrameHeader> header = framer.open(from, *message);
-  if (!header || from == setup_.config.self) return;
-  // In a new epoch, only its dealer speaks first on this lane.
-  if (header->lane == search::Lane::kControl && (!links_ || header->epoch() > links_->epoch())) {
-    dealer_.reset();
-    enter(header->epoch(), from);
-  }
-  if (!(links_ && links_->accept(from, *header, message)) && header->kind == search::FrameKind::kProbe) {
-    setup_.environment.network->send(
-        from, framer.refuse(from, *header, links_ && links_->epoch() > header->epoch()));
-  }
-}
-
-void StretchMember::link_reset(MemberId peer) {
-  if (links_) links_->reset(peer);
+  owner_.enter(*group_.links(), dealer);
 }
 
 void StretchMember::lead() {
-  const search::Epoch last = links_ ? links_->epoch() : search::Epoch{};
-  if (assignment_.leader != setup_.config.self || last.term > assignment_.term) return;
+  if (!group_.leads()) return;
+  const search::Links* links = group_.links();
+  const Assignment& assignment = group_.assignment();
   if (!dealer_) {
     dealer_ = std::make_unique<Dealer>(setup_);
-    dealer_->assign(assignment_);
-    dealer_->await(assignment_.leaving);
-    if (links_) dealer_->await(earlier_members_);
+    dealer_->assign(assignment);
+    dealer_->await(assignment.leaving);
+    if (links != nullptr) dealer_->await(earlier_members_);
   }
-  if (links_ && links_->deserted() && last.term < assignment_.term)
+  if (links != nullptr && links->deserted() && links->epoch().term < assignment.term)
     dealer_->deal_again("another member has led");
   if (dealer_->course() != Dealer::Course::kNeedsEpoch) return;
-  enter({assignment_.term, last.term == assignment_.term ? last.count + 1 : 0}, setup_.config.self);
+  group_.begin_epoch();
   dealer_->begin();
 }
 
 bool StretchMember::take_letters() {
   bool took = false;
-  while (search::PeerLane* link = links_->ready(search::Lane::kControl)) {
+  while (search::PeerLane* link = group_.links()->ready(search::Lane::kControl)) {
     const std::optional<Letter> letter = search::decode<Letter>(link->peek().value_or(""));
     link->pop();
     if (!letter) {
@@ -93,8 +73,8 @@ bool StretchMember::take_letters() {
 
 bool StretchMember::work() {
   if (!outcome_) lead();
-  if (!links_) return false;
-  links_->tick(setup_.now_us());
+  if (group_.links() == nullptr) return false;
+  group_.links()->tick(setup_.now_us());
   if (dealer_ && outcome_) return false;
   bool worked = take_letters();
   worked = owner_.work() || worked;
@@ -104,7 +84,7 @@ bool StretchMember::work() {
   }
   if (!dealer_) return worked;
   take_letters();
-  worked = dealer_->work(*links_) || worked;
+  worked = dealer_->work(*group_.links()) || worked;
   if (dealer_->course() == Dealer::Course::kEnded) outcome_ = dealer_->outcome();
   return worked || dealer_->course() == Dealer::Course::kNeedsEpoch;
 }
@@ -119,8 +99,9 @@ ActivityTimes StretchMember::time_spent() const {
 
 MemberStatus StretchMember::status() const {
   MemberStatus status;
-  status.phase = links_ ? MemberPhase::kSearching : MemberPhase::kForming;
-  status.term = links_ ? assignment_.term : 0;
+  const bool has_epoch = group_.links() != nullptr;
+  status.phase = has_epoch ? MemberPhase::kSearching : MemberPhase::kForming;
+  status.term = has_epoch ? group_.assignment().term : 0;
   status.by_stretches = true;
   status.memory_bytes = owner_.memory_bytes();
   status.disk_bytes = vault_.bytes();
@@ -131,12 +112,7 @@ MemberStatus StretchMember::status() const {
   }
   if (dealer_) dealer_->describe(status);
   if (outcome_) status.phase = MemberPhase::kFinished;
-  if (links_) links_->add_suspects(status.suspects);
-  std::erase_if(status.suspects, [&](MemberId peer) {
-    return std::ranges::count(assignment_.members, peer) + std::ranges::count(assignment_.leaving, peer) == 0;
-  });
-  std::ranges::sort(status.suspects);
-  status.suspects.erase(std::ranges::unique(status.suspects).begin(), status.suspects.end());
+  group_.add_suspects(status.suspects);
   return status;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "search/links/membership.h"
 #include "search/search_member.h"
 #include "stretch/dealer/dealer.h"
 #include "stretch/owner/owner.h"
@@ -23,8 +24,8 @@ class StretchMember final : public SearchMember {
                 MemberEnvironment environment);
 
   void assign(const Assignment& assignment) override;
-  void receive(MemberId from, const Message& message) override;
-  void link_reset(MemberId peer) override;
+  void receive(MemberId from, const Message& message) override { group_.receive(from, message); }
+  void link_reset(MemberId peer) override { group_.link_reset(peer); }
   bool work() override;
   std::string take_note() override { return dealer_ ? dealer_->take_note() : ""; }
   ActivityTimes time_spent() const override;
@@ -39,17 +40,16 @@ class StretchMember final : public SearchMember {
 
  private:
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const override;
-  void enter(search::Epoch epoch, MemberId dealer);
+  void enter(MemberId dealer);
   void lead();
   bool take_letters();
 
   const search::MemberSetup setup_;
   const uint64_t begun_us_;
-  Assignment assignment_;
   std::vector<MemberId> earlier_members_;  // Of the assignment before.
   Vault vault_;
   Effort effort_;
-  std::unique_ptr<search::Links> links_;  // Of the newest epoch.
+  search::Membership group_;
   Owner owner_{setup_, vault_, effort_};
   std::unique_ptr<Dealer> dealer_;
   std::optional<SearchOutcome> outcome_;

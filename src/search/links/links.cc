@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kFragmentsPerWindow = 8;
 constexpr size_t kMaxPayloadBytes = size_t{2} << 30;
 constexpr size_t kWindowFrames = 1024;
-constexpr uint64_t kMostQuietIntervals = 5;
 
 std::string_view payload_of(const Message& frame) {
   return std::string_view(*frame).substr(sizeof(FrameHeader));
@@ -173,8 +172,8 @@ void PeerLane::tick(uint64_t now_us) {
   quiet_us_ += passed_us;
   silent_us_ += passed_us;
   // A link with nothing to send again only wants a sign of life, which is in no hurry.
-  const uint64_t due_us = unconsumed_.empty() ? UINT64_MAX : probing_ ? 0 : links_.reply_us_;
-  if (quiet_us_ >= std::clamp(due_us, interval_us, kMostQuietIntervals * interval_us)) {
+  const uint64_t due_us = unconsumed_.empty() ? kMostQuietIntervals * interval_us : probing_ ? 0 : links_.reply_us_;
+  if (quiet_us_ >= std::max(due_us, interval_us)) {
     probe();
   }
 }
@@ -195,6 +194,9 @@ PeerLane* Links::ready(Lane lane) {
 }
 
 bool Links::accept(MemberId from, const FrameHeader& header, const Message& frame) {
+  if (dropped_.contains(from)) {
+    return false;
+  }
   if (header.epoch() != epoch_) {
     return false;
   }
@@ -213,8 +215,15 @@ bool Links::accept(MemberId from, const FrameHeader& header, const Message& fram
 void Links::reset(MemberId peer) {
   for (auto& lane : lanes_) {
     if (const auto found = lane.find(peer); found != lane.end() && !found->second.unconsumed_.empty()) {
-      found->second.quiet_us_ = kMostQuietIntervals * tuning_.probe_after_us;
+      found->second.quiet_us_ = std::max(reply_us_, kMostQuietIntervals * tuning_.probe_after_us);
     }
+  }
+}
+
+void Links::drop(MemberId peer) {
+  dropped_.insert(peer);
+  for (size_t lane = 0; lane < kLanes; ++lane) {
+    if (const auto link = lanes_[lane].extract(peer)) waiting_[lane] -= link.mapped().inbox_.size();
   }
 }
 

@@ -6,11 +6,13 @@
 // shows to be missing. Time-outs do nothing else, except to name suspects.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -19,6 +21,9 @@
 #include "search/links/frame.h"
 
 namespace ringcheck::search {
+
+// A link that awaits a payload asks for a sign of life after so many times SearchTuning::probe_after_us.
+inline constexpr uint64_t kMostQuietIntervals = 5;
 
 class Links;
 
@@ -99,8 +104,13 @@ class Links {
   // False, and nothing happens, if the frame belongs to another epoch.
   bool accept(MemberId from, const FrameHeader& header, const Message& frame);
   void reset(MemberId peer);
+  // Forgets all that is on its way to or from the peer, and takes no more from it. Its lanes are gone.
+  void drop(MemberId peer);
   // A peer's own frames confirm those that it was sent, and come about so often. No link probes sooner.
-  void expect_replies_within(uint64_t reply_us) { reply_us_ = reply_us; }
+  // It is cut to so many times SearchTuning::probe_after_us.
+  void expect_replies_within(uint64_t reply_us, uint64_t most_intervals = kMostQuietIntervals) {
+    reply_us_ = std::min(reply_us, most_intervals * tuning_.probe_after_us);
+  }
   void tick(uint64_t now_us);
   void add_suspects(std::vector<MemberId>& suspects) const;
   // A peer that is waited for has gone on to a newer epoch, and will do no more in this one.
@@ -115,6 +125,7 @@ class Links {
   SearchTuning tuning_;
   std::array<std::map<MemberId, PeerLane>, kLanes> lanes_;
   std::array<size_t, kLanes> waiting_{};  // Frames in the inboxes of each lane.
+  std::set<MemberId> dropped_;
   uint64_t reply_us_ = 0;
   uint64_t next_tick_us_ = 0;
   bool deserted_ = false;

@@ -13,9 +13,16 @@
 
 #include "search/common/encoding.h"
 #include "search/environment.h"
+#include "search/proof/steps.h"
 #include "shard/tally.h"
 
 namespace ringcheck::stretch {
+
+using search::add_coverage;
+using search::alarm_outcome;
+using search::read_field;
+using search::Setback;
+using search::Steps;
 
 inline constexpr uint64_t kEndless = uint64_t{1} << 32;  // More than any progress.
 
@@ -61,12 +68,6 @@ struct Totals {
   }
   bool is_intact() const { return seal == checksum(); }
 };
-
-// A point that is reached is kept as eight set bits, so that no single flip loses it.
-inline void add_coverage(std::span<const uint8_t> more, std::vector<uint8_t>& coverage) {
-  coverage.resize(std::max(coverage.size(), more.size()));
-  for (size_t point = 0; point < more.size(); ++point) coverage[point] |= more[point] != 0 ? kReached : 0;
-}
 
 // States, and their tally as they were made, so that none can change unseen while it waits or travels.
 struct States {
@@ -138,14 +139,6 @@ struct Account {
   uint64_t transitions = 0;
 
   bool operator==(const Account&) const = default;
-};
-
-// Why an owner has stopped for the rest of the epoch. Its parts throw this.
-struct Setback {
-  enum Kind : uint8_t { kAlarm, kNoRoom, kTooWide, kFailedCheck, kLostCheckpoint };
-
-  Kind kind = kAlarm;
-  std::string what;
 };
 
 // What seldom changes of a member.

@@ -13,14 +13,6 @@ constexpr uint64_t kCalmBeats = 11;  // It sits out 12 s, which may begin a beat
 
 }  // namespace
 
-SearchOutcome alarm_outcome() {
-  SearchOutcome outcome;
-  outcome.cause = Cause::kStopPoint;
-  outcome.reason = "the proof met a violation, a wait or a limit";
-  outcome.unordered = true;
-  return outcome;
-}
-
 Dealer::Dealer(const search::MemberSetup& setup)
     : setup_(setup),
       tuning_(setup.config.tuning),

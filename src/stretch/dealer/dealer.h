@@ -18,9 +18,6 @@
 
 namespace ringcheck::stretch {
 
-// Which violation, wait or limit a proof meets first is a matter of timing, so all give this.
-SearchOutcome alarm_outcome();
-
 class Dealer {
  public:
   enum class Course : uint8_t { kNeedsEpoch, kTakingStock, kDealing, kEnded, kNeedsLevels };

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "stretch/common/messages.h"
-#include "stretch/owner/steps.h"
 
 namespace ringcheck::stretch {
 

@@ -62,14 +62,9 @@ void Stretch::file(std::span<const uint64_t> records, uint64_t least_progress) {
       const uint64_t* record = &records[index * words];
       const shard::Progress progress = steps_.fingerprinter.progress(record);
       check_own_work(progress >= least_progress, "a successor has less progress than the state before it");
-      const shard::Fingerprint fingerprint = shard::Fingerprinter::fingerprint(sums[index]);
-      Value& value = value_at(progress);
-      shard::Slice* slice = value.visited.slice_for(progress, fingerprint);
-      if (slice == nullptr) throw std::bad_alloc();
-      ++slice->heat;
-      slice->table.prefetch(fingerprint);
-      if (slice->run) slice->run->prefetch(fingerprint);
-      probes[index] = {fingerprint, progress, slice, &value, record};
+      probes[index] = {shard::Fingerprinter::fingerprint(sums[index]), progress, nullptr, &value_at(progress),
+                       record};
+      if (!probes[index].aim()) throw std::bad_alloc();
     }
     for (const shard::Probe& probe : std::span(probes).first(count))
       probe.may_be_on_disk() ? candidates_.add(probe) : insert(probe);

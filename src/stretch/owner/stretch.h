@@ -15,7 +15,6 @@
 
 #include "shard/candidates.h"
 #include "stretch/owner/outlet.h"
-#include "stretch/owner/steps.h"
 #include "stretch/owner/store.h"
 
 namespace ringcheck::stretch {

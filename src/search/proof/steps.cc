@@ -1,13 +1,12 @@
-#include "stretch/owner/steps.h"
+#include "search/proof/steps.h"
 
 #include <algorithm>
 
 #include "base/error.h"
 #include "base/failed_check.h"
 #include "shard/store/level_states.h"
-#include "stretch/common/messages.h"
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 namespace {
 
 constexpr size_t kStatesPerBatch = 256;
@@ -17,7 +16,7 @@ constexpr uint64_t kWorkPerProbe = 64;  // Of a table, for each successor.
 
 }  // namespace
 
-Steps::Steps(const search::MemberSetup& setup)
+Steps::Steps(const MemberSetup& setup)
     : words(setup.model->state_words()),
       batch_words(words *
                   std::clamp<size_t>(kWordsPerBatch / words, 1,
@@ -69,4 +68,4 @@ uint64_t Steps::faults_of(const uint64_t* state) const {
   return sum << 32 | mix;
 }
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

@@ -1,24 +1,32 @@
-// The proof's own steps, which give both the states and the seeds of a stretch. Whatever rules out `safe`
-// is thrown as a Setback. Not thread-safe.
+// The steps of a proof that takes its states in any order. Whatever rules out `safe` is thrown as a Setback.
+// Not thread-safe.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "search/common/setup.h"
+#include "search/proof/setback.h"
 #include "shard/encoding/fingerprint.h"
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 
 inline uint64_t read_field(const BitField& field, const uint64_t* state) {
   return state[field.word] >> field.shift & ~uint64_t{0} >> (64 - field.bits);
 }
 
+// A point that is reached is kept as eight set bits, so that no single flip loses it.
+inline void add_coverage(std::span<const uint8_t> more, std::vector<uint8_t>& coverage) {
+  coverage.resize(std::max(coverage.size(), more.size()));
+  for (size_t point = 0; point < more.size(); ++point) coverage[point] |= more[point] != 0 ? kReached : 0;
+}
+
 class Steps {
  public:
-  explicit Steps(const search::MemberSetup& setup);
+  explicit Steps(const MemberSetup& setup);
 
   // Some successors of `records`, which last until the next call. While is_midway(), pass the same again.
   std::span<const uint64_t> successors_of(std::span<const uint64_t> records);
@@ -47,4 +55,4 @@ class Steps {
   std::vector<uint8_t> coverage_;
 };
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search
