@@ -12,17 +12,19 @@ enum class Activity : uint8_t {
   kForming,  // Waiting for the group, or loading what it had.
   kMoving,   // Handing states over, or taking them.
   kSearching,
-  kHost,     // Between two calls while it had work: sockets, other jobs, other processes.
-  kBlocked,  // It has states to expand, but another member is not taking what it has been sent.
-  kWaiting,  // For other members to end a level, or to send it work.
-  kSaving,   // Checkpoints, copies and waypoints.
+  kExchanging,  // Sending states, and filing those that arrive, where that is done apart from searching.
+  kHost,        // Between two calls while it had work: sockets, other jobs, other processes.
+  kBlocked,     // It has states to expand, but another member is not taking what it has been sent.
+  kWaiting,     // For other members to end a level, or to send it work.
+  kSaving,      // Checkpoints, copies and waypoints.
   kTracing,
   kConcluding,  // Making the result, or choosing the next search.
 };
 
 // As results spell them.
-inline constexpr std::array kActivityNames = {"compiling", "forming", "moving", "searching", "host",
-                                              "blocked",   "waiting", "saving", "tracing",   "concluding"};
+inline constexpr std::array kActivityNames = {"compiling",  "forming", "moving",    "searching",
+                                              "exchanging", "host",    "blocked",   "waiting",
+                                              "saving",     "tracing", "concluding"};
 static_assert(kActivityNames.size() == static_cast<size_t>(Activity::kConcluding) + 1);
 
 // Microseconds on the clock.

@@ -24,6 +24,7 @@ constexpr auto kSpinTime = std::chrono::microseconds(500);
 constexpr auto kSleepTime = std::chrono::milliseconds(10);
 constexpr auto kProgressGap = std::chrono::milliseconds(100);
 constexpr uint32_t kDirectThreads = 32;  // A message between threads is cheap.
+constexpr uint32_t kMessageUs = 40;
 constexpr uint32_t kPartitionsPerThread = 8;
 // A thread's buffers and stack cannot go to disk, so with little memory there are fewer threads.
 constexpr uint64_t kLeastThreadBytes = 48 << 20;
@@ -170,6 +171,8 @@ class ThreadGroup {
         .final_progress = options_.final_progress};
     config.tuning.partitions = kPartitionsPerThread * threads_;
     config.tuning.direct_members = kDirectThreads;
+    config.tuning.message_us = kMessageUs;
+    config.tuning.by_cells |= are_cells_switched_on();
     const uint64_t link_bytes = options_.memory_bytes / kLinksShare / threads_ / threads_;
     config.tuning.window_bytes =
         std::min<uint64_t>(config.tuning.window_bytes, std::max<uint64_t>(link_bytes, 16 << 10));

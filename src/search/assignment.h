@@ -118,6 +118,8 @@ struct MemberStatus {
   uint64_t term = 0;  // Of the latest assignment that has taken effect.
   // If so, members come and go without a stop, and the levels and widths below are values of progress.
   bool by_stretches = false;
+  // Then that is set too. But the group holds all states, and those of a leaver are searched again.
+  bool by_cells = false;
   // The rows of the ledger: the levels ever closed. A retry is fruitless only if neither this nor
   // `traced_steps` has grown.
   uint32_t closed_levels = 0;

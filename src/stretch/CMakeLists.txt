@@ -1,1 +1,1 @@
-ringcheck_layer(stretch rc_search)
+ringcheck_layer(stretch rc_cells)

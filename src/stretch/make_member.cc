@@ -1,21 +1,27 @@
 #include "stretch/make_member.h"
 
 #include <algorithm>
+#include <cstdlib>
+#include <string_view>
 #include <utility>
 
+#include "cells/cell_member.h"
 #include "search/member.h"
 #include "stretch/stretch_member.h"
 
 namespace ringcheck {
 namespace {
 
-// What a search by stretches would have said in place of one by levels.
-SearchOutcome as_unordered(SearchOutcome outcome, const SearchLimits& limits) {
+// What a search in no order would have said in place of one by levels. A short proof keeps what levels say of
+// an alarm, which spares the job a search when that is only a bound to raise.
+SearchOutcome as_unordered(SearchOutcome outcome, const MemberConfig& config) {
+  const SearchLimits& limits = config.limits;
   const bool is_proved = outcome.verdict == Verdict::kSafe && outcome.states <= limits.max_states &&
                          !has_reached_stop(limits, outcome);
   const bool is_cut_short = outcome.cause == Cause::kStopped || outcome.cause == Cause::kNoRoom ||
                             outcome.cause == Cause::kUnsound || outcome.cause > Cause::kMaybeStuck;
-  if (!is_proved && !is_cut_short) return stretch::alarm_outcome();
+  if (!is_proved && !goes_by_stretches(config)) return outcome;
+  if (!is_proved && !is_cut_short) return search::alarm_outcome();
   outcome.unordered = true;
   outcome.depth = 0;
   outcome.level_widths.clear();
@@ -23,18 +29,24 @@ SearchOutcome as_unordered(SearchOutcome outcome, const SearchLimits& limits) {
   return outcome;
 }
 
-// A long proof. It goes by stretches until one is too much for a member. The whole job is then a single
-// stretch, which the group searches by levels. There is no way back, so the news needs no agreement: a member
-// changes over once it hears from one that has.
+bool has_checkpoint(const stretch::StretchMember& member) { return member.has_checkpoint(); }
+bool has_checkpoint(const cells::CellMember& /*member*/) { return false; }
+
+// A proof that goes by stretches or cells until they are too much for a member, or until a short one raises
+// an alarm. The group then searches it by levels. There is no way back, so the news needs no agreement: a
+// member changes over once it hears from one that has.
+template <typename First>
 class ProofMember final : public SearchMember {
  public:
-  ProofMember(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
+  ProofMember(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment,
+              uint64_t first_job)
       : model_(std::move(model)),
         config_(std::move(config)),
         environment_(environment),
-        stretches_(std::make_unique<stretch::StretchMember>(model_, config_, environment)) {
+        by_first_{first_job, config_.self},
+        first_(std::make_unique<First>(model_, config_, environment)) {
     const bool may_have_log =
-        environment.disk != nullptr && !stretches_->has_checkpoint() && !environment.disk->list().empty();
+        environment.disk != nullptr && !has_checkpoint(*first_) && !environment.disk->list().empty();
     if (model_->initial_violation() || (may_have_log && make_levels()->status().closed_levels > 0))
       change_over();
   }
@@ -46,25 +58,26 @@ class ProofMember final : public SearchMember {
 
   void receive(MemberId from, const Message& message) override {
     if (message->size() < sizeof(search::FrameHeader)) return;
-    // Whoever is not answered sends probes, so only they need to be told apart.
-    if (search::header_of(*message).kind == search::FrameKind::kProbe) {
-      const search::Framer by_levels{search::job_of(config_.identity), config_.self};
-      const search::Framer by_stretches{stretch::job_by_stretches(config_), config_.self};
-      if (stretches_ && by_levels.open(from, *message)) change_over();
-      if (levels_ && by_stretches.open(from, *message)) {
-        environment_.network->send(
-            from, by_levels.seal(from, {.kind = search::FrameKind::kProbe, .lane = search::Lane::kLevels}));
-      }
+    // A leader speaks first, and whoever is not answered sends probes, so only those need to be told apart.
+    const search::FrameHeader header = search::header_of(*message);
+    const bool is_probe = header.kind == search::FrameKind::kProbe;
+    if (first_ && (is_probe || header.lane == search::Lane::kControl) && by_levels_.open(from, *message))
+      change_over();
+    if (levels_ && is_probe && by_first_.open(from, *message)) {
+      environment_.network->send(
+          from, by_levels_.seal(from, {.kind = search::FrameKind::kProbe, .lane = search::Lane::kLevels}));
     }
     current().receive(from, message);
   }
 
   bool work() override {
     const bool worked = current().work();
-    if (const auto& outcome = current().outcome(); outcome && !outcome_)
-      outcome_ = as_unordered(*outcome, config_.limits);
-    if (!stretches_ || !stretches_->needs_levels()) return worked;
-    note_ = stretches_->take_note();
+    const std::optional<SearchOutcome>& outcome = current().outcome();
+    const bool has_short_alarm =
+        first_ && outcome && outcome->cause == Cause::kStopPoint && !goes_by_stretches(config_);
+    if (outcome && !outcome_ && !has_short_alarm) outcome_ = as_unordered(*outcome, config_);
+    if (!first_ || !(first_->needs_levels() || has_short_alarm)) return worked;
+    note_ = first_->take_note();
     change_over();
     return true;
   }
@@ -73,7 +86,7 @@ class ProofMember final : public SearchMember {
   std::string take_note() override {
     return note_.empty() ? current().take_note() : std::exchange(note_, {});
   }
-  ActivityTimes time_spent() const override { return current().time_spent() += spent_on_stretches_; }
+  ActivityTimes time_spent() const override { return current().time_spent() += spent_first_; }
   const std::string& failed_own_check() const override { return current().failed_own_check(); }
   MemberStatus status() const override { return current().status(); }
   std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }
@@ -81,22 +94,24 @@ class ProofMember final : public SearchMember {
 
  private:
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const override {
-    return as_unordered(current().partial_outcome(std::move(reason), cause), config_.limits);
+    return as_unordered(current().partial_outcome(std::move(reason), cause), config_);
   }
 
-  SearchMember& current() const { return levels_ ? *levels_ : *stretches_; }
+  SearchMember& current() const { return levels_ ? *levels_ : *first_; }
 
   std::unique_ptr<SearchMember> make_levels() const {
     MemberConfig config = config_;
-    config.limits.max_depth = UINT32_MAX;
-    config.limits.traces = false;
-    config.limits.stops_at_doubt = true;
+    if (goes_by_stretches(config)) {
+      config.limits.max_depth = UINT32_MAX;
+      config.limits.traces = false;
+      config.limits.stops_at_doubt = true;
+    }
     return std::make_unique<Member>(model_, std::move(config), environment_);
   }
 
   void change_over() {
-    spent_on_stretches_ = stretches_->time_spent();
-    stretches_.reset();
+    spent_first_ = first_->time_spent();
+    first_.reset();
     levels_ = make_levels();
     levels_->assign(assignment_);
   }
@@ -104,20 +119,33 @@ class ProofMember final : public SearchMember {
   std::shared_ptr<const Model> model_;
   MemberConfig config_;
   MemberEnvironment environment_;
+  const search::Framer by_first_;
+  const search::Framer by_levels_{search::job_of(config_.identity), config_.self};
   Assignment assignment_;
-  std::unique_ptr<stretch::StretchMember> stretches_;  // Exactly one of these two is set.
+  std::unique_ptr<First> first_;  // Exactly one of these two is set.
   std::unique_ptr<SearchMember> levels_;
   std::optional<SearchOutcome> outcome_;
   std::string note_;
-  ActivityTimes spent_on_stretches_;
+  ActivityTimes spent_first_;
 };
 
 }  // namespace
 
+bool are_cells_switched_on() {
+  const char* const value = std::getenv("RINGCHECK_CELLS");  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr && std::string_view(value) == "1";
+}
+
 std::unique_ptr<SearchMember> make_member(std::shared_ptr<const Model> model, MemberConfig config,
                                           MemberEnvironment environment) {
-  if (goes_by_stretches(config))
-    return std::make_unique<ProofMember>(std::move(model), std::move(config), environment);
+  if (goes_by_cells(config)) {
+    return std::make_unique<ProofMember<cells::CellMember>>(std::move(model), config, environment,
+                                                            cells::job_by_cells(config));
+  }
+  if (goes_by_stretches(config)) {
+    return std::make_unique<ProofMember<stretch::StretchMember>>(std::move(model), config, environment,
+                                                                 stretch::job_by_stretches(config));
+  }
   return std::make_unique<Member>(std::move(model), std::move(config), environment);
 }
 

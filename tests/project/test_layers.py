@@ -4,8 +4,8 @@ from graphlib import TopologicalSorter
 from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
-LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "stretch", "hunt",
-          "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
+LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "cells", "stretch",
+          "hunt", "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
 
 
 def includes():

@@ -71,7 +71,7 @@ void Judge::see(Node node, const fleet::Report& report) {
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity})) {
-      if (status.by_stretches && run.leader) see_line(run);
+      if (status.by_stretches && !status.by_cells && run.leader) see_line(run);
       reached_[run.job] = std::max(reached_[run.job], status.level);
     }
     if (status.phase == MemberPhase::kSuspended) set_aside_.insert(run.job);
@@ -120,6 +120,7 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   world_.log("worker {}: {}", node, line);
   if (!line.starts_with("job ") || mentions(line, " spent, in ms: ")) return;
   const JobId job = std::strtoul(&line[line.find(' ')], nullptr, 10);
+  if (const char* event = explained_event_of_cells(line)) return world_.count(event);
   if (const char* event = explained_event_of_stretches(job, line)) return world_.count(event);
   const bool small_disks = scenario_.worker.disk_bytes < (1 << 30);
   // What a full disk refuses goes to the overflow, which that fault spares, or else to a little memory.
@@ -149,6 +150,16 @@ void Judge::see_worker_log(Node node, const std::string& line) {
   } else {
     fail_unless_lenient("a rewind that no fault explains: " + line);
   }
+}
+
+const char* Judge::explained_event_of_cells(const std::string& line) const {
+  if (mentions(line, " ends its cells, since ")) return "alarms of cells";
+  if (mentions(line, " states by cells, ")) return "large proofs by cells";
+  if (line.ends_with("its group has grown")) return "young cells begun again";
+  if (mentions(line, " searches the cells of ")) return "cells inherited";
+  if (scenario_.memory != Memory::kRoomy && line.ends_with(": a member's cells outgrew its memory"))
+    return "cells out of memory";
+  return nullptr;
 }
 
 const char* Judge::explained_event_of_stretches(JobId job, const std::string& line) {
@@ -233,7 +244,8 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   if (const std::string wrong = difference(specimen.search_at(stage).outcome, outcome); !wrong.empty()) {
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
-  if (outcome.unordered && outcome.verdict == Verdict::kSafe) world_.count("proofs by stretches");
+  if (outcome.unordered && outcome.verdict == Verdict::kSafe)
+    world_.count(scenario_.worker.tuning.by_cells ? "proofs by cells" : "proofs by stretches");
   if (coarsened_.erase(job) > 0) world_.count("outcomes of a second try with fewer partitions");
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   if (!specimen.search_at(stage).limits.traces)

@@ -123,13 +123,18 @@ Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf) {
   return scenario;
 }
 
-Scenario draw_proofs(uint64_t seed, Dice& dice) {
+Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells) {
   Scenario scenario = draw_scenario(seed, dice, Shelf::kProofs);
   SearchTuning& tuning = scenario.worker.tuning;
   tuning.long_progress = kLongProgress;
   tuning.stretch_us = spread(dice, 1, 4096);
   if (dice.chance(10)) tuning.most_value_states = spread(dice, 16, 256);
   for (Submission& job : scenario.jobs) job.spec.workers = dice.chance(30) ? 0 : job.spec.workers;
+  if (!by_cells) return scenario;
+  tuning.by_cells = true;
+  tuning.cell_states = spread(dice, 8, 1024);
+  tuning.survey_states = spread(dice, 1, 32);
+  tuning.message_us = scenario.step_us / spread(dice, 32, 512) + 1;
   return scenario;
 }
 

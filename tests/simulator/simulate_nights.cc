@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kUsage =
     "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] "
-    "[--time-limits] [--proofs] [--late-holder] [--blackouts] [--story N] [--log]\n";
+    "[--time-limits] [--proofs] [--cells] [--late-holder] [--blackouts] [--story N] [--log]\n";
 
 Campaign parse_campaign(const std::vector<std::string>& arguments) {
   Campaign campaign{.first_seed = std::stoull(arguments.at(0)),
@@ -28,6 +28,8 @@ Campaign parse_campaign(const std::vector<std::string>& arguments) {
       campaign.options.time_limits = true;
     } else if (argument == "--proofs") {
       campaign.options.proofs = true;
+    } else if (argument == "--cells") {
+      campaign.options.proofs = campaign.options.cells = true;
     } else if (argument == "--late-holder") {
       campaign.options.late_holder = true;
     } else if (argument == "--blackouts") {

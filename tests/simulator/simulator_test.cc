@@ -83,6 +83,17 @@ TEST(Simulator, ProofsByStretchesGiveTheAnswersOfLevelsUnderEveryFault) {
   }
 }
 
+TEST(Simulator, ProofsByCellsGiveTheAnswersOfLevelsUnderEveryFault) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 120,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.proofs = true, .cells = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  for (const char* what : {"proofs by cells", "alarms of cells", "cells inherited", "cells out of memory"})
+    EXPECT_GT(summary.total.counts[what], 0) << what;
+}
+
 TEST(Simulator, ProofsKeepEveryPromiseThroughBlackouts) {
   Summary summary = simulate_nights({.first_seed = 1,
                                      .seeds = 150,

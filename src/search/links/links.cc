@@ -172,7 +172,9 @@ void PeerLane::tick(uint64_t now_us) {
   quiet_us_ += passed_us;
   silent_us_ += passed_us;
   // A link with nothing to send again only wants a sign of life, which is in no hurry.
-  const uint64_t due_us = unconsumed_.empty() ? kMostQuietIntervals * interval_us : probing_ ? 0 : links_.reply_us_;
+  const uint64_t due_us = unconsumed_.empty() ? kMostQuietIntervals * interval_us
+                          : probing_          ? 0
+                                              : links_.reply_us_;
   if (quiet_us_ >= std::max(due_us, interval_us)) {
     probe();
   }

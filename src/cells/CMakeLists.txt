@@ -1,0 +1,1 @@
+ringcheck_layer(cells rc_search)

@@ -1,0 +1,124 @@
+#include "cells/cell_member.h"
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace ringcheck::cells {
+
+using search::Setback;
+
+CellMember::CellMember(std::shared_ptr<const Model> model, const MemberConfig& config,
+                       MemberEnvironment environment)
+    : setup_{std::move(model), config, environment, job_by_cells(config)},
+      group_(setup_, config.tuning.probe_after_us, [this](MemberId leader) { enter(leader); }) {}
+
+void CellMember::assign(const Assignment& assignment) {
+  if (!group_.assign(assignment)) return;
+  if (assignment.leader != setup_.config.self) leader_.reset();
+  if (leader_) leader_->assign(assignment);
+}
+
+void CellMember::enter(MemberId leader) {
+  if (leader != setup_.config.self) leader_.reset();
+  epochs_leader_ = leader;
+  owner_.reset();  // Its memory is free before the next takes any.
+  owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_);
+}
+
+void CellMember::lead() {
+  if (!group_.leads()) return;
+  const search::Links* links = group_.links();
+  if (!leader_) {
+    leader_ = std::make_unique<Leader>(setup_, owner_ && owner_->has_started() ? 1 : 0);
+    leader_->assign(group_.assignment());
+  }
+  if (links != nullptr && links->deserted() && links->epoch().term < group_.assignment().term)
+    leader_->start_afresh("another member has led");
+  if (leader_->course() != Leader::Course::kNeedsEpoch) return;
+  group_.begin_epoch();
+  leader_->begin(*group_.links());
+}
+
+void CellMember::take_letters() {
+  while (search::PeerLane* link = group_.links()->ready(search::Lane::kControl)) {
+    std::optional<Letter> letter = search::decode<Letter>(link->peek().value_or(""));
+    link->pop();
+    if (!letter) {
+      give_up({Setback::kFailedCheck, "a message between the leader and a member is malformed"});
+    } else if (auto* order = std::get_if<Order>(&*letter)) {
+      if (owner_) owner_->take(std::move(*order));
+    } else if (leader_) {
+      leader_->take(link->peer(), std::get<Report>(std::move(*letter)));
+    }
+  }
+}
+
+void CellMember::give_up(const Setback& setback) {
+  owner_.reset();
+  if (setback.kind != Setback::kAlarm) last_trouble_ = setback;
+  group_.links()
+      ->to(epochs_leader_, search::Lane::kControl)
+      .send(search::encode(Letter(Report{.setback = setback})));
+}
+
+bool CellMember::work_as_owner() {
+  try {
+    return owner_ && owner_->work();
+  } catch (const Setback& setback) {
+    give_up(setback);
+  } catch (const FailedCheck& error) {
+    give_up({Setback::kFailedCheck, error.what()});
+    failed_own_check_ = error.what();
+  } catch (const ScratchError& error) {
+    give_up({Setback::kNoRoom, error.what()});
+  } catch (const std::bad_alloc&) {
+    give_up({Setback::kNoRoom, "a member's cells outgrew its memory"});
+  }
+  return true;
+}
+
+bool CellMember::work() {
+  const uint64_t now_us = setup_.now_us();
+  time_.charge(rest_, now_us);
+  if (!outcome_) lead();
+  if (group_.links() == nullptr) return false;
+  group_.links()->tick(now_us);
+  if (leader_ && outcome_) return false;
+  take_letters();
+  bool worked = work_as_owner();
+  rest_ = owner_ ? owner_->rest() : search::Activity::kWaiting;
+  if (!leader_) return worked;
+  take_letters();
+  worked = leader_->work() || worked;
+  if (leader_->course() == Leader::Course::kEnded) outcome_ = leader_->outcome();
+  return worked || leader_->course() == Leader::Course::kNeedsEpoch ||
+         group_.links()->ready(search::Lane::kControl) != nullptr;
+}
+
+MemberStatus CellMember::status() const {
+  MemberStatus status;
+  status.phase = owner_ && owner_->has_started() ? MemberPhase::kSearching : MemberPhase::kForming;
+  status.term = group_.links() != nullptr ? group_.assignment().term : 0;
+  status.by_stretches = status.by_cells = true;
+  if (owner_) {
+    status.memory_bytes = owner_->memory_bytes();
+    status.disk_bytes = owner_->disk_bytes();
+  }
+  if (last_trouble_) {
+    status.last_trouble = last_trouble_->what;
+    status.met_failed_check = last_trouble_->kind == Setback::kFailedCheck;
+  }
+  if (leader_) leader_->describe(status);
+  if (outcome_) status.phase = MemberPhase::kFinished;
+  group_.add_suspects(status.suspects);
+  return status;
+}
+
+SearchOutcome CellMember::outcome_so_far(std::string reason, Cause cause) const {
+  ensure(!reason.empty(), "an incomplete outcome needs a reason");
+  return leader_ ? leader_->outcome_so_far(std::move(reason), cause)
+                 : Leader(setup_, 0).outcome_so_far(std::move(reason), cause);
+}
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,88 @@
+// The audit, on which alone `safe` rests. It trusts neither the detection of the end, nor the moves of cells,
+// nor the recovery from a loss.
+//
+// Each member keeps books of the states that pass through its hands. An entry is a Tally: a count and a sum
+// of fingerprints, so equal entries mean equal multisets, but for a chance of about 2^-64. The leader names
+// the members that it takes to be present. Any other is absent, for whatever reason. Each present member
+// checks
+//
+//   1. made + received + refiled = probed + spared + sent       no successor was dropped here
+//   2. inserted + taken = tables + given                        no state has left a table unnoticed
+//   3. expanded + taken as done = tables + given as done        each state in a table was expanded
+//   4. refiled = sent and given to the absent                   nothing is left in their hands
+//   5. expanded again = taken as done from the absent           nothing rests on their word
+//
+// and the leader checks that
+//
+//   6. for each present pair, what one has sent, given and given as done is what the other has got,
+//   7. the initial state was made, and
+//   8. each state belongs to exactly one of the present members' cells.
+//
+// The members close their books at different times. But by 6 nothing was on its way between those moments, so
+// they could have been one. Take a state that a present member made. By 1 it was probed, or sent on, or
+// spared because this member had sent it before. What is sent or given arrives (6) or is filed again (4), and
+// so it comes to 1 or 2 again, at a later time. There it cannot be spared: only the call that enters states
+// as made can enter any as spared, so 1 would fail. It therefore ends in a table.
+//
+// Add up 3 over the present members. By 6 their gifts to each other cancel, and with 5 each state in a table
+// was expanded by one of them, which made all of its successors. With 7, the tables hold every reachable
+// state, and present members have checked each. By 8 none is in two tables, so the count and the digest are
+// exact.
+//
+// As by levels, it trusts the expander, and that a table or a cache holds a fingerprint if it says so.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "search/environment.h"
+#include "shard/tally.h"
+
+namespace ringcheck::cells {
+
+// What has gone one way between two members.
+struct Flow {
+  Tally successors;
+  Tally cells;  // All the states of the cells that were given,
+  Tally done;   // and those of them that needed no expanding.
+};
+
+struct Account {
+  Flow out;
+  Flow in;
+};
+
+// What a member tells the leader once its own books add up.
+struct Statement {
+  Tally tables;
+  Tally initial;
+  uint64_t unmatched = 0;  // A hash of its flows with the present. Those of all members add up to 0.
+  uint64_t territory = 0;  // Of its cells, as in Tree.
+  uint64_t transitions = 0;
+  std::vector<uint8_t> coverage;
+};
+
+struct Books {
+  Tally initial;  // These two were made,
+  Tally made;     // and the second has all that the expander gave.
+  Tally refiled;
+  Tally probed;
+  Tally spared;
+  Tally inserted;
+  Tally expanded;
+  Tally expanded_again;
+  std::map<MemberId, Account> accounts;
+
+  // Checks 1 to 5, and throws FailedCheck unless they hold. `present` is ascending.
+  Statement close(MemberId self, std::span<const MemberId> present, const Tally& tables) const;
+};
+
+// Adds up the statements of all present members, and throws FailedCheck unless 6 to 8 hold.
+Statement audit(std::span<const Statement> statements, const Tally& initial_state);
+
+// An odd number that stands for one direction of a link.
+uint64_t link_weight(MemberId from, MemberId to);
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,109 @@
+// What the members of a search by cells tell each other. Orders and reports go on Lane::kControl. States and
+// gifts share Lane::kLevels, so that a state that follows its cell never overtakes it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "cells/common/books.h"
+#include "cells/tree/sample.h"
+#include "search/assignment.h"
+#include "search/proof/setback.h"
+
+namespace ringcheck::cells {
+
+// All the times of a search by cells, which follow from what a message costs.
+struct Pace {
+  explicit Pace(const SearchTuning& tuning) : message_us(tuning.message_us) {}
+
+  uint64_t message_us;
+  uint64_t slice_us = 6 * message_us;      // Of expanding, between two looks at the network.
+  uint64_t idle_gap_us = 3 * message_us;   // Between two messages of a member that is short of work,
+  uint64_t busy_gap_us = 64 * message_us;  // and of one that has plenty.
+  uint64_t hungry_us = 64 * message_us;    // A member with less work waiting gets cells,
+  uint64_t rich_us = 200 * message_us;     // from one with more than this.
+  uint64_t gift_us = 300 * message_us;     // About the least work that is worth a gift.
+  uint64_t report_us = 1000 * message_us;  // Between two reports with no news, or two lists of moves.
+  uint64_t young_us = 1000 * message_us;   // Of each member's work. A younger search may start afresh.
+  uint64_t gather_us = 2000 * message_us;  // How long the first deal waits for members that compile.
+};
+
+struct Hello {};
+
+struct SurveyOrder {
+  uint32_t band = 0;
+  uint32_t states = 0;
+  uint32_t plots = 0;
+};
+
+// The first lets a member start.
+struct News {
+  std::vector<MemberId> lost;  // Nothing more goes to these, or is taken from them.
+  std::vector<Move> moves;
+  bool has_heirs = false;  // With these moves, no cell belongs to a member that is lost.
+  uint32_t members = 0;
+};
+
+struct GiftOrder {
+  MemberId to = 0;
+};
+
+struct AuditOrder {
+  std::vector<MemberId> present;  // Ascending.
+};
+
+using Order = std::variant<Hello, SurveyOrder, News, GiftOrder, AuditOrder>;
+
+struct Surveyed {
+  uint32_t band = 0;
+  std::vector<Plot> plots;
+};
+
+// The counts are since the epoch began.
+struct Report {
+  uint64_t orders = 0;  // That it has taken and carried out.
+  bool is_idle = false;
+  // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
+  // are left out.
+  uint64_t in_transit = 0;
+  uint64_t backlog_us = 0;
+  uint64_t answers = 0;  // To the orders to give it cells.
+  uint64_t found = 0;    // States, which over all members count none twice,
+  uint64_t unfound = 0;  // once these are taken off.
+  uint64_t expanded = 0;
+  uint64_t progress = 0;  // The sum of theirs.
+  uint64_t searching_us = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t sent_states = 0;
+  uint64_t moved_states = 0;
+  uint64_t sent_bytes = 0;
+
+  // Each of these is told once.
+  std::vector<Move> moves;  // The cells that it has taken, and those that it knows a lost member to have had.
+  std::vector<Surveyed> surveyed;
+  std::optional<Statement> statement;
+  std::optional<search::Setback> setback;
+};
+
+using Letter = std::variant<Order, Report>;
+
+// A payload between members starts with one of these.
+enum class Parcel : uint8_t {
+  kStates,  // Then their Tally, and their records.
+  kGift,    // Then a Gift.
+  kNoMore,  // The end of the answer to a GiftOrder.
+};
+
+// A subtree, with every state that its cells have had.
+struct Gift {
+  Move move;
+  std::vector<Path> leaves;       // From the end of that path.
+  std::vector<std::string> done;  // Runs of records.
+  std::vector<std::string> waiting;
+  Tally states;
+};
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,331 @@
+#include "cells/leader/leader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <queue>
+
+#include "base/failed_check.h"
+
+namespace ringcheck::cells {
+
+using search::Setback;
+
+namespace {
+
+constexpr uint32_t kMostFailedChecks = 3;
+constexpr uint32_t kLeastPlotsForAMember = 7;  // Over all bands.
+constexpr uint32_t kMostSurveyStates = 24'000;
+
+}  // namespace
+
+Leader::Leader(const search::MemberSetup& setup, uint32_t recoveries)
+    : setup_(setup),
+      pace_(setup.config.tuning),
+      bands_(setup.config.final_progress),
+      recoveries_(recoveries),
+      tree_(setup.model->state_words()) {}
+
+void Leader::assign(const Assignment& assignment) {
+  assignment_ = assignment;
+  has_new_assignment_ = has_news_ = true;
+  most_members_ = std::max<uint32_t>(most_members_, assignment.members.size());
+}
+
+void Leader::begin(search::Links& links) {
+  links_ = &links;
+  course_ = Course::kSurveying;
+  hands_.clear();
+  lost_.clear();
+  surveyed_.clear();
+  untold_.clear();
+  tree_ = Tree(setup_.model->state_words());
+  first_members_ = assignment_.members.size();
+  totals_ = measured_ = {};
+  surveyed_us_ = 0;
+  has_new_assignment_ = has_news_ = true;
+}
+
+void Leader::start_afresh(const std::string& why) {
+  if (!is_in_epoch()) return;
+  course_ = Course::kNeedsEpoch;
+  note_ = fmt::format("starts its cells afresh, at {} states: {}", totals_.found, why);
+}
+
+void Leader::order(MemberId member, const Order& order, bool is_awaited) {
+  Hand& hand = hands_.at(member);
+  ++hand.orders;
+  if (is_awaited) hand.awaited_order = hand.orders;
+  links_->to(member, search::Lane::kControl).send(search::encode(Letter(order)));
+}
+
+void Leader::tell_all(News news) {
+  news.moves = std::exchange(untold_, {});
+  news.members = hands_.size();
+  const bool is_awaited = !news.lost.empty() || news.has_heirs;
+  const Order same = std::move(news);
+  for (const auto& [member, hand] : hands_) {
+    if (hand.has_started()) order(member, same, is_awaited);
+  }
+  told_us_ = now_us_;
+}
+
+// A member that is to leave is taken for lost at once. If it is listed again, it sits the epoch out.
+void Leader::regroup() {
+  const std::set<MemberId> listed(assignment_.members.begin(), assignment_.members.end());
+  if (listed.size() >= 2 * first_members_ && totals_.searching_us < listed.size() * pace_.young_us)
+    return start_afresh("its group has grown");
+  News news;
+  std::erase_if(hands_, [&](const auto& entry) {
+    if (listed.contains(entry.first)) return false;
+    if (entry.second.has_started()) news.lost.push_back(entry.first);
+    lost_.insert(entry.first);
+    links_->drop(entry.first);
+    return true;
+  });
+  for (const MemberId member : listed) {
+    if (lost_.contains(member) || !hands_.try_emplace(member).second) continue;
+    order(member, Hello{});
+    links_->to(member, search::Lane::kControl).await(true);
+  }
+  if (news.lost.empty()) return;
+  ++recoveries_;
+  if (!setup_.has_log()) return start_afresh("a member was lost");
+  note_ = fmt::format("searches the cells of {} of its members again, at {} states", news.lost.size(),
+                      totals_.found);
+  tell_all(std::move(news));
+  course_ = Course::kFencing;
+}
+
+// A lone member divides its cells as they grow.
+void Leader::survey() {
+  std::set<uint32_t> due;
+  for (uint32_t band = 0; band < bands_.count; ++band) {
+    if (first_members_ == 1) surveyed_[band] = {Plot{}};
+    if (!surveyed_.contains(band)) due.insert(band);
+  }
+  for (const auto& [member, hand] : hands_) due.erase(hand.band.value_or(bands_.count));
+  const auto plots =
+      static_cast<uint32_t>(first_members_ * std::max(1U, kLeastPlotsForAMember / bands_.count));
+  for (auto& [member, hand] : hands_) {
+    if (due.empty() || hand.band || !hand.has_obeyed()) continue;
+    hand.band = due.extract(std::prev(due.end())).value();  // The last takes longest.
+    order(member,
+          SurveyOrder{*hand.band, std::min(plots * setup_.config.tuning.survey_states, kMostSurveyStates),
+                      plots});
+  }
+  if (surveyed_.size() < bands_.count || !hands_.at(setup_.config.self).has_obeyed()) return;
+  if (surveyed_us_ == 0) surveyed_us_ = now_us_;
+  const bool are_all_here =
+      std::ranges::all_of(hands_, [](const auto& entry) { return entry.second.has_obeyed(); });
+  if (are_all_here || now_us_ - surveyed_us_ >= pace_.gather_us) deal();
+}
+
+// Each member that has answered gets a run of neighbouring leaves in each band.
+void Leader::deal() {
+  std::vector<MemberId> present;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.has_obeyed()) present.push_back(member);
+  }
+  for (const auto& [band, plots] : surveyed_) {
+    uint64_t total = 1;
+    for (const Plot& plot : plots) total += plot.states;
+    uint64_t before = 0;
+    for (const Plot& plot : plots) {
+      Move move{bands_.path_to(band), present[(before + plot.states / 2) * present.size() / total], 1};
+      move.path.insert(move.path.end(), plot.path.begin(), plot.path.end());
+      tree_.apply(move);
+      before += plot.states;
+    }
+  }
+  course_ = Course::kSearching;
+}
+
+void Leader::admit_newcomers() {
+  std::optional<Order> welcome;
+  for (auto& [member, hand] : hands_) {
+    if (hand.has_started() || !hand.has_obeyed()) continue;
+    if (!welcome) {
+      News news{.lost = {lost_.begin(), lost_.end()}, .members = static_cast<uint32_t>(hands_.size())};
+      for (const Node leaf : tree_.leaves_of(kRoot)) news.moves.push_back(tree_.move_of(leaf));
+      welcome = std::move(news);
+    }
+    order(member, *welcome);
+    hand.started_at = hand.orders;
+  }
+}
+
+// By now each member has told of every cell that it took from the lost or gave them, and takes no more.
+void Leader::find_heirs() {
+  std::vector<std::pair<uint64_t, MemberId>> heirs;
+  for (auto& [member, hand] : hands_) {
+    if (hand.has_started()) heirs.emplace_back(hand.report.backlog_us, member);
+    if (!lost_.contains(hand.giver)) continue;
+    hand.giver = 0;
+    hand.asked = hand.report.answers;
+  }
+  std::ranges::sort(heirs);
+  std::vector<Node> orphans = tree_.leaves_of(kRoot);
+  std::erase_if(orphans, [&](Node leaf) { return !lost_.contains(tree_.owner(leaf)); });
+  for (size_t index = 0; index < orphans.size(); ++index) {
+    Move move = tree_.move_of(orphans[index]);
+    move.owner = heirs[index * std::min(heirs.size(), orphans.size()) / orphans.size()].second;
+    ++move.version;
+    tree_.apply(move);
+    untold_.push_back(std::move(move));
+  }
+  tell_all({.has_heirs = true});
+  course_ = Course::kSearching;
+}
+
+bool Leader::has_all_obeyed() const {
+  return std::ranges::all_of(
+      hands_, [](const auto& entry) { return !entry.second.has_started() || entry.second.has_obeyed(); });
+}
+
+// The reports are of different moments. But if each link had then delivered all that it was given, nothing
+// can have woken a member since.
+bool Leader::seems_ended() const {
+  uint64_t in_transit = 0;
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.has_started()) continue;
+    if (!hand.report.is_idle) return false;
+    in_transit += hand.report.in_transit;
+  }
+  return in_transit == 0 && has_all_obeyed();
+}
+
+void Leader::balance() {
+  std::vector<std::pair<uint64_t, MemberId>> hungry;
+  std::priority_queue<std::pair<uint64_t, MemberId>> rich;
+  for (auto& [member, hand] : hands_) {
+    if (hand.report.answers >= hand.asked) hand.giver = 0;
+    if (!hand.has_started() || hand.report.orders < hand.started_at) continue;
+    if (hand.report.backlog_us < pace_.hungry_us && hand.giver == 0)
+      hungry.emplace_back(hand.report.backlog_us, member);
+    if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
+      rich.emplace(hand.report.backlog_us, member);
+  }
+  std::ranges::sort(hungry);
+  for (const auto& [backlog_us, member] : hungry) {
+    if (rich.empty()) return;
+    const auto [plenty_us, giver] = rich.top();
+    rich.pop();
+    if (plenty_us / 2 >= pace_.rich_us) rich.emplace(plenty_us / 2, giver);
+    hands_.at(member).giver = giver;
+    ++hands_.at(member).asked;
+    order(giver, GiftOrder{member});
+  }
+}
+
+void Leader::call_audit() {
+  AuditOrder audit;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.has_started()) audit.present.push_back(member);
+  }
+  for (const MemberId member : audit.present) {
+    hands_.at(member).statement.reset();
+    order(member, audit);
+  }
+  course_ = Course::kAuditing;
+}
+
+void Leader::conclude() {
+  std::vector<Statement> statements;
+  Report sums;
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.has_started()) continue;
+    statements.push_back(hand.statement.value_or(Statement{}));
+    sums.sent_states += hand.report.sent_states;
+    sums.moved_states += hand.report.moved_states;
+    sums.sent_bytes += hand.report.sent_bytes;
+  }
+  const Model& model = *setup_.model;
+  const shard::Fingerprinter fingerprinter(model.state_words(), model.progress_fields());
+  const Statement total = audit(statements, fingerprinter.tally(model.initial_state()));
+  if (total.tables.count > setup_.config.limits.max_states)
+    return suffer({Setback::kAlarm, "it passed its limit of states"});
+  outcome_ = outcome_so_far("", Cause::kNone);
+  outcome_.verdict = Verdict::kSafe;
+  outcome_.states = total.tables.count;
+  outcome_.digest = total.tables.digest;
+  outcome_.transitions = total.transitions;
+  for (const uint8_t point : total.coverage) outcome_.coverage.push_back(point != 0 ? 1 : 0);
+  course_ = Course::kEnded;
+  if (totals_.found < setup_.config.tuning.large_states) return;
+  note_ = fmt::format("has searched {} states by cells, sent {} and moved {} in {} bytes, and held {} bytes",
+                      outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes,
+                      totals_.memory_bytes);
+}
+
+void Leader::suffer(const Setback& setback) {
+  if (setback.kind == Setback::kAlarm) {
+    note_ = fmt::format("ends its cells, since {}", setback.what);
+    outcome_ = search::alarm_outcome();
+    course_ = Course::kEnded;
+  } else if (setback.kind == Setback::kNoRoom) {
+    note_ = fmt::format("goes on by levels, since {}", setback.what);
+    course_ = Course::kNeedsLevels;
+  } else if (++failed_checks_ > kMostFailedChecks) {
+    outcome_ =
+        outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound);
+    course_ = Course::kEnded;
+  } else {
+    ++recoveries_;
+    start_afresh(setback.what);
+  }
+}
+
+void Leader::take(MemberId from, Report report) {
+  const auto found = hands_.find(from);
+  if (found == hands_.end() || !is_in_epoch()) return;
+  if (report.setback) return suffer(*report.setback);
+  Hand& hand = found->second;
+  try {
+    for (Move& move : report.moves) {
+      if (tree_.apply(move) && !lost_.contains(move.owner)) untold_.push_back(std::move(move));
+    }
+  } catch (const FailedCheck& error) {
+    return suffer({Setback::kFailedCheck, error.what()});
+  }
+  for (Surveyed& surveyed : report.surveyed) {
+    surveyed_[surveyed.band] = std::move(surveyed.plots);
+    hand.band.reset();
+  }
+  if (report.statement) hand.statement = std::move(report.statement);
+  hand.report = std::move(report);
+  has_news_ = true;
+}
+
+void Leader::act() {
+  add_up();
+  if (std::exchange(has_new_assignment_, false)) regroup();
+  if (course_ == Course::kSurveying) survey();
+  if (course_ == Course::kFencing && has_all_obeyed()) find_heirs();
+  if (course_ == Course::kAuditing && has_all_obeyed()) conclude();
+  if (course_ != Course::kSearching) return;
+  // Every state that was found is one of the proof's, so the limit would be passed in any order.
+  if (totals_.found > setup_.config.limits.max_states)
+    return suffer({Setback::kAlarm, "it passed its limit of states"});
+  admit_newcomers();
+  seems_ended() ? call_audit() : balance();
+}
+
+bool Leader::work() {
+  now_us_ = setup_.now_us();
+  if (!is_in_epoch()) return false;
+  const uint64_t news_gap_us = std::max(pace_.report_us, 4 * pace_.message_us * hands_.size());
+  if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us) tell_all({});
+  if (!has_news_ && course_ != Course::kSurveying) return false;
+  if (now_us_ - acted_us_ < pace_.message_us * hands_.size() / 32) return has_news_;
+  has_news_ = false;
+  acted_us_ = now_us_;
+  try {
+    act();
+  } catch (const FailedCheck& error) {
+    suffer({Setback::kFailedCheck, error.what()});
+  }
+  return false;
+}
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,126 @@
+// The leader of a search by cells. It has the bands surveyed and deals their cells out, pairs members that
+// are short of work with those that have plenty, spreads the news of moves, finds heirs for the cells of the
+// lost, and calls the audit when all seem idle. A mistake in any of that costs time, and never gives `safe`:
+// see common/books.h. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cells/common/messages.h"
+#include "cells/tree/survey.h"
+#include "search/links/links.h"
+
+namespace ringcheck::cells {
+
+class Leader {
+ public:
+  enum class Course : uint8_t {
+    kNeedsEpoch,  // Call begin() with the links of a new one, in which the search starts afresh.
+    kSurveying,
+    kSearching,
+    kFencing,  // It waits for all to say what they know of the cells of the lost.
+    kAuditing,
+    kEnded,
+    kNeedsLevels,  // A member is out of memory.
+  };
+
+  Leader(const search::MemberSetup& setup, uint32_t recoveries);
+
+  void assign(const Assignment& assignment);
+  void begin(search::Links& links);
+  void start_afresh(const std::string& why);
+  void take(MemberId from, Report report);
+  // True if it should be called again at once.
+  bool work();
+
+  Course course() const { return course_; }
+  const SearchOutcome& outcome() const { return outcome_; }  // Once it has ended.
+  SearchOutcome outcome_so_far(std::string reason, Cause cause) const;
+  void describe(MemberStatus& status) const;
+  std::string take_note() { return std::exchange(note_, {}); }
+
+ private:
+  struct Hand {
+    bool has_started() const { return started_at > 0; }
+    bool has_obeyed() const { return report.orders >= awaited_order; }
+
+    Report report;  // The latest.
+    uint64_t orders = 0;
+    uint64_t awaited_order = 0;    // The last that it must answer.
+    uint64_t started_at = 0;       // The order with which it did.
+    uint64_t asked = 0;            // How often a gift was ordered for it.
+    MemberId giver = 0;            // While the last such order is unanswered.
+    std::optional<uint32_t> band;  // That it is surveying.
+    std::optional<Statement> statement;
+  };
+
+  // Of the members that are present.
+  struct Totals {
+    uint64_t found = 0;
+    uint64_t expanded = 0;
+    uint64_t progress = 0;
+    uint64_t searching_us = 0;
+    uint64_t backlog_us = 0;
+    uint64_t memory_bytes = 0;
+  };
+
+  bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
+  void order(MemberId member, const Order& order, bool is_awaited = true);
+  void tell_all(News news);
+  void act();
+  void regroup();
+  void survey();
+  void deal();
+  void admit_newcomers();
+  void find_heirs();
+  bool has_all_obeyed() const;
+  bool seems_ended() const;
+  void balance();
+  void call_audit();
+  void conclude();
+  void suffer(const search::Setback& setback);
+  void add_up();
+  void forecast(uint64_t now_us);
+
+  const search::MemberSetup& setup_;
+  const Pace pace_;
+  const Bands bands_;
+  Assignment assignment_;
+  bool has_new_assignment_ = false;
+  Course course_ = Course::kNeedsEpoch;
+  SearchOutcome outcome_;
+  std::string note_;
+  uint32_t recoveries_;
+  uint32_t failed_checks_ = 0;
+  uint32_t most_members_ = 0;
+
+  // The epoch.
+  search::Links* links_ = nullptr;
+  std::map<MemberId, Hand> hands_;
+  std::set<MemberId> lost_;
+  std::map<uint32_t, std::vector<Plot>> surveyed_;
+  size_t first_members_ = 0;  // For so many the bands were divided.
+  Tree tree_;
+  std::vector<Move> untold_;
+  Totals totals_;
+  bool has_news_ = false;
+  uint64_t now_us_ = 0;
+  uint64_t acted_us_ = 0;
+  uint64_t told_us_ = 0;
+  uint64_t surveyed_us_ = 0;
+
+  Totals measured_;
+  uint64_t measured_us_ = 0;
+  double states_per_second_ = 0;
+  double progress_ = 0;  // The mean of the states that were expanded lately.
+  double ahead_us_ = 0;
+  uint32_t useful_members_ = 1;
+};
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,84 @@
+// What the leader tells the scheduler.
+#include <algorithm>
+#include <cmath>
+
+#include "cells/leader/leader.h"
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr double kUsefulUs = 500'000;  // A member pays if it gets so much work.
+constexpr double kMostAhead = 8;       // Times the work so far.
+constexpr double kRoomShare = 0.6;     // Of a member's memory and disk, since members fill unevenly.
+
+}  // namespace
+
+void Leader::add_up() {
+  totals_ = {};
+  uint64_t unfound = 0;
+  for (const auto& [member, hand] : hands_) {
+    totals_.found += hand.report.found;
+    unfound += hand.report.unfound;
+    totals_.expanded += hand.report.expanded;
+    totals_.progress += hand.report.progress;
+    totals_.searching_us += hand.report.searching_us;
+    totals_.backlog_us += hand.report.backlog_us;
+    totals_.memory_bytes += hand.report.memory_bytes;
+  }
+  totals_.found -= std::min(totals_.found, unfound);
+  if (now_us_ - measured_us_ >= 2 * pace_.report_us) forecast(now_us_);
+}
+
+void Leader::forecast(uint64_t now_us) {
+  const Totals before = std::exchange(measured_, totals_);
+  const uint64_t passed_us = now_us - std::exchange(measured_us_, now_us);
+  if (totals_.expanded <= before.expanded || totals_.progress < before.progress) return;
+  const auto states = static_cast<double>(totals_.expanded - before.expanded);
+  states_per_second_ = 1e6 * states / static_cast<double>(passed_us);
+  progress_ = static_cast<double>(totals_.progress - before.progress) / states;
+  const auto worked_us = static_cast<double>(totals_.searching_us);
+  const auto last = static_cast<double>(setup_.config.final_progress);
+  const double ahead = last == 0 ? 1 : std::clamp((last - progress_) / (progress_ + 1), 0.0, kMostAhead);
+  ahead_us_ = std::max(worked_us * ahead, static_cast<double>(totals_.backlog_us));
+  // It never falls, since a member that leaves takes its work with it.
+  const double fed = static_cast<double>(totals_.backlog_us) / static_cast<double>(pace_.hungry_us);
+  useful_members_ =
+      std::max(useful_members_, static_cast<uint32_t>(std::min({ahead_us_ / kUsefulUs, fed, 1e6})));
+}
+
+SearchOutcome Leader::outcome_so_far(std::string reason, Cause cause) const {
+  return {.cause = cause,
+          .reason = std::move(reason),
+          .states = totals_.found,
+          .unordered = true,
+          .recoveries = recoveries_,
+          .workers = most_members_};
+}
+
+void Leader::describe(MemberStatus& status) const {
+  status.phase = course_ == Course::kEnded       ? MemberPhase::kFinished
+                 : assignment_.suspend           ? MemberPhase::kSuspended
+                 : course_ >= Course::kSearching ? MemberPhase::kSearching
+                                                 : MemberPhase::kForming;
+  status.closed_levels = status.level = static_cast<uint32_t>(progress_);
+  status.states = totals_.found;
+  status.width = totals_.found - std::min(totals_.found, totals_.expanded);
+  status.states_per_second = states_per_second_;
+  status.ahead_s = ahead_us_ / 1e6;
+  // Nothing is saved, so to be set aside costs all.
+  const auto members = static_cast<double>(std::max<size_t>(hands_.size(), 1));
+  status.redo_s =
+      static_cast<double>(totals_.searching_us) / 1e6 / members / (assignment_.suspend ? 1 : members);
+  status.group_memory_bytes = totals_.memory_bytes;
+  status.recoveries = recoveries_;
+  status.failed_checks = failed_checks_;
+  const SearchTuning& tuning = setup_.config.tuning;
+  status.large = totals_.found >= tuning.large_states || totals_.searching_us >= tuning.large_us;
+  const double room_bytes = kRoomShare * static_cast<double>(setup_.usable_bytes());
+  status.needed_members =
+      static_cast<uint32_t>(std::max(1.0, std::ceil(static_cast<double>(totals_.memory_bytes) / room_bytes)));
+  status.useful_members = std::max(useful_members_, status.needed_members);
+  status.released = assignment_.leaving;
+}
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,85 @@
+#include "cells/owner/giving.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr uint32_t kMostGifts = 4;
+constexpr uint64_t kMostCellsOfAGift = 2;  // By their states, as if all were full.
+// In states moved for each that waits. Above the first a split is tried, and above the second nothing is
+// given.
+constexpr double kGoodPrice = 8;
+constexpr double kMostPrice = 64;
+
+struct Offer {
+  Node node = kRoot;
+  uint64_t states = 0;
+  uint64_t backlog = 0;
+  uint64_t gain = 0;  // The part of that which is wanted, less what it has too much.
+  double price = INFINITY;
+};
+
+Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_states) {
+  const Tree& tree = holdings.tree();
+  const uint64_t most_states = kMostCellsOfAGift * holdings.most_cell_states();
+  std::vector<Offer> offers(tree.size());
+  Offer best;
+  for (Node node = tree.size(); node-- > 0;) {
+    Offer& offer = offers[node];
+    offer.node = node;
+    if (!tree.is_leaf(node)) {
+      for (const bool side : {false, true}) {
+        offer.states = std::min(offer.states + offers[tree.child(node, side)].states, most_states + 1);
+        offer.backlog += offers[tree.child(node, side)].backlog;
+      }
+    } else if (const Cell* cell = holdings.cell_at(node)) {
+      offer.states = cell->states;
+      offer.backlog = cell->backlog();
+    } else if (!holdings.owns(node)) {
+      offer.states = most_states + 1;
+    }
+    if (offer.states > most_states || offer.backlog == 0 || offer.backlog >= 2 * wanted) continue;
+    offer.gain = std::min(offer.backlog, 2 * wanted - offer.backlog);
+    offer.price = static_cast<double>(offer.states + fixed_states) / static_cast<double>(offer.gain);
+    if (offer.price < best.price) best = offer;
+  }
+  return best;
+}
+
+Cell& fullest_cell(const Holdings& holdings) {
+  Cell* fullest = nullptr;
+  for (Node node = 0; node < holdings.tree().size(); ++node) {
+    Cell* cell = holdings.cell_at(node);
+    if (cell != nullptr && (fullest == nullptr || cell->backlog() > fullest->backlog())) fullest = cell;
+  }
+  check_own_work(fullest != nullptr, shard::kChangedState);
+  return *fullest;
+}
+
+}  // namespace
+
+void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states) {
+  const uint64_t half = holdings.backlog() / 2;
+  bool has_split = false;
+  for (uint64_t gifts = 0, given = 0; gifts < kMostGifts && 2 * given < half; ++gifts) {
+    Offer offer = best_offer(holdings, half - given, fixed_states);
+    const auto costs_over = [&](double price) {
+      return offer.gain == 0 || static_cast<double>(offer.states) > price * static_cast<double>(offer.gain);
+    };
+    Cell& fullest = fullest_cell(holdings);
+    const bool is_lumpy = fullest.backlog() > half - given && 4 * offer.gain < half - given;
+    const bool has_aged = fullest.states > 2 * fullest.states_at_birth && costs_over(kGoodPrice);
+    if ((is_lumpy || has_aged) && !std::exchange(has_split, true)) {
+      holdings.split(fullest, true);
+      offer = best_offer(holdings, half - given, fixed_states);
+    }
+    if (costs_over(kMostPrice)) return;
+    holdings.give(offer.node, to);
+    given += offer.backlog;
+  }
+}
+
+}  // namespace ringcheck::cells

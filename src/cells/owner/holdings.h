@@ -1,0 +1,104 @@
+// A member's tree and its cells. It files each state in its cell, or sends it towards that. Every step of a
+// state is entered in the books where it happens.
+//
+// A cell is split as soon as it passes SearchTuning::cell_states. So the tree goes on learning from the real
+// states, and whatever has work waiting is small enough to be given away at once. Not thread-safe.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "cells/owner/cell.h"
+#include "cells/owner/post.h"
+#include "cells/tree/survey.h"
+#include "shard/recent_states.h"
+
+namespace ringcheck::cells {
+
+class Holdings {
+ public:
+  Holdings(const search::MemberSetup& setup, search::Steps& steps, Books& books, Store& store, Post& post);
+
+  const Tree& tree() const { return tree_; }
+  bool owns(Node leaf) const { return tree_.owner(leaf) == self_; }
+  // Null if it is another's, or has no states.
+  Cell* cell_at(Node leaf) const { return leaf < cells_.size() ? cells_[leaf].get() : nullptr; }
+  uint64_t backlog() const { return backlog_; }
+  uint64_t most_cell_states() const { return most_cell_states_; }
+  void apply(std::span<const Move> moves);
+
+  // These give the tally of the records. The first enters them in the books as made, and the second leaves it
+  // to the caller to say where they came from. Most successors of a cell's states are in it again.
+  Tally file_successors(std::span<const uint64_t> records, const Cell* from);
+  Tally file(std::span<const uint64_t> records);
+
+  // The cell whose turn it is. There must be a backlog.
+  Cell& next_cell();
+  // Between these two, the cell must not be split or given away.
+  std::span<uint64_t> begin_batch(Cell& cell, std::span<uint64_t> room);
+  void end_batch(Cell& cell, std::span<const uint64_t> records);
+  uint64_t expanded_progress() const { return expanded_progress_; }
+
+  // No batch may be midway in any of the rest.
+
+  // Splits a cell that has grown too large. False if there is none.
+  bool split_a_large_cell();
+  // Into a few, by all its states, or else so as to share out those that wait.
+  void split(Cell& cell, bool by_backlog);
+
+  void give(Node node, Peer& to);
+  // Returns the move that it makes.
+  Move accept(const Gift& gift, Peer& from);
+
+ private:
+  static constexpr size_t kRound = 64;  // So many states are hashed, routed and probed together.
+
+  // Both are null until it is first asked for.
+  struct Place {
+    Cell* cell = nullptr;
+    Peer* peer = nullptr;
+  };
+
+  void hash(std::span<const uint64_t> records);
+  Tally in_rounds(std::span<const uint64_t> records, const auto& act);
+  void route(Node from, const Cell* likely);
+  void resolve(Node leaf);
+  Tally probe(bool may_spare);  // Gives those that it spared.
+  void add_waiting(Cell& cell, const shard::Probe& probe);
+  Tally restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies = nullptr);
+  void read(const shard::LevelStates& states, const auto& visit) const;
+  void rewind(Cell& cell);
+  std::unique_ptr<Cell> remove(Cell& cell);
+  Sample sample_of(const Cell& cell, bool by_backlog);
+
+  const MemberId self_;
+  const Bands bands_;
+  const uint64_t most_cell_states_;
+  search::Steps& steps_;
+  Books& books_;
+  Store& store_;
+  Post& post_;
+
+  Tree tree_;
+  std::vector<std::unique_ptr<Cell>> cells_;  // These two are by node.
+  std::vector<Place> places_;
+  shard::RecentStates sent_lately_;
+  uint64_t backlog_ = 0;
+  uint64_t expanded_progress_ = 0;
+  std::map<uint32_t, std::deque<Node>> queues_;  // By band. Some of their cells may be gone.
+  uint64_t turn_states_ = 0;                     // That the first cell has had in its turn.
+  std::vector<Node> large_;
+
+  // The round in hand.
+  size_t count_ = 0;
+  std::array<shard::Probe, kRound> probes_{};
+  std::array<Tag, kRound> tags_{};
+  std::array<Node, kRound> leaves_{};
+};
+
+}  // namespace ringcheck::cells

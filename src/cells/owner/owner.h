@@ -1,0 +1,96 @@
+// What each member does in one epoch: it obeys the leader, files what arrives, and expands the states of its
+// cells. It never waits for an answer.
+//
+// When a peer is lost, others inherit its cells, empty. This member then files again all that it had sent or
+// given to that peer, and expands again all that it had taken from it as done. Those are all the ways into
+// what was lost, so the heirs find it again, and nobody else goes back. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cells/owner/holdings.h"
+#include "search/common/time_account.h"
+
+namespace ringcheck::cells {
+
+// Whatever stops it is thrown: a Setback, FailedCheck, ScratchError or std::bad_alloc.
+class Owner {
+ public:
+  Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader, search::TimeAccount& time);
+
+  void take(Order order) { orders_.push_back(std::move(order)); }
+  // As SearchMember::work.
+  bool work();
+
+  // What its time goes to until the next call, if it has nothing to do at once.
+  search::Activity rest() const;
+  bool has_started() const { return has_started_; }
+  uint64_t memory_bytes() const { return store_.arena.used_bytes(); }
+  uint64_t disk_bytes() const { return store_.file.used_bytes(); }
+
+ private:
+  void charge(search::Activity activity);
+  bool obey();
+  // These are false if the order needs more time.
+  bool obey(const Hello&) { return true; }
+  bool obey(const SurveyOrder& order);
+  bool obey(const News& news);
+  bool obey(const GiftOrder& order);
+  bool obey(const AuditOrder& order);
+  void lose(MemberId member);
+  bool take_parcels();
+  void take_parcel(Peer& from, std::string_view payload);
+  bool make_room();
+  bool search();
+  void expand();
+
+  uint64_t backlog() const { return holdings_.backlog() + to_expand_.size() + to_file_.size(); }
+  uint64_t backlog_us() const;
+  bool is_idle() const;
+  bool is_report_due() const;
+  void report();
+
+  const search::MemberSetup& setup_;
+  const Pace pace_;
+  search::Links& links_;
+  const MemberId leader_;
+  search::TimeAccount& time_;
+  uint64_t now_us_;  // As of the last charge().
+
+  search::Steps steps_{setup_};
+  Books books_;
+  Store store_{setup_.shard_options(), steps_.words};
+  Post post_{setup_, links_, books_, store_};
+  Holdings holdings_{setup_, steps_, books_, store_, post_};
+  Pile to_file_{store_};  // These two are owed for a loss.
+  Pile to_expand_{store_};
+
+  std::deque<Order> orders_;
+  std::optional<Survey> survey_;
+  std::vector<uint64_t> seeds_;  // The states of its surveys, until it starts.
+  Tally seeds_tally_;
+  Node audited_ = 0;  // The tables of the nodes before it have been read for the audit in hand.
+  bool has_started_ = false;
+
+  std::vector<uint64_t> room_ = std::vector<uint64_t>(steps_.batch_words);
+  std::span<const uint64_t> batch_;
+  Cell* batch_cell_ = nullptr;  // Null if the batch is expanded again.
+  uint64_t transitions_ = 0;
+  double recent_us_ = 0;  // What so many states have lately taken.
+  double recent_states_ = 0;
+  uint64_t worked_us_ = 0;  // When it last searched,
+  bool is_busy_ = false;    // and whether it could then have gone on.
+
+  Report next_;  // Some parts are filled in as they happen.
+  Report told_;
+  uint64_t told_us_ = 0;
+  uint64_t members_ = 1;  // About so many report to the leader.
+  bool has_news_ = false;
+  bool has_traffic_ = false;  // Since the last report.
+};
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,88 @@
+#include "cells/owner/post.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr size_t kFullPerWindow = 9;  // An outlet of this part of a window goes at once, in about one frame.
+constexpr size_t kMostWaitingWindows = 16;
+
+}  // namespace
+
+Post::Post(const search::MemberSetup& setup, search::Links& links, Books& books, Store& store)
+    : keeps(setup.has_log()),
+      self_(setup.config.self),
+      pace_(setup.config.tuning),
+      window_bytes_(setup.config.tuning.window_bytes),
+      links_(links),
+      books_(books),
+      store_(store) {}
+
+Peer& Post::peer(MemberId id) {
+  return peers_.try_emplace(id, id, books_.accounts[id], store_).first->second;
+}
+
+void Post::send(Peer& to, std::string_view head, std::string_view body) {
+  to.in_transit += link_weight(self_, to.id);
+  sent_bytes_ += head.size() + body.size();
+  lane_to(to).send(head, body);
+}
+
+void Post::send_outlet(Peer& to) {
+  send(to, search::encode(Parcel::kStates, std::exchange(to.unsent, {})), to.outlet.bytes());
+  to.outlet = shard::RecordWriter(store_.words);
+}
+
+// Messages are paced, and the outlet that has waited most, by its bytes and its age, goes first. A member
+// that is short of work hurries, since others then tend to be.
+bool Post::flush(uint64_t now_us, uint64_t backlog_us) {
+  now_us_ = now_us;
+  const uint64_t gap_us =
+      std::clamp(backlog_us / std::max<size_t>(waiting_.size(), 1), pace_.idle_gap_us, pace_.busy_gap_us);
+  const bool is_due = now_us - sent_us_ >= gap_us;
+  Peer* best = nullptr;
+  double most_urgency = 0;
+  size_t waiting_bytes = 0;
+  for (Peer* peer : waiting_) {
+    const size_t bytes = peer->outlet.bytes().size();
+    if (bytes >= window_bytes_ / kFullPerWindow && !lane_to(*peer).blocked()) {
+      send_outlet(*peer);
+      continue;
+    }
+    waiting_bytes += bytes;
+    const auto age_us = static_cast<double>(now_us - peer->since_us + 1);
+    const double urgency = static_cast<double>(bytes) * age_us * age_us;
+    if (is_due && urgency > most_urgency && !lane_to(*peer).blocked()) {
+      best = peer;
+      most_urgency = urgency;
+    }
+  }
+  is_backed_up_ = waiting_bytes > kMostWaitingWindows * window_bytes_;
+  if (best != nullptr) {
+    send_outlet(*best);
+    sent_us_ = now_us;
+  }
+  std::erase_if(waiting_, [](const Peer* peer) { return peer->unsent.count == 0; });
+  return !waiting_.empty() && (!is_due || best != nullptr);
+}
+
+void Post::lose(Peer& peer) {
+  peer.is_lost = true;
+  peer.outlet = shard::RecordWriter(store_.words);
+  std::erase(waiting_, &peer);
+  links_.drop(peer.id);
+}
+
+void Post::describe(Report& report) const {
+  report.sent_bytes = sent_bytes_;
+  for (const auto& [id, peer] : peers_) {
+    report.in_transit += peer.is_lost ? 0 : peer.in_transit;
+    report.unfound += peer.is_lost ? peer.account.out.cells.count : 0;
+    report.sent_states += peer.account.out.successors.count;
+    report.moved_states += peer.account.out.cells.count;
+  }
+}
+
+}  // namespace ringcheck::cells

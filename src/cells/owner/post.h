@@ -1,0 +1,88 @@
+// The states that a member sends to the others. They wait in an outlet for each peer, since a message costs
+// as much as a thousand states. On a worker a copy is kept, which is all that the peer's loss needs. Not
+// thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "cells/common/messages.h"
+#include "cells/owner/store.h"
+#include "search/links/links.h"
+#include "shard/encoding/record_stream.h"
+
+namespace ringcheck::cells {
+
+struct Peer {
+  Peer(MemberId id, Account& account, Store& store)
+      : id(id), account(account), outlet(store.words), kept(store), trusted(store) {}
+
+  const MemberId id;
+  Account& account;
+  bool is_lost = false;
+  uint64_t in_transit = 0;  // As in Report.
+
+  shard::RecordWriter outlet;
+  Tally unsent;
+  uint64_t since_us = 0;  // When the first of those came.
+
+  Pile kept;     // All that it was sent or given.
+  Pile trusted;  // All that it gave as done.
+};
+
+class Post {
+ public:
+  Post(const search::MemberSetup& setup, search::Links& links, Books& books, Store& store);
+
+  // The reference lasts as long as this object.
+  Peer& peer(MemberId id);
+  std::map<MemberId, Peer>& peers() { return peers_; }
+
+  void add(Peer& to, const shard::Probe& probe) {
+    const Tally tally = probe.fingerprint.tally(probe.progress);
+    to.account.out.successors += tally;
+    if (keeps) to.kept.add(probe);
+    if (to.is_lost) [[unlikely]] {
+      return;
+    }
+    if (to.unsent.count == 0) {
+      to.since_us = now_us_;
+      waiting_.push_back(&to);
+    }
+    to.outlet.add(probe.record);
+    to.unsent += tally;
+  }
+  void send(Peer& to, std::string_view head, std::string_view body = {});
+  // Sends the outlets that are due. True if it should be called again at once.
+  bool flush(uint64_t now_us, uint64_t backlog_us);
+  void count_arrival(Peer& from) const { from.in_transit -= link_weight(from.id, self_); }
+  void lose(Peer& peer);
+
+  bool is_empty() const { return waiting_.empty(); }
+  // As of the last flush, so much is waiting for peers that take nothing that no more should be made.
+  bool is_backed_up() const { return is_backed_up_; }
+  void describe(Report& report) const;
+
+  const bool keeps;
+
+ private:
+  search::PeerLane& lane_to(const Peer& peer) { return links_.to(peer.id, search::Lane::kLevels); }
+  void send_outlet(Peer& to);
+
+  const MemberId self_;
+  const Pace pace_;
+  const size_t window_bytes_;
+  search::Links& links_;
+  Books& books_;
+  Store& store_;
+  std::map<MemberId, Peer> peers_;
+  std::vector<Peer*> waiting_;  // Those whose outlets have states.
+  uint64_t now_us_ = 0;
+  uint64_t sent_us_ = 0;
+  uint64_t sent_bytes_ = 0;
+  bool is_backed_up_ = false;
+};
+
+}  // namespace ringcheck::cells

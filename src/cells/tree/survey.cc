@@ -1,0 +1,102 @@
+#include "cells/tree/survey.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/failed_check.h"
+#include "shard/store/level_states.h"
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr size_t kNarrowWidth = 12;
+constexpr size_t kMostRounds = 2'000;         // On the way to the band, and again from there.
+constexpr size_t kMostSampleWords = 1 << 20;  // Wide states get a smaller budget.
+constexpr uint64_t kValuesBefore = 2;
+constexpr size_t kMostHalvings = 5;
+
+}  // namespace
+
+Path Bands::path_to(uint32_t band) const {
+  Path path;
+  for (uint32_t low = 0, high = count; high - low > 1;) {
+    const uint32_t middle = (low + high) / 2;
+    path.push_back({Test::of_progress(middle * width), band >= middle});
+    (band >= middle ? low : high) = middle;
+  }
+  return path;
+}
+
+Survey::Survey(search::Steps& steps, std::span<const uint64_t> initial_state, const Bands& bands,
+               uint32_t band, size_t states)
+    : steps_(steps),
+      near_(std::max(uint64_t{band} * bands.width, kValuesBefore) - kValuesBefore),
+      high_(band + 1 == bands.count ? UINT64_MAX : uint64_t{band + 1} * bands.width),
+      budget_(std::min(states, kMostSampleWords / steps.words)),
+      sample_(steps, Region(bands.path_to(band))),
+      width_(kNarrowWidth),
+      front_(initial_state.begin(), initial_state.end()),
+      seen_{hash_of(initial_state.data())} {}
+
+// Its states become seeds, so one that no run reaches would be counted.
+void Survey::check_seen(const uint64_t* state) const {
+  check_own_work(seen_.contains(hash_of(state)), shard::kChangedState);
+}
+
+bool Survey::step() {
+  if (front_.empty()) return false;
+  const uint64_t* state = &front_[next_];
+  if (restart_.empty() && steps_.fingerprinter.progress(state) >= near_) {
+    restart_ = front_;
+    rounds_ = 0;
+  }
+  const bool is_sampled = is_wide_ && sample_.add_state(state);
+  try_steps(steps_, state, [&](const uint64_t* successor, shard::Fingerprint fingerprint, Tag tag) {
+    if (is_sampled) sample_.add_step(successor, tag);
+    if (progress_in(tag) >= high_ || found_.size() > kMostSampleWords) return;
+    if (!seen_.insert(fingerprint.high).second) return;
+    by_faults_left_[steps_.faults_of(successor)].emplace_back(fingerprint.high, found_.size());
+    found_.insert(found_.end(), successor, successor + steps_.words);
+  });
+  check_seen(state);
+  next_ += steps_.words;
+  if (next_ == front_.size()) end_round();
+  return !front_.empty();
+}
+
+void Survey::end_round() {
+  choose_front();
+  if (++rounds_ == kMostRounds || sample_.size() > 2 * budget_) front_.clear();
+  if (!front_.empty() || std::exchange(is_wide_, true)) return;
+  // Many of its states lie before the band.
+  width_ = std::max(kNarrowWidth, 2 * budget_ / rounds_);
+  rounds_ = 0;
+  front_ = restart_;
+  std::unordered_set<uint64_t> seen;
+  for (size_t at = 0; at < front_.size(); at += steps_.words) {
+    seen.insert(hash_of(&front_[at]));
+    check_seen(&front_[at]);
+  }
+  seen_ = std::move(seen);
+}
+
+// Most states have spent their faults, but most runs have not. So each mix of faults gets half as many places
+// as the one with the next fewer left.
+void Survey::choose_front() {
+  front_.clear();
+  next_ = 0;
+  size_t room = width_;
+  size_t mixes = by_faults_left_.size();
+  for (auto& [faults, ranked] : by_faults_left_ | std::views::reverse) {
+    const size_t parts = (size_t{1} << std::min(mixes--, kMostHalvings)) - 1;
+    const size_t share = std::min(ranked.size(), std::max<size_t>(1, room / parts));
+    std::ranges::partial_sort(ranked, ranked.begin() + static_cast<ptrdiff_t>(share));
+    for (const auto& [hash, place] : std::span(ranked).first(share))
+      front_.insert(front_.end(), &found_[place], &found_[place] + steps_.words);
+    room -= std::min(room, share);
+  }
+  by_faults_left_.clear();
+  found_.clear();
+}
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,67 @@
+// A sample of one band of progress, taken by a beam search before the search begins. Members survey different
+// bands at the same time.
+//
+// A narrow beam goes from the initial state through the band, which shows how many rounds that takes. A beam
+// as wide as the budget allows then starts again from a little before the band. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <unordered_set>
+#include <vector>
+
+#include "cells/tree/sample.h"
+
+namespace ringcheck::cells {
+
+// Members take the cells of the lowest band first, and each has a share of every band.
+struct Bands {
+  static constexpr uint64_t kMost = 10;
+
+  explicit Bands(uint64_t final_progress)
+      : width(shard::capped_progress(final_progress) / kMost + 1),
+        count(shard::capped_progress(final_progress) / width + 1) {}
+
+  Path path_to(uint32_t band) const;
+
+  uint32_t width;  // In values of progress. The last has no end.
+  uint32_t count;
+};
+
+class Survey {
+ public:
+  Survey(search::Steps& steps, std::span<const uint64_t> initial_state, const Bands& bands, uint32_t band,
+         size_t states);
+
+  // Takes the steps of one state. False once it has ended.
+  bool step();
+  // Its states are reachable.
+  const Sample& sample() const { return sample_; }
+
+ private:
+  using Ranked = std::vector<std::pair<uint64_t, size_t>>;  // A hash, and a place in `found_`.
+
+  uint64_t hash_of(const uint64_t* state) const { return steps_.fingerprinter.fingerprint(state).high; }
+  void check_seen(const uint64_t* state) const;
+  void end_round();
+  void choose_front();
+
+  search::Steps& steps_;
+  const uint64_t near_;  // The wide beam starts where the narrow one first had this progress.
+  const uint64_t high_;
+  const size_t budget_;
+  Sample sample_;
+
+  bool is_wide_ = false;
+  size_t width_;
+  size_t rounds_ = 0;
+  std::vector<uint64_t> restart_;  // Empty until the narrow beam is near.
+  std::vector<uint64_t> front_;
+  size_t next_ = 0;  // In `front_`.
+  std::vector<uint64_t> found_;
+  std::map<uint64_t, Ranked> by_faults_left_;
+  std::unordered_set<uint64_t> seen_;
+};
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,136 @@
+// A proof by cells while its group changes and its network fails.
+#include "cells/proofs.h"
+
+namespace ringcheck {
+namespace {
+
+bool run_to_states(TestGroup& group, uint64_t states) {
+  return group.run_until([&] { return group.leader().status().states >= states; });
+}
+
+MemberId any_follower(TestGroup& group) {
+  MemberId member = group.any_member();
+  while (member == group.assignment.leader) member = group.any_member();
+  return member;
+}
+
+TEST(CellFaults, ALossCostsLittleMoreThanThatMembersShare) {
+  const SearchOutcome by_levels = on_one_thread(long_lanes());
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  begin_with(group, 8);
+  run_to_states(group, 10'000);
+  group.kill(any_follower(group));
+  group.assign();
+  uint64_t least = UINT64_MAX;
+  group.run_until([&] { return least = std::min(least, group.leader().status().states), false; });
+  EXPECT_GT(least, 6'000);
+  expect_same_states(group.finish(), by_levels);
+  EXPECT_EQ(group.finish().recoveries, 1);
+}
+
+TEST(CellFaults, NewcomersGetWorkAndNobodyStartsAgain) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  begin_with(group, 3);
+  run_to_states(group, 3'000);
+  group.add_members(2);
+  group.assign();
+  EXPECT_TRUE(group.run_until([&] { return group.leader().status().states < 3'000; }));
+  ASSERT_TRUE(group.leader().outcome());
+  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+  for (const MemberId member : group.assignment.members)
+    EXPECT_GT(searching_us(group.member(member)), searching_us(group.leader()) / 10);
+}
+
+TEST(CellFaults, NobodyWaitsForAMemberThatHasNeverAnswered) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  begin_with(group, 4);
+  group.pause(any_follower(group), 3'600'000'000);
+  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+}
+
+TEST(CellFaults, ASilentMemberIsSuspectedAndNeverGivesSafe) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  begin_with(group, 4);
+  run_to_states(group, 5'000);
+  const MemberId silent = any_follower(group);
+  group.kill(silent);
+  group.run_for(2'000'000);
+  EXPECT_FALSE(group.leader().outcome());
+  EXPECT_EQ(group.leader().status().suspects, std::vector{silent});
+  group.assign();
+  expect_same_states(group.finish(), on_one_thread(long_lanes()));
+}
+
+void strike(TestGroup& group) {
+  Assignment& assignment = group.assignment;
+  const uint64_t kind = group.random() % 16;
+  if (kind < 4 || assignment.members.size() < 3) {
+    group.add_members(1 + group.random() % 2);
+  } else if (kind < 9) {
+    group.kill(any_follower(group));
+  } else if (kind < 11) {
+    group.unlist(any_follower(group));  // It goes on searching and sending.
+  } else if (kind < 12) {
+    const MemberId leaver = any_follower(group);
+    group.unlist(leaver);
+    assignment.leaving.push_back(leaver);
+  } else if (kind < 15) {
+    return group.pause(group.any_member(), group.random() % 30'000);
+  } else {
+    group.kill(group.any_member());
+  }
+  group.assign();
+}
+
+struct Ending {
+  SearchOutcome outcome;
+  uint32_t failed_checks = 0;
+};
+
+Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
+  TestGroup group(lanes_model(lanes), cells_config(lanes), seed);
+  group.config.tuning.cell_states = 16 << group.random() % 6;
+  group.config.tuning.message_us = 1 + group.random() % 3;
+  group.config.tuning.window_bytes = 1024 << group.random() % 4;
+  group.max_delay_us = group.random() % 4'000;
+  group.mishap_percent = group.random() % 3 == 0 ? 3 : 0;
+  begin_with(group, 1 + group.random() % 8);
+  for (uint64_t strikes = group.random() % 12; strikes > 0 && !group.leader().outcome(); --strikes) {
+    group.run_for(group.random() % (group.random() % 3 == 0 ? 3'000 : 50'000));
+    if (!group.leader().outcome()) strike(group);
+  }
+  return {group.finish(), group.leader().status().failed_checks};
+}
+
+// In a tree each state is made once, so one that is dropped is missed.
+std::vector<LanesOptions> stormy_lanes() {
+  return {safe_lanes(), {.lanes = 4, .length = 8, .progress_lanes = 1, .is_tree = true}};
+}
+
+TEST(CellStorms, NoCheckFailsAndTheAnswerIsThatOfLevels) {
+  for (const LanesOptions& lanes : stormy_lanes()) {
+    const SearchOutcome by_levels = on_one_thread(lanes);
+    for (uint64_t seed = 1; seed <= chaos_seeds(60) && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      const Ending ending = prove_in_a_storm(lanes, seed);
+      expect_same_states(ending.outcome, by_levels);
+      EXPECT_EQ(ending.failed_checks, 0);
+    }
+  }
+}
+
+// This one must still pass when a rule of termination or recovery is removed: see tests/mutants.
+TEST(CellStorms, NoSafeIsWrong) {
+  for (const LanesOptions& lanes : stormy_lanes()) {
+    const SearchOutcome by_levels = on_one_thread(lanes);
+    for (uint64_t seed = 1'001; seed <= 1'000 + chaos_seeds(60); ++seed) {
+      const SearchOutcome outcome = prove_in_a_storm(lanes, seed).outcome;
+      EXPECT_TRUE(outcome.verdict != Verdict::kSafe ||
+                  (outcome.states == by_levels.states && outcome.digest == by_levels.digest))
+          << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck

@@ -1,0 +1,28 @@
+// The proofs that the tests search by cells.
+#pragma once
+
+#include "stretch/proofs.h"
+
+namespace ringcheck {
+
+// So small that a few thousand states are surveyed, split and given away.
+inline MemberConfig cells_config(const LanesOptions& lanes = long_lanes()) {
+  MemberConfig config = proof_config(lanes);
+  config.tuning.long_progress = SearchTuning().long_progress;
+  config.tuning.by_cells = true;
+  config.tuning.cell_states = 128;
+  config.tuning.survey_states = 20;
+  config.tuning.message_us = 1;
+  return config;
+}
+
+// What a loss makes a member expand again counts twice.
+inline void expect_same_states(SearchOutcome got, const SearchOutcome& by_levels) {
+  EXPECT_GE(got.transitions, by_levels.transitions);
+  got.transitions = by_levels.transitions;
+  expect_same_proof(got, by_levels);
+}
+
+inline uint64_t searching_us(SearchMember& member) { return member.time_spent()[Activity::kSearching]; }
+
+}  // namespace ringcheck
