@@ -39,8 +39,7 @@ struct PortableBytes {
   }
 };
 
-template <typename Bytes>
-char* encode_by_words(const uint64_t* record, uint64_t* previous, size_t words, char* out) {
+char* encode_portably(const uint64_t* record, uint64_t* previous, size_t words, char* out) {
   for (size_t first = 0; first < words; first += kGroupWords) {
     uint64_t differences[kGroupWords];
     unsigned present = 0;
@@ -58,7 +57,7 @@ char* encode_by_words(const uint64_t* record, uint64_t* previous, size_t words, 
     for (size_t index = 0; index < count; ++index) {
       const uint8_t mask = nonzero_bytes(differences[index]);
       masks[index] = static_cast<char>(mask);
-      out = Bytes::pack(differences[index], mask, out);
+      out = PortableBytes::pack(differences[index], mask, out);
     }
   }
   return out;
@@ -81,8 +80,8 @@ const char* decode_by_words(const char* in, uint64_t* previous, size_t words, ui
 
 #if defined(__x86_64__)
 
-#define RINGCHECK_BMI2 __attribute__((target("bmi2,popcnt"), flatten))
-#define RINGCHECK_AVX512 __attribute__((target("bmi2,popcnt,avx512f,avx512bw,avx512vl,avx512vbmi2")))
+#define RINGCHECK_BMI2 __attribute__((target("avx2,bmi2,popcnt"), flatten))
+#define RINGCHECK_AVX512 __attribute__((target("avx2,bmi2,popcnt,avx512f,avx512bw,avx512vl,avx512vbmi2")))
 
 // Each bit of the mask, as a whole byte.
 RINGCHECK_BMI2 inline uint64_t widen_to_bytes(uint8_t mask) {
@@ -104,8 +103,43 @@ struct Bmi2Bytes {
   }
 };
 
+// Those of four words that are among the first `words`.
+RINGCHECK_BMI2 inline __m256i lanes_before(ptrdiff_t words) {
+  return _mm256_cmpgt_epi64(_mm256_set1_epi64x(words), _mm256_setr_epi64x(0, 1, 2, 3));
+}
+
 RINGCHECK_BMI2 char* encode_bmi2(const uint64_t* record, uint64_t* previous, size_t words, char* out) {
-  return encode_by_words<Bmi2Bytes>(record, previous, words, out);
+  for (size_t first = 0; first < words; first += kGroupWords) {
+    alignas(32) uint64_t differences[kGroupWords];
+    alignas(32) uint64_t same_bytes[kGroupWords];
+    uint64_t masks = 0;
+    for (const size_t half : {0, 4}) {
+      const auto left = static_cast<ptrdiff_t>(words - first) - static_cast<ptrdiff_t>(half);
+      const auto* from =
+          reinterpret_cast<const long long*>(record + std::min(first + half, words));  // NOLINT
+      auto* const before = reinterpret_cast<__m256i*>(previous + first + half);
+      const __m256i now = left >= 4 ? _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from))
+                                    : _mm256_maskload_epi64(from, lanes_before(left));
+      const __m256i difference = _mm256_xor_si256(now, _mm256_loadu_si256(before));
+      const __m256i same = _mm256_cmpeq_epi8(difference, _mm256_setzero_si256());
+      _mm256_storeu_si256(before, now);
+      _mm256_store_si256(reinterpret_cast<__m256i*>(differences + half), difference);
+      _mm256_store_si256(reinterpret_cast<__m256i*>(same_bytes + half), same);
+      masks |= uint64_t{~static_cast<uint32_t>(_mm256_movemask_epi8(same))} << (8 * half);
+    }
+    const uint8_t present = nonzero_bytes(masks);
+    *out++ = static_cast<char>(present);
+    if (present == 0) continue;
+    out = Bmi2Bytes::pack(masks, present, out);
+    // No branch on which words differ could be predicted, so all are treated alike.
+#pragma GCC unroll 8
+    for (size_t word = 0; word < kGroupWords; ++word) {
+      const uint64_t packed = _pext_u64(differences[word], ~same_bytes[word]);
+      std::memcpy(out, &packed, sizeof packed);
+      out += std::popcount(static_cast<uint8_t>(masks >> (8 * word)));
+    }
+  }
+  return out;
 }
 
 RINGCHECK_BMI2 const char* decode_bmi2(const char* in, uint64_t* previous, size_t words, uint64_t* record) {
@@ -151,7 +185,7 @@ RINGCHECK_AVX512 const char* decode_avx512(const char* in, uint64_t* previous, s
 std::vector<Codec> find_codecs() {
   std::vector<Codec> codecs;
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("bmi2")) {
+  if (__builtin_cpu_supports("bmi2") && __builtin_cpu_supports("avx2")) {
     if (__builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vl")) {
       codecs.push_back({"avx512", encode_avx512, decode_avx512});
     }
@@ -159,7 +193,7 @@ std::vector<Codec> find_codecs() {
     if (!__builtin_cpu_is("amdfam17h")) codecs.push_back({"bmi2", encode_bmi2, decode_bmi2});
   }
 #endif
-  codecs.push_back({"portable", encode_by_words<PortableBytes>, decode_by_words<PortableBytes>});
+  codecs.push_back({"portable", encode_portably, decode_by_words<PortableBytes>});
   return codecs;
 }
 
