@@ -46,8 +46,8 @@ void CellMember::take_letters() {
     link->pop();
     if (!letter) {
       give_up({Setback::kFailedCheck, "a message between the leader and a member is malformed"});
-    } else if (auto* order = std::get_if<Order>(&*letter)) {
-      if (owner_) owner_->take(std::move(*order));
+    } else if (const auto* order = std::get_if<Order>(&*letter)) {
+      if (owner_) owner_->take(*order);
     } else if (leader_) {
       leader_->take(link->peer(), std::get<Report>(std::move(*letter)));
     }

@@ -116,9 +116,29 @@ TEST(CellMemory, StatesGoToDiskAndTablesStay) {
   EXPECT_GT(group.scratch->written_bytes, 0);
 }
 
+TEST(CellMemory, TheBandsThatAreBehindAreFreed) {
+  const LanesOptions lanes{.lanes = 4, .length = 16, .progress_lanes = 1, .back_edges = true};
+  const auto peak_bytes = [&](uint64_t memory_bytes, uint64_t final_progress) {
+    MemberConfig config = cells_config(lanes);
+    config.memory_bytes = memory_bytes;
+    config.final_progress = final_progress;
+    config.tuning.slice_states = 64;
+    TestGroup group(lanes_model(lanes), config);
+    begin_with(group, 3);
+    uint64_t peak = 0;
+    group.run_until([&] { return peak = std::max(peak, group.leader().status().group_memory_bytes), false; });
+    expect_same_proof(group.finish(), on_one_thread(lanes));
+    EXPECT_TRUE(group.leader().status().by_cells);
+    return peak;
+  };
+  const uint64_t in_one_band = peak_bytes(256 << 20, 0);
+  EXPECT_LT(peak_bytes(in_one_band / 5, 15), in_one_band / 2);
+}
+
 TEST(CellMemory, AProofThatOutgrowsItsCellsGoesOnByLevels) {
   MemberConfig config = cells_config();
   config.memory_bytes = 120'000;
+  config.final_progress = 0;
   TestGroup group(lanes_model(long_lanes()), config);
   begin_with(group, 2);
   expect_same_proof(group.finish(), on_one_thread(long_lanes()));

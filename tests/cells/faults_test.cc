@@ -92,6 +92,7 @@ Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
   group.config.tuning.cell_states = 16 << group.random() % 6;
   group.config.tuning.message_us = 1 + group.random() % 3;
   group.config.tuning.window_bytes = 1024 << group.random() % 4;
+  if (group.random() % 3 == 0) group.config.memory_bytes = 60'000 << group.random() % 3;
   group.max_delay_us = group.random() % 4'000;
   group.mishap_percent = group.random() % 3 == 0 ? 3 : 0;
   begin_with(group, 1 + group.random() % 8);

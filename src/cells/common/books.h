@@ -29,14 +29,20 @@
 // state, and present members have checked each. By 8 none is in two tables, so the count and the digest are
 // exact.
 //
+// No step lowers progress, so the same holds of the states below any line between two bands. The books are
+// kept by band, and an audit below a line may be tried at any time. If it passes, the cells that it counted
+// are complete. They are then retired: only their tallies stay, and a probe of one finds any state.
+//
 // As by levels, it trusts the expander, and that a table or a cache holds a fingerprint if it says so.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <span>
+#include <string>
 #include <vector>
 
+#include "cells/tree/bands.h"
 #include "search/environment.h"
 #include "shard/tally.h"
 
@@ -44,9 +50,9 @@ namespace ringcheck::cells {
 
 // What has gone one way between two members.
 struct Flow {
-  Tally successors;
-  Tally cells;  // All the states of the cells that were given,
-  Tally done;   // and those of them that needed no expanding.
+  Sums successors;
+  Sums cells;  // All the states of the cells that were given,
+  Sums done;   // and those of them that needed no expanding.
 };
 
 struct Account {
@@ -54,8 +60,9 @@ struct Account {
   Flow in;
 };
 
-// What a member tells the leader once its own books add up.
+// What a member tells the leader of the bands below a line.
 struct Statement {
+  std::string flaw;  // The first rule that does not hold, if any.
   Tally tables;
   Tally initial;
   uint64_t unmatched = 0;  // A hash of its flows with the present. Those of all members add up to 0.
@@ -65,22 +72,22 @@ struct Statement {
 };
 
 struct Books {
-  Tally initial;  // These two were made,
-  Tally made;     // and the second has all that the expander gave.
-  Tally refiled;
-  Tally probed;
-  Tally spared;
-  Tally inserted;
-  Tally expanded;
-  Tally expanded_again;
+  Sums initial;  // These two were made,
+  Sums made;     // and the second has all that the expander gave.
+  Sums refiled;
+  Sums probed;
+  Sums spared;
+  Sums inserted;
+  Sums expanded;
+  Sums expanded_again;
   std::map<MemberId, Account> accounts;
 
-  // Checks 1 to 5, and throws FailedCheck unless they hold. `present` is ascending.
-  Statement close(MemberId self, std::span<const MemberId> present, const Tally& tables) const;
+  // Checks 1 to 5. `present` is ascending.
+  Statement close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables) const;
 };
 
-// Adds up the statements of all present members, and throws FailedCheck unless 6 to 8 hold.
-Statement audit(std::span<const Statement> statements, const Tally& initial_state);
+// Adds up the statements of all present members, and checks 6 to 8. `territory` is that of the bands.
+Statement audit(std::span<const Statement> statements, const Tally& initial_state, uint64_t territory);
 
 // An odd number that stands for one direction of a link.
 uint64_t link_weight(MemberId from, MemberId to);

@@ -45,6 +45,7 @@ struct News {
   std::vector<Move> moves;
   bool has_heirs = false;  // With these moves, no cell belongs to a member that is lost.
   uint32_t members = 0;
+  uint32_t due_bands = kMostBands;  // The others wait, so that memory lasts.
 };
 
 struct GiftOrder {
@@ -53,9 +54,13 @@ struct GiftOrder {
 
 struct AuditOrder {
   std::vector<MemberId> present;  // Ascending.
+  uint32_t line = 0;              // So many bands.
 };
 
-using Order = std::variant<Hello, SurveyOrder, News, GiftOrder, AuditOrder>;
+// The last audit has passed.
+struct RetireOrder {};
+
+using Order = std::variant<Hello, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder>;
 
 struct Surveyed {
   uint32_t band = 0;
@@ -64,8 +69,10 @@ struct Surveyed {
 
 // The counts are since the epoch began.
 struct Report {
-  uint64_t orders = 0;  // That it has taken and carried out.
-  bool is_idle = false;
+  uint64_t orders = 0;      // That it has taken and carried out.
+  bool is_idle = false;     // It has nothing to send, and nothing to expand in the bands that are due.
+  uint32_t least_band = 0;  // In which it has any work.
+  bool is_short_of_memory = false;
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
   // are left out.
   uint64_t in_transit = 0;

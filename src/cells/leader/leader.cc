@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint32_t kMostFailedChecks = 3;
 constexpr uint32_t kLeastPlotsForAMember = 7;  // Over all bands.
+constexpr uint32_t kDueBands = 2;              // Above the line, while memory is short.
+constexpr uint64_t kCalmGapsPerAudit = 4;
 constexpr uint32_t kMostSurveyStates = 24'000;
 
 }  // namespace
@@ -42,7 +44,8 @@ void Leader::begin(search::Links& links) {
   tree_ = Tree(setup_.model->state_words());
   first_members_ = assignment_.members.size();
   totals_ = measured_ = {};
-  surveyed_us_ = 0;
+  surveyed_us_ = line_ = audited_line_ = 0;
+  due_bands_ = kMostBands;
   has_new_assignment_ = has_news_ = true;
 }
 
@@ -59,10 +62,10 @@ void Leader::order(MemberId member, const Order& order, bool is_awaited) {
   links_->to(member, search::Lane::kControl).send(search::encode(Letter(order)));
 }
 
-void Leader::tell_all(News news) {
+void Leader::tell_all(News news, bool is_awaited) {
   news.moves = std::exchange(untold_, {});
   news.members = hands_.size();
-  const bool is_awaited = !news.lost.empty() || news.has_heirs;
+  news.due_bands = due_bands_;
   const Order same = std::move(news);
   for (const auto& [member, hand] : hands_) {
     if (hand.has_started()) order(member, same, is_awaited);
@@ -90,7 +93,7 @@ void Leader::regroup() {
   }
   if (news.lost.empty()) return;
   ++recoveries_;
-  if (!setup_.has_log()) return start_afresh("a member was lost");
+  audited_line_ = 0;
   note_ = fmt::format("searches the cells of {} of its members again, at {} states", news.lost.size(),
                       totals_.found);
   tell_all(std::move(news));
@@ -146,7 +149,9 @@ void Leader::admit_newcomers() {
   for (auto& [member, hand] : hands_) {
     if (hand.has_started() || !hand.has_obeyed()) continue;
     if (!welcome) {
-      News news{.lost = {lost_.begin(), lost_.end()}, .members = static_cast<uint32_t>(hands_.size())};
+      News news{.lost = {lost_.begin(), lost_.end()},
+                .members = static_cast<uint32_t>(hands_.size()),
+                .due_bands = due_bands_};
       for (const Node leaf : tree_.leaves_of(kRoot)) news.moves.push_back(tree_.move_of(leaf));
       welcome = std::move(news);
     }
@@ -185,7 +190,7 @@ bool Leader::has_all_obeyed() const {
 
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
 // can have woken a member since.
-bool Leader::seems_ended() const {
+bool Leader::is_quiet() const {
   uint64_t in_transit = 0;
   for (const auto& [member, hand] : hands_) {
     if (!hand.has_started()) continue;
@@ -218,31 +223,62 @@ void Leader::balance() {
   }
 }
 
-void Leader::call_audit() {
-  AuditOrder audit;
+// Members that run ahead keep the line from moving, which matters only when memory is short. An audit that
+// is tried while states are still on their way just fails, and is tried again.
+void Leader::sweep() {
+  const uint32_t due_bands = totals_.is_short_of_memory ? line_ + kDueBands : kMostBands;
+  if (totals_.is_short_of_memory) short_us_ = now_us_;
+  if (due_bands != due_bands_ && (totals_.is_short_of_memory || now_us_ - short_us_ >= pace_.report_us)) {
+    due_bands_ = due_bands;
+    tell_all({});
+  }
+  const uint32_t line = std::min(totals_.least_band, bands_.count - 1);
+  const uint64_t gap_us = news_gap_us() * (totals_.is_short_of_memory ? 1 : kCalmGapsPerAudit);
+  if (audited_line_ == 0 && line > line_ && now_us_ - audited_us_ >= gap_us) call_audit(line);
+}
+
+void Leader::call_audit(uint32_t line) {
+  AuditOrder audit{.line = line};
   for (const auto& [member, hand] : hands_) {
     if (hand.has_started()) audit.present.push_back(member);
   }
-  for (const MemberId member : audit.present) {
-    hands_.at(member).statement.reset();
-    order(member, audit);
+  for (auto& [member, hand] : hands_) {
+    if (hand.has_started()) order(member, audit);
+    hand.audited_at = hand.has_started() ? hand.orders : 0;
   }
-  course_ = Course::kAuditing;
+  audited_line_ = line;
 }
 
-void Leader::conclude() {
+bool Leader::has_all_statements() const {
+  return audited_line_ > 0 && std::ranges::all_of(hands_, [](const auto& entry) {
+           return entry.second.report.orders >= entry.second.audited_at;
+         });
+}
+
+void Leader::judge_audit() {
   std::vector<Statement> statements;
-  Report sums;
-  for (const auto& [member, hand] : hands_) {
-    if (!hand.has_started()) continue;
-    statements.push_back(hand.statement.value_or(Statement{}));
-    sums.sent_states += hand.report.sent_states;
-    sums.moved_states += hand.report.moved_states;
-    sums.sent_bytes += hand.report.sent_bytes;
+  for (auto& [member, hand] : hands_) {
+    if (hand.audited_at > 0)
+      statements.push_back(std::exchange(hand.statement, {}).value_or(Statement{"a statement is missing"}));
   }
+  const uint32_t line = std::exchange(audited_line_, 0);
+  audited_us_ = now_us_;
+  uint64_t territory = 0;
+  for (uint32_t band = 0; band < line; ++band)
+    territory += tree_.territory(tree_.follow(kRoot, bands_.path_to(band)));
   const Model& model = *setup_.model;
   const shard::Fingerprinter fingerprinter(model.state_words(), model.progress_fields());
-  const Statement total = audit(statements, fingerprinter.tally(model.initial_state()));
+  const Statement total = audit(statements, fingerprinter.tally(model.initial_state()), territory);
+  const bool must_pass = std::exchange(course_, Course::kSearching) == Course::kAuditing;
+  if (!total.flaw.empty()) return must_pass ? suffer({Setback::kFailedCheck, total.flaw}) : void();
+  if (line == bands_.count) return conclude(total);
+  line_ = std::max(line_, line);
+  for (const auto& [member, hand] : hands_) {
+    if (hand.audited_at > 0) order(member, RetireOrder{}, false);
+  }
+}
+
+void Leader::conclude(const Statement& total) {
   if (total.tables.count > setup_.config.limits.max_states)
     return suffer({Setback::kAlarm, "it passed its limit of states"});
   outcome_ = outcome_so_far("", Cause::kNone);
@@ -253,9 +289,15 @@ void Leader::conclude() {
   for (const uint8_t point : total.coverage) outcome_.coverage.push_back(point != 0 ? 1 : 0);
   course_ = Course::kEnded;
   if (totals_.found < setup_.config.tuning.large_states) return;
-  note_ = fmt::format("has searched {} states by cells, sent {} and moved {} in {} bytes, and held {} bytes",
-                      outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes,
-                      totals_.memory_bytes);
+  Report sums;
+  for (const auto& [member, hand] : hands_) {
+    sums.sent_states += hand.report.sent_states;
+    sums.moved_states += hand.report.moved_states;
+    sums.sent_bytes += hand.report.sent_bytes;
+  }
+  note_ =
+      fmt::format("has searched {} states by cells, sent {} and moved {} in {} bytes, and held {} bytes",
+                  outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes, most_memory_bytes_);
 }
 
 void Leader::suffer(const Setback& setback) {
@@ -266,6 +308,8 @@ void Leader::suffer(const Setback& setback) {
   } else if (setback.kind == Setback::kNoRoom) {
     note_ = fmt::format("goes on by levels, since {}", setback.what);
     course_ = Course::kNeedsLevels;
+  } else if (setback.kind == Setback::kLostCheckpoint) {
+    start_afresh(setback.what);
   } else if (++failed_checks_ > kMostFailedChecks) {
     outcome_ =
         outcome_so_far(fmt::format("the search failed its own checks: {}", setback.what), Cause::kUnsound);
@@ -302,20 +346,23 @@ void Leader::act() {
   if (std::exchange(has_new_assignment_, false)) regroup();
   if (course_ == Course::kSurveying) survey();
   if (course_ == Course::kFencing && has_all_obeyed()) find_heirs();
-  if (course_ == Course::kAuditing && has_all_obeyed()) conclude();
+  if (is_in_epoch() && has_all_statements()) judge_audit();
   if (course_ != Course::kSearching) return;
   // Every state that was found is one of the proof's, so the limit would be passed in any order.
   if (totals_.found > setup_.config.limits.max_states)
     return suffer({Setback::kAlarm, "it passed its limit of states"});
   admit_newcomers();
-  seems_ended() ? call_audit() : balance();
+  sweep();
+  if (!is_quiet()) return balance();
+  call_audit(totals_.least_band);
+  course_ = Course::kAuditing;
 }
 
 bool Leader::work() {
   now_us_ = setup_.now_us();
   if (!is_in_epoch()) return false;
-  const uint64_t news_gap_us = std::max(pace_.report_us, 4 * pace_.message_us * hands_.size());
-  if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us) tell_all({});
+  if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us())
+    tell_all({}, false);
   if (!has_news_ && course_ != Course::kSurveying) return false;
   if (now_us_ - acted_us_ < pace_.message_us * hands_.size() / 32) return has_news_;
   has_news_ = false;

@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "cells/common/messages.h"
-#include "cells/tree/survey.h"
 #include "search/links/links.h"
 
 namespace ringcheck::cells {
@@ -24,8 +23,8 @@ class Leader {
     kNeedsEpoch,  // Call begin() with the links of a new one, in which the search starts afresh.
     kSurveying,
     kSearching,
-    kFencing,  // It waits for all to say what they know of the cells of the lost.
-    kAuditing,
+    kFencing,   // It waits for all to say what they know of the cells of the lost.
+    kAuditing,  // All are idle, so the audit must pass.
     kEnded,
     kNeedsLevels,  // A member is out of memory.
   };
@@ -57,6 +56,7 @@ class Leader {
     uint64_t asked = 0;            // How often a gift was ordered for it.
     MemberId giver = 0;            // While the last such order is unanswered.
     std::optional<uint32_t> band;  // That it is surveying.
+    uint64_t audited_at = 0;       // The order that called the audit in hand, if it has a part in that.
     std::optional<Statement> statement;
   };
 
@@ -68,11 +68,14 @@ class Leader {
     uint64_t searching_us = 0;
     uint64_t backlog_us = 0;
     uint64_t memory_bytes = 0;
+    uint32_t least_band = kMostBands;
+    bool is_short_of_memory = false;
   };
 
   bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
+  uint64_t news_gap_us() const { return std::max(pace_.report_us, 4 * pace_.message_us * hands_.size()); }
   void order(MemberId member, const Order& order, bool is_awaited = true);
-  void tell_all(News news);
+  void tell_all(News news, bool is_awaited = true);
   void act();
   void regroup();
   void survey();
@@ -80,10 +83,13 @@ class Leader {
   void admit_newcomers();
   void find_heirs();
   bool has_all_obeyed() const;
-  bool seems_ended() const;
+  bool is_quiet() const;
   void balance();
-  void call_audit();
-  void conclude();
+  void sweep();
+  void call_audit(uint32_t line);
+  bool has_all_statements() const;
+  void judge_audit();
+  void conclude(const Statement& total);
   void suffer(const search::Setback& setback);
   void add_up();
   void forecast(uint64_t now_us);
@@ -108,6 +114,12 @@ class Leader {
   size_t first_members_ = 0;  // For so many the bands were divided.
   Tree tree_;
   std::vector<Move> untold_;
+  uint32_t line_ = 0;          // So many bands have passed an audit.
+  uint32_t audited_line_ = 0;  // Of the audit in hand, or 0.
+  uint32_t due_bands_ = kMostBands;
+  uint64_t audited_us_ = 0;
+  uint64_t short_us_ = 0;  // When memory last was.
+  uint64_t most_memory_bytes_ = 0;
   Totals totals_;
   bool has_news_ = false;
   uint64_t now_us_ = 0;

@@ -24,7 +24,10 @@ void Leader::add_up() {
     totals_.searching_us += hand.report.searching_us;
     totals_.backlog_us += hand.report.backlog_us;
     totals_.memory_bytes += hand.report.memory_bytes;
+    if (hand.has_started()) totals_.least_band = std::min(totals_.least_band, hand.report.least_band);
+    totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.is_short_of_memory;
   }
+  most_memory_bytes_ = std::max(most_memory_bytes_, totals_.memory_bytes);
   totals_.found -= std::min(totals_.found, unfound);
   if (now_us_ - measured_us_ >= 2 * pace_.report_us) forecast(now_us_);
 }

@@ -12,21 +12,27 @@
 
 namespace ringcheck::cells {
 
-// Its number is its leaf. New states go to `found`, and are read from `frontier`.
+// Its number is its leaf. New states go to `found`, are read from `frontier`, and end in `done`.
 struct Cell : shard::Partition {
-  Cell(Node leaf, Region region, Store& store)
+  // A frontier of so many joins `done` as it is. The blocks of smaller ones would be half empty.
+  static constexpr uint64_t kWholeFrontierStates = 2048;
+
+  Cell(Node leaf, Region region, uint32_t band, Store& store)
       : Partition(leaf, store.arena, store.file, store.words),
         region(std::move(region)),
-        done(store.arena, store.file, store.words) {}
+        band(band),
+        done(store) {}
 
   uint64_t unread() const { return frontier.tally().count - expanded; }
   uint64_t backlog() const { return unread() + found.tally().count; }
+  Tally tally() const { return visited.live() + visited.retired(); }
+  // If not, each state that is read must be added to `done`.
+  bool keeps_frontier() const { return frontier.tally().count >= kWholeFrontierStates; }
 
   // Removes some states that wait. There must be one.
   std::span<uint64_t> read(std::span<uint64_t> room, size_t words) {
     if (unread() == 0) {
       frontier.take(found);
-      expanded = 0;
       reader.open(frontier);
     }
     const std::span<uint64_t> records = reader.read(room);
@@ -35,22 +41,38 @@ struct Cell : shard::Partition {
     return records;
   }
 
-  // Once all that was read has been passed on. `tally` is that of the last part.
+  // Once what was read has been expanded, with its tally.
   void end_reading(const Tally& tally) {
     passed += tally;
     if (unread() > 0) return;
-    check_own_work(std::exchange(passed, {}) == frontier.tally(), shard::kChangedState);
+    check_own_work(passed == frontier.tally(), shard::kChangedState);
+    if (keeps_frontier()) done.take(frontier);
+    forget_frontier();
+  }
+
+  void forget_frontier() {
     frontier.clear();
     expanded = 0;
+    passed = {};
+  }
+
+  // Frees all but the tally.
+  void retire() {
+    visited.retire(UINT32_MAX);
+    done.clear();
+    is_retired = true;
   }
 
   const Region region;
-  shard::LevelStates done;
+  const uint32_t band;
+  Pile done;
   shard::LevelReader reader;
   Tally passed;  // Of `frontier`.
   uint64_t states = 0;
   uint64_t states_at_birth = 0;
   bool is_queued = false;
+  bool was_audited = false;  // The last statement counted it.
+  bool is_retired = false;   // An audit has shown that it had every reachable state of its region.
 };
 
 }  // namespace ringcheck::cells

@@ -36,8 +36,8 @@ Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_state
         offer.backlog += offers[tree.child(node, side)].backlog;
       }
     } else if (const Cell* cell = holdings.cell_at(node)) {
-      offer.states = cell->states;
-      offer.backlog = cell->backlog();
+      offer.states = cell->is_retired ? most_states + 1 : cell->states;
+      offer.backlog = cell->band < holdings.due_bands ? cell->backlog() : 0;
     } else if (!holdings.owns(node)) {
       offer.states = most_states + 1;
     }
@@ -53,7 +53,8 @@ Cell& fullest_cell(const Holdings& holdings) {
   Cell* fullest = nullptr;
   for (Node node = 0; node < holdings.tree().size(); ++node) {
     Cell* cell = holdings.cell_at(node);
-    if (cell != nullptr && (fullest == nullptr || cell->backlog() > fullest->backlog())) fullest = cell;
+    if (cell == nullptr || cell->band >= holdings.due_bands) continue;
+    if (fullest == nullptr || cell->backlog() > fullest->backlog()) fullest = cell;
   }
   check_own_work(fullest != nullptr, shard::kChangedState);
   return *fullest;

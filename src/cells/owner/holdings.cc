@@ -1,6 +1,7 @@
 #include "cells/owner/holdings.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace ringcheck::cells {
@@ -46,6 +47,22 @@ void Holdings::apply(std::span<const Move> moves) {
   places_.assign(tree_.size(), {});
 }
 
+std::vector<Node> Holdings::leaves_in(uint32_t band) {
+  std::vector<Node> leaves = tree_.leaves_of(tree_.follow(kRoot, bands_.path_to(band), self_));
+  std::erase_if(leaves, [&](Node leaf) { return !owns(leaf); });
+  return leaves;
+}
+
+uint64_t Holdings::backlog() const {
+  return std::reduce(backlogs_.begin(), backlogs_.begin() + std::min(due_bands, bands_.count));
+}
+
+uint32_t Holdings::least_band() const {
+  uint32_t band = 0;
+  while (band < bands_.count && backlogs_[band] == 0) ++band;
+  return band;
+}
+
 void Holdings::hash(std::span<const uint64_t> records) {
   std::array<shard::WordSums, kRound> sums;
   count_ = records.size() / steps_.words;
@@ -56,18 +73,23 @@ void Holdings::hash(std::span<const uint64_t> records) {
     const shard::Progress progress = steps_.fingerprinter.progress(record);
     probes_[index] = {fingerprint, progress, nullptr, nullptr, record};
     tags_[index] = tag_of(progress, fingerprint);
+    bands_of_[index] = bands_.of(progress);
   }
 }
 
-Tally Holdings::in_rounds(std::span<const uint64_t> records, const auto& act) {
-  Tally total;
+Sums Holdings::in_rounds(std::span<const uint64_t> records, const auto& act) {
+  Sums total;
   for (; !records.empty(); records = records.subspan(count_ * steps_.words)) {
     hash(records.first(std::min(records.size(), kRound * steps_.words)));
-    for (const shard::Probe& probe : std::span(probes_).first(count_))
-      total += probe.fingerprint.tally(probe.progress);
+    for (size_t index = 0; index < count_; ++index)
+      total.of_band[bands_of_[index]] += probes_[index].fingerprint.tally(probes_[index].progress);
     act();
   }
   return total;
+}
+
+Sums Holdings::sums_of(std::span<const uint64_t> records) {
+  return in_rounds(records, [] {});
 }
 
 void Holdings::route(Node from, const Cell* likely) {
@@ -93,19 +115,22 @@ void Holdings::resolve(Node leaf) {
     return;
   }
   cells_.resize(tree_.size());
-  if (!cells_[leaf]) cells_[leaf] = std::make_unique<Cell>(leaf, Region(tree_.path_to(leaf)), store_);
+  if (!cells_[leaf]) {
+    const Region region(tree_.path_to(leaf));
+    cells_[leaf] = std::make_unique<Cell>(leaf, region, bands_.of(region.least_progress()), store_);
+  }
   places_[leaf].cell = cells_[leaf].get();
 }
 
 [[gnu::always_inline]] inline void Holdings::add_waiting(Cell& cell, const shard::Probe& probe) {
   add_state(cell.found, probe);
-  ++backlog_;
+  ++backlogs_[cell.band];
   if (cell.is_queued) return;
   cell.is_queued = true;
-  queues_[cell.region.least_progress() / bands_.width].push_back(cell.number);
+  queues_[cell.band].push_back(cell.number);
 }
 
-Tally Holdings::probe(bool may_spare) {
+void Holdings::probe(Sums* spared) {
   // They are sorted without a branch, since none could be predicted.
   std::array<uint32_t, kRound> here;
   std::array<uint32_t, kRound> away;
@@ -117,56 +142,56 @@ Tally Holdings::probe(bool may_spare) {
   }
   const auto leaving = std::span(away).first(count_ - staying);
   for (const uint32_t index : std::span(here).first(staying)) {
-    if (!probes_[index].aim()) throw std::bad_alloc();
+    if (!places_[leaves_[index]].cell->is_retired && !probes_[index].aim()) throw std::bad_alloc();
   }
   for (const uint32_t index : leaving) sent_lately_.prefetch(probes_[index].fingerprint);
   for (const uint32_t index : std::span(here).first(staying)) {
     const shard::Probe& probe = probes_[index];
-    const shard::Insertion insertion = probe.slice->table.insert(probe.fingerprint);
+    auto& cell = static_cast<Cell&>(*probe.partition);
+    const shard::Insertion insertion =
+        cell.is_retired ? shard::Insertion::kPresent : probe.slice->table.insert(probe.fingerprint);
     const Tally tally = probe.fingerprint.tally(probe.progress);
-    books_.probed += tally;
+    books_.probed.of_band[cell.band] += tally;
     if (insertion == shard::Insertion::kPresent) continue;
     if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
-    books_.inserted += tally;
-    auto& cell = static_cast<Cell&>(*probe.partition);
+    books_.inserted.of_band[cell.band] += tally;
     add_waiting(cell, probe);
     if (++cell.states == std::max(most_cell_states_, cell.states_at_birth * 3 / 2))
       large_.push_back(cell.number);
   }
-  Tally spared;
   for (const uint32_t index : leaving) {
     const shard::Probe& probe = probes_[index];
-    if (may_spare && sent_lately_.holds(probe.fingerprint)) {
-      spared += probe.fingerprint.tally(probe.progress);
+    if (spared != nullptr && sent_lately_.holds(probe.fingerprint)) {
+      spared->of_band[bands_of_[index]] += probe.fingerprint.tally(probe.progress);
       continue;
     }
     sent_lately_.add(probe.fingerprint);
-    post_.add(*places_[leaves_[index]].peer, probe);
+    post_.add(*places_[leaves_[index]].peer, probe, bands_of_[index]);
   }
-  return spared;
 }
 
-Tally Holdings::file_successors(std::span<const uint64_t> records, const Cell* from) {
-  const Tally made = in_rounds(records, [&] {
+Sums Holdings::file_successors(std::span<const uint64_t> records, const Cell* from) {
+  const Sums made = in_rounds(records, [&] {
     route(kRoot, from);
-    books_.spared += probe(true);
+    probe(&books_.spared);
   });
+  check_own_work(from == nullptr || made.below(from->band).count == 0,
+                 "a successor has less progress than the state before it");
   books_.made += made;
   return made;
 }
 
 // A state that has come back, or is filed again, is never spared: it may be the very one that was sent.
-Tally Holdings::file(std::span<const uint64_t> records) {
+Sums Holdings::file(std::span<const uint64_t> records) {
   return in_rounds(records, [&] {
     route(kRoot, nullptr);
-    probe(false);
+    probe(nullptr);
   });
 }
 
 Cell& Holdings::next_cell() {
-  while (true) {
-    check_own_work(!queues_.empty(), shard::kChangedState);
-    std::deque<Node>& queue = queues_.begin()->second;
+  for (std::deque<Node>& queue = queues_.at(least_band());;) {
+    check_own_work(!queue.empty(), shard::kChangedState);
     Cell* cell = cell_at(queue.front());
     const bool has_work = cell != nullptr && cell->backlog() > 0;
     if (has_work && turn_states_ < kTurnStates) return *cell;
@@ -174,30 +199,29 @@ Cell& Holdings::next_cell() {
     if (has_work) queue.push_back(queue.front());
     if (cell != nullptr) cell->is_queued = has_work;
     queue.pop_front();
-    if (queue.empty()) queues_.erase(queues_.begin());
   }
 }
 
 std::span<uint64_t> Holdings::begin_batch(Cell& cell, std::span<uint64_t> room) {
   const std::span<uint64_t> records = cell.read(room, steps_.words);
-  backlog_ -= records.size() / steps_.words;
+  backlogs_[cell.band] -= records.size() / steps_.words;
   turn_states_ += records.size() / steps_.words;
   return records;
 }
 
 void Holdings::end_batch(Cell& cell, std::span<const uint64_t> records) {
-  const Tally tally = in_rounds(records, [&] {
+  const Sums sums = in_rounds(records, [&] {
     for (const shard::Probe& probe : std::span(probes_).first(count_)) {
-      add_state(cell.done, probe);
+      if (!cell.keeps_frontier()) cell.done.add(probe);
       expanded_progress_ += probe.progress;
     }
   });
-  cell.end_reading(tally);
-  books_.expanded += tally;
+  cell.end_reading(sums.total());
+  books_.expanded += sums;
 }
 
 // For the states of a cell that was split or given, which are all new here.
-Tally Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies) {
+Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies) {
   return in_rounds(records, [&] {
     route(below, nullptr);
     for (size_t index = 0; index < count_; ++index) {
@@ -211,7 +235,7 @@ Tally Holdings::restore(std::span<const uint64_t> records, Node below, bool is_d
       check_own_work(insertion == shard::Insertion::kNew, "a cell has had a state twice");
       auto& cell = static_cast<Cell&>(*probe.partition);
       cell.states_at_birth = ++cell.states;
-      is_done ? add_state(cell.done, probe) : add_waiting(cell, probe);
+      is_done ? cell.done.add(probe) : add_waiting(cell, probe);
       if (copies != nullptr) copies->add(probe);
     }
   });
@@ -224,18 +248,29 @@ void Holdings::read(const shard::LevelStates& states, const auto& visit) const {
   for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) visit(records);
 }
 
-// Afterwards all that waits is in `found`.
+void Holdings::read(const Pile& pile, const auto& visit) const {
+  for (const auto& lot : pile.lots()) read(*lot, visit);
+}
+
+// Afterwards each state is in `found` or in `done`.
 void Holdings::rewind(Cell& cell) {
-  std::vector<uint64_t> room(kRound * steps_.words);
-  while (cell.unread() > 0) {
-    cell.end_reading(in_rounds(cell.read(room, steps_.words), [&] {
-      for (const shard::Probe& probe : std::span(probes_).first(count_)) add_state(cell.found, probe);
-    }));
-  }
+  uint64_t before = 0;
+  read(cell.frontier, [&](auto records) {
+    in_rounds(records, [&] {
+      for (const shard::Probe& probe : std::span(probes_).first(count_)) {
+        if (before++ >= cell.expanded) {
+          add_state(cell.found, probe);
+        } else if (cell.keeps_frontier()) {
+          cell.done.add(probe);
+        }
+      }
+    });
+  });
+  cell.forget_frontier();
 }
 
 std::unique_ptr<Cell> Holdings::remove(Cell& cell) {
-  backlog_ -= cell.backlog();
+  backlogs_[cell.band] -= cell.backlog();
   places_[cell.number] = {};
   return std::move(cells_[cell.number]);
 }
@@ -243,18 +278,19 @@ std::unique_ptr<Cell> Holdings::remove(Cell& cell) {
 // The states that wait stand for those to come, so they have at least half of the places.
 Sample Holdings::sample_of(const Cell& cell, bool by_backlog) {
   std::vector<std::pair<uint64_t, std::vector<uint64_t>>> chosen;
-  for (const shard::LevelStates* states : {&cell.found, &cell.done}) {
-    if (by_backlog && states == &cell.done) break;
-    const uint64_t stride = states->tally().count / (by_backlog ? kSampleStates : kSampleStates / 2) + 1;
+  const auto choose = [&](const auto& states, uint64_t stride) {
     uint64_t next = 0;
-    read(*states, [&](std::span<const uint64_t> records) {
+    read(states, [&](std::span<const uint64_t> records) {
       for (; next < records.size(); next += stride * steps_.words) {
         chosen.emplace_back(steps_.fingerprinter.fingerprint(&records[next]).high,
                             std::vector(&records[next], &records[next] + steps_.words));
       }
       next -= records.size();
     });
-  }
+  };
+  const size_t places = by_backlog ? kSampleStates : kSampleStates / 2;
+  choose(cell.found, cell.backlog() / places + 1);
+  if (!by_backlog) choose(cell.done, cell.done.size() / places + 1);
   std::ranges::sort(chosen);
   Sample sample(steps_, cell.region);
   const uint64_t most_work = steps_.work + kSampleWork;
@@ -278,17 +314,17 @@ void Holdings::split(Cell& cell, bool by_backlog) {
   const std::unique_ptr<Cell> old = remove(cell);
   for (const Plot& plot : plots) tree_.follow(old->number, plot.path);
   places_.resize(tree_.size());
-  Tally states;
+  Sums states;
   read(old->done, [&](auto records) { states += restore(records, old->number, true); });
   read(old->found, [&](auto records) { states += restore(records, old->number, false); });
-  check_own_work(states == old->visited.live(), shard::kChangedState);
+  check_own_work(states.total() == old->tally(), shard::kChangedState);
 }
 
 bool Holdings::split_a_large_cell() {
   if (large_.empty()) return false;
   Cell* cell = cell_at(large_.back());
   large_.pop_back();
-  if (cell != nullptr) split(*cell, false);
+  if (cell != nullptr && !cell->is_retired) split(*cell, false);
   return true;
 }
 
@@ -301,15 +337,21 @@ void Holdings::give(Node node, Peer& to) {
     if (cell_at(leaf) == nullptr) continue;
     rewind(*cell_at(leaf));
     const std::unique_ptr<Cell> cell = remove(*cell_at(leaf));
-    to.account.out.done += cell->done.tally();
-    for (shard::LevelStates* states : {&cell->done, &cell->found}) {
-      std::vector<std::string>& runs = states == &cell->done ? gift.done : gift.waiting;
-      for (size_t piece = 0; piece < states->pieces(); ++piece) states->encode(piece, runs.emplace_back());
-      gift.states += states->tally();
-      if (post_.keeps) to.kept.take(*states);
-    }
+    const auto pack = [](const shard::LevelStates& states, std::vector<std::string>& runs) {
+      for (size_t piece = 0; piece < states.pieces(); ++piece) states.encode(piece, runs.emplace_back());
+      return states.tally();
+    };
+    Tally done;
+    for (const auto& lot : cell->done.lots()) done += pack(*lot, gift.done);
+    const Tally states = done + pack(cell->found, gift.waiting);
+    check_own_work(states == cell->tally(), shard::kChangedState);
+    gift.states += states;
+    to.account.out.done.of_band[cell->band] += done;
+    to.account.out.cells.of_band[cell->band] += states;
+    if (!post_.keeps()) continue;
+    to.kept.take(cell->done);
+    to.kept.take(cell->found);
   }
-  to.account.out.cells += gift.states;
   tree_.apply(gift.move);
   places_.assign(tree_.size(), {});
   post_.send(to, search::encode(Parcel::kGift, gift));
@@ -320,18 +362,20 @@ Move Holdings::accept(const Gift& gift, Peer& from) {
   for (const Path& path : gift.leaves) tree_.follow(node, path, self_);
   apply({&gift.move, 1});
   const auto restore_all = [&](const std::vector<std::string>& runs, bool is_done) {
-    Tally total;
+    Sums total;
     for (const std::string& run : runs) {
       shard::RecordReader(run, steps_.words).read([&](std::span<const uint64_t> records) {
-        total += restore(records, node, is_done, is_done && post_.keeps ? &from.trusted : nullptr);
+        total += restore(records, node, is_done, is_done && post_.keeps() ? &from.trusted : nullptr);
         return true;
       });
     }
     return total;
   };
-  const Tally done = restore_all(gift.done, true);
-  const Tally states = done + restore_all(gift.waiting, false);
-  if (states != gift.states) throw search::Setback{search::Setback::kFailedCheck, "a gift has changed"};
+  const Sums done = restore_all(gift.done, true);
+  Sums states = restore_all(gift.waiting, false);
+  states += done;
+  if (states.total() != gift.states)
+    throw search::Setback{search::Setback::kFailedCheck, "a gift has changed"};
   from.account.in.done += done;
   from.account.in.cells += states;
   return gift.move;

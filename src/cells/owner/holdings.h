@@ -8,14 +8,14 @@
 #include <array>
 #include <cstdint>
 #include <deque>
-#include <map>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "cells/owner/cell.h"
 #include "cells/owner/post.h"
-#include "cells/tree/survey.h"
+#include "cells/tree/bands.h"
+#include "cells/tree/sample.h"
 #include "shard/recent_states.h"
 
 namespace ringcheck::cells {
@@ -28,20 +28,27 @@ class Holdings {
   bool owns(Node leaf) const { return tree_.owner(leaf) == self_; }
   // Null if it is another's, or has no states.
   Cell* cell_at(Node leaf) const { return leaf < cells_.size() ? cells_[leaf].get() : nullptr; }
-  uint64_t backlog() const { return backlog_; }
+  const Bands& bands() const { return bands_; }
+  // The leaves that it owns in a band.
+  std::vector<Node> leaves_in(uint32_t band);
+  uint64_t backlog() const;     // In the bands that are due.
+  uint32_t least_band() const;  // With any backlog, or else their count.
   uint64_t most_cell_states() const { return most_cell_states_; }
   void apply(std::span<const Move> moves);
 
-  // These give the tally of the records. The first enters them in the books as made, and the second leaves it
+  uint32_t due_bands = kMostBands;
+
+  // These give the sums of the records. The first enters them in the books as made, and the second leaves it
   // to the caller to say where they came from. Most successors of a cell's states are in it again.
-  Tally file_successors(std::span<const uint64_t> records, const Cell* from);
-  Tally file(std::span<const uint64_t> records);
+  Sums file_successors(std::span<const uint64_t> records, const Cell* from);
+  Sums file(std::span<const uint64_t> records);
 
   // The cell whose turn it is. There must be a backlog.
   Cell& next_cell();
   // Between these two, the cell must not be split or given away.
   std::span<uint64_t> begin_batch(Cell& cell, std::span<uint64_t> room);
   void end_batch(Cell& cell, std::span<const uint64_t> records);
+  Sums sums_of(std::span<const uint64_t> records);
   uint64_t expanded_progress() const { return expanded_progress_; }
 
   // No batch may be midway in any of the rest.
@@ -65,13 +72,14 @@ class Holdings {
   };
 
   void hash(std::span<const uint64_t> records);
-  Tally in_rounds(std::span<const uint64_t> records, const auto& act);
+  Sums in_rounds(std::span<const uint64_t> records, const auto& act);
   void route(Node from, const Cell* likely);
   void resolve(Node leaf);
-  Tally probe(bool may_spare);  // Gives those that it spared.
+  void probe(Sums* spared);  // It spares none if that is null.
   void add_waiting(Cell& cell, const shard::Probe& probe);
-  Tally restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies = nullptr);
+  Sums restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies = nullptr);
   void read(const shard::LevelStates& states, const auto& visit) const;
+  void read(const Pile& pile, const auto& visit) const;
   void rewind(Cell& cell);
   std::unique_ptr<Cell> remove(Cell& cell);
   Sample sample_of(const Cell& cell, bool by_backlog);
@@ -88,16 +96,17 @@ class Holdings {
   std::vector<std::unique_ptr<Cell>> cells_;  // These two are by node.
   std::vector<Place> places_;
   shard::RecentStates sent_lately_;
-  uint64_t backlog_ = 0;
+  std::array<uint64_t, kMostBands> backlogs_{};
   uint64_t expanded_progress_ = 0;
-  std::map<uint32_t, std::deque<Node>> queues_;  // By band. Some of their cells may be gone.
-  uint64_t turn_states_ = 0;                     // That the first cell has had in its turn.
+  std::array<std::deque<Node>, kMostBands> queues_;  // Some of their cells may be gone.
+  uint64_t turn_states_ = 0;                         // That the first cell has had in its turn.
   std::vector<Node> large_;
 
   // The round in hand.
   size_t count_ = 0;
   std::array<shard::Probe, kRound> probes_{};
   std::array<Tag, kRound> tags_{};
+  std::array<uint32_t, kRound> bands_of_{};
   std::array<Node, kRound> leaves_{};
 };
 

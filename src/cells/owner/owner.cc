@@ -1,7 +1,6 @@
 #include "cells/owner/owner.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "cells/owner/giving.h"
@@ -17,6 +16,9 @@ constexpr double kUsualStateUs = 2;
 constexpr double kRecentStates = 100'000;
 constexpr uint64_t kSlicesOfFiling = 4;  // Arrivals come first, but cannot keep it from all else.
 constexpr uint64_t kSpillBytes = 2 << 20;
+// As Arena::fill(). Above the first, what only a loss would read goes to disk.
+constexpr double kAmpleFill = 0.4;
+constexpr double kShortFill = 0.6;
 // While it is busy, a link waits so many times SearchTuning::probe_after_us for its peer's own next message.
 constexpr uint64_t kBusyIntervals = 25;
 
@@ -66,6 +68,7 @@ bool Owner::obey(const SurveyOrder& order) {
 }
 
 void Owner::lose(MemberId member) {
+  if (has_started_ && !post_.keeps()) throw Setback{Setback::kLostCheckpoint, "a member was lost"};
   post_.lose(post_.peer(member));
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
@@ -75,6 +78,7 @@ void Owner::lose(MemberId member) {
 
 bool Owner::obey(const News& news) {
   members_ = news.members;
+  has_news_ = std::exchange(holdings_.due_bands, news.due_bands) != news.due_bands || has_news_;
   holdings_.apply(news.moves);
   for (const MemberId member : news.lost) lose(member);
   for (auto& [id, peer] : post_.peers()) {
@@ -86,8 +90,8 @@ bool Owner::obey(const News& news) {
   if (std::exchange(has_started_, true)) return true;
   if (leader_ == setup_.config.self) books_.initial += holdings_.file(setup_.model->initial_state());
   // With these, all bands have work from the start.
-  check_own_work(holdings_.file(std::exchange(seeds_, {})) == seeds_tally_, shard::kChangedState);
-  books_.made += seeds_tally_;
+  check_own_work(holdings_.file_successors(std::exchange(seeds_, {}), nullptr).total() == seeds_tally_,
+                 shard::kChangedState);
   return true;
 }
 
@@ -99,28 +103,47 @@ bool Owner::obey(const GiftOrder& order) {
   return has_news_ = true;
 }
 
-bool Owner::obey(const AuditOrder& order) {
-  const Tree& tree = holdings_.tree();
-  while (audited_ < tree.size()) {
-    Cell* cell = holdings_.cell_at(audited_++);
-    if (cell == nullptr) continue;
-    cell->visited.for_each_slice(
-        [](const shard::Slice& slice) { check_own_work(slice.table.is_intact(), kChangedFingerprint); });
+// False if it must be called again.
+bool Owner::for_audited_cells(const auto& act) {
+  while (next_audited_ < holdings_.tree().size()) {
+    Cell* cell = holdings_.cell_at(next_audited_++);
+    if (cell == nullptr || !cell->was_audited || cell->is_retired) continue;
+    act(*cell);
     if (setup_.now_us() - now_us_ > pace_.slice_us) return false;
   }
-  audited_ = 0;
-  Tally tables;
-  uint64_t territory = 0;
-  for (const Node leaf : tree.leaves_of(kRoot)) {
-    if (!holdings_.owns(leaf)) continue;
-    territory += tree.territory(leaf);
-    if (const Cell* cell = holdings_.cell_at(leaf)) tables += cell->visited.live();
+  next_audited_ = 0;
+  return true;
+}
+
+// Tables are read through when they are retired, and so only the last audit reads any.
+bool Owner::obey(const AuditOrder& order) {
+  if (next_audited_ == 0) {
+    Tally tables;
+    uint64_t territory = 0;
+    for (uint32_t band = 0; band < holdings_.bands().count; ++band) {
+      for (const Node leaf : holdings_.leaves_in(band)) {
+        Cell* cell = holdings_.cell_at(leaf);
+        if (cell != nullptr) cell->was_audited = band < order.line;
+        if (cell != nullptr && cell->was_audited) tables += cell->tally();
+        territory += band < order.line ? holdings_.tree().territory(leaf) : 0;
+      }
+    }
+    statement_ = books_.close(setup_.config.self, order.present, order.line, tables);
+    statement_.territory = territory;
+    statement_.transitions = transitions_;
+    statement_.coverage = steps_.coverage();
   }
-  next_.statement = books_.close(setup_.config.self, order.present, tables);
-  next_.statement->territory = territory;
-  next_.statement->transitions = transitions_;
-  next_.statement->coverage = steps_.coverage();
+  const auto check_tables = [](Cell& cell) {
+    cell.visited.for_each_slice(
+        [](const shard::Slice& slice) { check_own_work(slice.table.is_intact(), kChangedFingerprint); });
+  };
+  if (order.line == holdings_.bands().count && !for_audited_cells(check_tables)) return false;
+  next_.statement = std::move(statement_);
   return has_news_ = true;
+}
+
+bool Owner::obey(const RetireOrder& /*order*/) {
+  return for_audited_cells([](Cell& cell) { cell.retire(); });
 }
 
 void Owner::take_parcel(Peer& from, std::string_view payload) {
@@ -139,13 +162,13 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
     charge(Activity::kMoving);
   } else {
     Tally sent;
-    Tally got;
+    Sums got;
     reader(sent);
     shard::RecordReader(reader.rest(), steps_.words).read([&](std::span<const uint64_t> records) {
       got += holdings_.file(records);
       return true;
     });
-    if (got != sent) throw Setback{Setback::kFailedCheck, "states have changed on their way"};
+    if (got.total() != sent) throw Setback{Setback::kFailedCheck, "states have changed on their way"};
     from.account.in.successors += got;
     charge(Activity::kExchanging);
   }
@@ -162,30 +185,43 @@ bool Owner::take_parcels() {
   return took;
 }
 
-// What only a loss would read goes first, and the states that wait go last.
-bool Owner::make_room() {
-  if (!store_.file.exists() || !store_.arena.crowded()) return false;
-  store_.file.forget_refusals();
+uint64_t Owner::spill_copies(uint64_t kept_bytes) {
   uint64_t moved = 0;
-  const auto spill = [&](auto& states, uint64_t kept_bytes) {
-    if (moved < kSpillBytes) moved += states.spill(kSpillBytes - moved, kept_bytes);
-  };
-  // At first, whatever is still filling keeps its last block.
-  for (const uint64_t kept_bytes : {shard::kSegmentBytes, size_t{0}}) {
-    for (auto& [id, peer] : post_.peers()) {
-      spill(peer.kept, kept_bytes);
-      spill(peer.trusted, 0);
-    }
-    for (shard::LevelStates Cell::*states :
-         std::array<shard::LevelStates Cell::*, 3>{&Cell::done, &Cell::found, &Cell::frontier}) {
-      for (Node node = 0; node < holdings_.tree().size() && moved < kSpillBytes; ++node) {
-        if (Cell* cell = holdings_.cell_at(node)) spill(cell->*states, cell->is_queued ? kept_bytes : 0);
-      }
-    }
-    if (moved > 0) break;
+  for (auto& [id, peer] : post_.peers()) {
+    for (Pile* pile : {&peer.kept, &peer.trusted})
+      moved += moved < kSpillBytes ? pile->spill(kSpillBytes - moved, kept_bytes) : 0;
   }
+  return moved;
+}
+
+// The states that wait go last.
+uint64_t Owner::spill_cells(uint64_t kept_bytes) {
+  uint64_t moved = 0;
+  const auto spill = [&](auto part) {
+    for (Node node = 0; node < holdings_.tree().size() && moved < kSpillBytes; ++node) {
+      if (Cell* cell = holdings_.cell_at(node))
+        moved += (cell->*part).spill(kSpillBytes - moved, cell->is_queued ? kept_bytes : 0);
+    }
+  };
+  spill(&Cell::done);
+  spill(&Cell::found);
+  spill(&Cell::frontier);
+  return moved;
+}
+
+// At first, whatever is still filling keeps its last block. With no room on disk, a fresh start after a loss
+// is better than one now.
+bool Owner::make_room() {
+  if (now_us_ < next_spill_us_ || store_.arena.fill() < kAmpleFill) return false;
+  const bool is_crowded = store_.arena.crowded();
+  store_.file.forget_refusals();
+  const bool has_moved =
+      spill_copies(shard::kSegmentBytes) > 0 ||
+      (is_crowded && (spill_cells(shard::kSegmentBytes) > 0 || spill_copies(0) + spill_cells(0) > 0));
+  if (!has_moved) next_spill_us_ = now_us_ + pace_.slice_us;
+  if (is_crowded && !has_moved && post_.keeps()) post_.stop_keeping();
   charge(Activity::kSaving);
-  return moved > 0;
+  return has_moved;
 }
 
 void Owner::expand() {
@@ -193,12 +229,13 @@ void Owner::expand() {
     batch_cell_ = to_expand_.size() > 0 ? nullptr : &holdings_.next_cell();
     batch_ = batch_cell_ != nullptr ? holdings_.begin_batch(*batch_cell_, room_) : to_expand_.read(room_);
   }
-  const Tally successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
+  const Sums successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
   steps_.check_successors();
-  transitions_ += successors.count;
+  transitions_ += successors.total().count;
   if (steps_.is_midway()) return;
+  expanded_ += batch_.size() / steps_.words;
   if (batch_cell_ != nullptr) return holdings_.end_batch(*batch_cell_, batch_);
-  books_.expanded_again += steps_.fingerprinter.tally(batch_);
+  books_.expanded_again += holdings_.sums_of(batch_);
 }
 
 bool Owner::search() {
@@ -207,7 +244,7 @@ bool Owner::search() {
   if (!steps_.is_midway() && (backlog() == 0 || post_.is_backed_up())) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
-  const uint64_t before = books_.expanded.count;
+  const uint64_t before = expanded_;
   do {
     if (to_file_.size() > 0 && !steps_.is_midway()) {
       books_.refiled += holdings_.file(to_file_.read(room_));
@@ -216,8 +253,8 @@ bool Owner::search() {
     }
     charge(Activity::kSearching);
   } while (backlog() > 0 && now_us_ - begun_us < pace_.slice_us &&
-           books_.expanded.count - before < setup_.config.tuning.slice_states);
-  const auto states = static_cast<double>(books_.expanded.count - before);
+           expanded_ - before < setup_.config.tuning.slice_states);
+  const auto states = static_cast<double>(expanded_ - before);
   const double kept = kRecentStates / (kRecentStates + states);
   // While it has had a backlog, whatever else it did has slowed that too.
   const uint64_t took_us =
@@ -276,9 +313,11 @@ void Owner::report() {
   Report report = std::move(next_);
   next_ = {.orders = report.orders, .answers = report.answers, .searching_us = report.searching_us};
   report.is_idle = is_idle();
+  report.least_band = to_file_.size() + to_expand_.size() > 0 ? 0 : holdings_.least_band();
+  report.is_short_of_memory = store_.arena.fill() > kShortFill;
   report.backlog_us = backlog_us();
-  report.found = books_.inserted.count;
-  report.expanded = books_.expanded.count;
+  report.found = books_.inserted.total().count;
+  report.expanded = expanded_;
   report.progress = holdings_.expanded_progress();
   report.memory_bytes = memory_bytes() + disk_bytes();
   post_.describe(report);

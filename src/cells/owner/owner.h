@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cells/owner/holdings.h"
+#include "cells/tree/survey.h"
 #include "search/common/time_account.h"
 
 namespace ringcheck::cells {
@@ -22,7 +23,7 @@ class Owner {
  public:
   Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader, search::TimeAccount& time);
 
-  void take(Order order) { orders_.push_back(std::move(order)); }
+  void take(const Order& order) { orders_.push_back(order); }
   // As SearchMember::work.
   bool work();
 
@@ -41,10 +42,14 @@ class Owner {
   bool obey(const News& news);
   bool obey(const GiftOrder& order);
   bool obey(const AuditOrder& order);
+  bool obey(const RetireOrder& order);
+  bool for_audited_cells(const auto& act);
   void lose(MemberId member);
   bool take_parcels();
   void take_parcel(Peer& from, std::string_view payload);
   bool make_room();
+  uint64_t spill_copies(uint64_t kept_bytes);
+  uint64_t spill_cells(uint64_t kept_bytes);
   bool search();
   void expand();
 
@@ -73,15 +78,18 @@ class Owner {
   std::optional<Survey> survey_;
   std::vector<uint64_t> seeds_;  // The states of its surveys, until it starts.
   Tally seeds_tally_;
-  Node audited_ = 0;  // The tables of the nodes before it have been read for the audit in hand.
+  Statement statement_;    // While its tables are being read.
+  Node next_audited_ = 0;  // Where for_audited_cells() goes on.
   bool has_started_ = false;
 
   std::vector<uint64_t> room_ = std::vector<uint64_t>(steps_.batch_words);
   std::span<const uint64_t> batch_;
   Cell* batch_cell_ = nullptr;  // Null if the batch is expanded again.
+  uint64_t expanded_ = 0;
   uint64_t transitions_ = 0;
   double recent_us_ = 0;  // What so many states have lately taken.
   double recent_states_ = 0;
+  uint64_t next_spill_us_ = 0;
   uint64_t worked_us_ = 0;  // When it last searched,
   bool is_busy_ = false;    // and whether it could then have gone on.
 

@@ -12,7 +12,7 @@ constexpr size_t kMostWaitingWindows = 16;
 }  // namespace
 
 Post::Post(const search::MemberSetup& setup, search::Links& links, Books& books, Store& store)
-    : keeps(setup.has_log()),
+    : keeps_(setup.has_log()),
       self_(setup.config.self),
       pace_(setup.config.tuning),
       window_bytes_(setup.config.tuning.window_bytes),
@@ -75,13 +75,22 @@ void Post::lose(Peer& peer) {
   links_.drop(peer.id);
 }
 
+void Post::stop_keeping() {
+  keeps_ = false;
+  for (auto& [id, peer] : peers_) {
+    if (peer.is_lost) continue;
+    peer.kept.clear();
+    peer.trusted.clear();
+  }
+}
+
 void Post::describe(Report& report) const {
   report.sent_bytes = sent_bytes_;
   for (const auto& [id, peer] : peers_) {
     report.in_transit += peer.is_lost ? 0 : peer.in_transit;
-    report.unfound += peer.is_lost ? peer.account.out.cells.count : 0;
-    report.sent_states += peer.account.out.successors.count;
-    report.moved_states += peer.account.out.cells.count;
+    report.unfound += peer.is_lost ? peer.account.out.cells.total().count : 0;
+    report.sent_states += peer.account.out.successors.total().count;
+    report.moved_states += peer.account.out.cells.total().count;
   }
 }
 

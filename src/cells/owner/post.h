@@ -40,10 +40,10 @@ class Post {
   Peer& peer(MemberId id);
   std::map<MemberId, Peer>& peers() { return peers_; }
 
-  void add(Peer& to, const shard::Probe& probe) {
+  void add(Peer& to, const shard::Probe& probe, uint32_t band) {
     const Tally tally = probe.fingerprint.tally(probe.progress);
-    to.account.out.successors += tally;
-    if (keeps) to.kept.add(probe);
+    to.account.out.successors.of_band[band] += tally;
+    if (keeps_ || to.is_lost) to.kept.add(probe);
     if (to.is_lost) [[unlikely]] {
       return;
     }
@@ -65,12 +65,15 @@ class Post {
   bool is_backed_up() const { return is_backed_up_; }
   void describe(Report& report) const;
 
-  const bool keeps;
+  bool keeps() const { return keeps_; }
+  // Frees the copies, and makes no more.
+  void stop_keeping();
 
  private:
   search::PeerLane& lane_to(const Peer& peer) { return links_.to(peer.id, search::Lane::kLevels); }
   void send_outlet(Peer& to);
 
+  bool keeps_;
   const MemberId self_;
   const Pace pace_;
   const size_t window_bytes_;

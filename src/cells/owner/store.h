@@ -3,7 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <memory>
 #include <new>
 #include <span>
@@ -28,7 +28,7 @@ inline void add_state(shard::LevelStates& states, const shard::Probe& probe) {
   if (!states.add(probe.record, probe.fingerprint, probe.progress)) throw std::bad_alloc();
 }
 
-// States that are first added to, and then read once.
+// States in no order. Once it is being read, only others that are taken may join it.
 class Pile {
  public:
   explicit Pile(Store& store) : store_(store) {}
@@ -42,7 +42,13 @@ class Pile {
   void take(shard::LevelStates& states);
   void take(Pile& other);
 
+  void clear() {
+    lots_.clear();
+    size_ = unread_ = 0;
+  }
+
   uint64_t size() const { return size_; }
+  const std::list<std::unique_ptr<shard::LevelStates>>& lots() const { return lots_; }
   // Removes as many as fit into `room`, and returns them.
   std::span<uint64_t> read(std::span<uint64_t> room);
   // As LevelStates::spill().
@@ -52,7 +58,7 @@ class Pile {
   void add_lot();
 
   Store& store_;
-  std::deque<std::unique_ptr<shard::LevelStates>> lots_;
+  std::list<std::unique_ptr<shard::LevelStates>> lots_;
   uint64_t size_ = 0;
   shard::LevelReader reader_;
   uint64_t unread_ = 0;  // Of the first lot, or 0 if the reader is not on it.

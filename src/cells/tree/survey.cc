@@ -17,21 +17,11 @@ constexpr size_t kMostHalvings = 5;
 
 }  // namespace
 
-Path Bands::path_to(uint32_t band) const {
-  Path path;
-  for (uint32_t low = 0, high = count; high - low > 1;) {
-    const uint32_t middle = (low + high) / 2;
-    path.push_back({Test::of_progress(middle * width), band >= middle});
-    (band >= middle ? low : high) = middle;
-  }
-  return path;
-}
-
 Survey::Survey(search::Steps& steps, std::span<const uint64_t> initial_state, const Bands& bands,
                uint32_t band, size_t states)
     : steps_(steps),
-      near_(std::max(uint64_t{band} * bands.width, kValuesBefore) - kValuesBefore),
-      high_(band + 1 == bands.count ? UINT64_MAX : uint64_t{band + 1} * bands.width),
+      near_(std::max<uint64_t>(bands.start_of(band), kValuesBefore) - kValuesBefore),
+      high_(band + 1 == bands.count ? UINT64_MAX : bands.start_of(band + 1)),
       budget_(std::min(states, kMostSampleWords / steps.words)),
       sample_(steps, Region(bands.path_to(band))),
       width_(kNarrowWidth),

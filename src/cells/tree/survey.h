@@ -11,23 +11,10 @@
 #include <unordered_set>
 #include <vector>
 
+#include "cells/tree/bands.h"
 #include "cells/tree/sample.h"
 
 namespace ringcheck::cells {
-
-// Members take the cells of the lowest band first, and each has a share of every band.
-struct Bands {
-  static constexpr uint64_t kMost = 10;
-
-  explicit Bands(uint64_t final_progress)
-      : width(shard::capped_progress(final_progress) / kMost + 1),
-        count(shard::capped_progress(final_progress) / width + 1) {}
-
-  Path path_to(uint32_t band) const;
-
-  uint32_t width;  // In values of progress. The last has no end.
-  uint32_t count;
-};
 
 class Survey {
  public:

@@ -1,0 +1,55 @@
+// The top of every tree cuts progress into bands. Members take the cells of the lowest band first, each has a
+// share of every band, and the bands that the search has passed are freed.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "cells/tree/tree.h"
+
+namespace ringcheck::cells {
+
+inline constexpr uint32_t kMostBands = 16;
+
+struct Bands {
+  explicit Bands(uint64_t final_progress)
+      : shift(std::bit_width(shard::capped_progress(final_progress) / kMostBands)),
+        count((shard::capped_progress(final_progress) >> shift) + 1) {}
+
+  uint32_t of(shard::Progress progress) const { return std::min(progress >> shift, count - 1); }
+  shard::Progress start_of(uint32_t band) const { return band << shift; }
+
+  Path path_to(uint32_t band) const {
+    Path path;
+    for (uint32_t low = 0, high = count; high - low > 1;) {
+      const uint32_t middle = (low + high) / 2;
+      path.push_back({Test::of_progress(start_of(middle)), band >= middle});
+      (band >= middle ? low : high) = middle;
+    }
+    return path;
+  }
+
+  uint32_t shift;
+  uint32_t count;  // The last has no end.
+};
+
+// A Tally for each band.
+struct Sums {
+  std::array<Tally, kMostBands> of_band{};
+
+  Tally below(uint32_t line) const {
+    Tally total;
+    for (uint32_t band = 0; band < line; ++band) total += of_band[band];
+    return total;
+  }
+  Tally total() const { return below(kMostBands); }
+
+  Sums& operator+=(const Sums& other) {
+    for (uint32_t band = 0; band < kMostBands; ++band) of_band[band] += other.of_band[band];
+    return *this;
+  }
+};
+
+}  // namespace ringcheck::cells
