@@ -47,7 +47,7 @@ struct SearchTuning {
   // states that they have passed, and survive the loss of the leader. Turn it on for wide jobs that fit in
   // memory. See journal/cells.md.
   bool by_cells = false;
-  uint32_t cell_states = 1 << 18;  // A cell that has more is split.
+  uint32_t cell_states = 1 << 20;  // A cell that has more is split.
   uint32_t survey_states = 80;     // That a survey takes of one band, for each member.
   uint32_t message_us = 300;       // What a message costs its two ends. The times of cells are multiples.
 };

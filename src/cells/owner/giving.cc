@@ -8,7 +8,7 @@ namespace ringcheck::cells {
 namespace {
 
 constexpr uint32_t kMostGifts = 4;
-constexpr uint64_t kMostCellsOfAGift = 2;  // By their states, as if all were full.
+constexpr uint64_t kGiftsPerFullCell = 2;  // By their states. A larger gift would stand still too long.
 // In states moved for each that waits. Above the first a split is tried, and above the second nothing is
 // given.
 constexpr double kGoodPrice = 8;
@@ -24,7 +24,7 @@ struct Offer {
 
 Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_states) {
   const Tree& tree = holdings.tree();
-  const uint64_t most_states = kMostCellsOfAGift * holdings.most_cell_states();
+  const uint64_t most_states = holdings.most_cell_states() / kGiftsPerFullCell;
   std::vector<Offer> offers(tree.size());
   Offer best;
   for (Node node = tree.size(); node-- > 0;) {
@@ -73,7 +73,9 @@ void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states) {
     Cell& fullest = fullest_cell(holdings);
     const bool is_lumpy = fullest.backlog() > half - given && 4 * offer.gain < half - given;
     const bool has_aged = fullest.states > 2 * fullest.states_at_birth && costs_over(kGoodPrice);
-    if ((is_lumpy || has_aged) && !std::exchange(has_split, true)) {
+    const bool is_too_large =
+        kGiftsPerFullCell * fullest.states > holdings.most_cell_states() && costs_over(kGoodPrice);
+    if ((is_lumpy || has_aged || is_too_large) && !std::exchange(has_split, true)) {
       holdings.split(fullest, true);
       offer = best_offer(holdings, half - given, fixed_states);
     }

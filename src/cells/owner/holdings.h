@@ -2,7 +2,7 @@
 // state is entered in the books where it happens.
 //
 // A cell is split as soon as it passes SearchTuning::cell_states. So the tree goes on learning from the real
-// states, and whatever has work waiting is small enough to be given away at once. Not thread-safe.
+// states, and whatever has work waiting can soon be given away. Not thread-safe.
 #pragma once
 
 #include <array>
