@@ -43,13 +43,14 @@ struct SearchTuning {
   uint64_t stretch_us = 1'000'000;       // About the work of a stretch, unless one value of progress is more.
   uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
 
-  // Proofs go by cells, which is two to three times as fast on a large group. It is off until cells free the
-  // states that they have passed, and survive the loss of the leader. Turn it on for wide jobs that fit in
-  // memory. See journal/cells.md.
+  // Proofs go by cells, which is two to three times as fast on a large group. It is off until cells have
+  // checkpoints, since a new leader or a power cut means a fresh start. Turn it on for wide jobs on a calm
+  // fleet. See journal/cells.md.
   bool by_cells = false;
-  uint32_t cell_states = 1 << 20;  // A cell that has more is split.
-  uint32_t survey_states = 80;     // That a survey takes of one band, for each member.
-  uint32_t message_us = 300;       // What a message costs its two ends. The times of cells are multiples.
+  uint64_t most_cell_progress = 512;  // A longer proof is faster by stretches, and takes less memory.
+  uint32_t cell_states = 1 << 20;     // A cell that has more is split.
+  uint32_t survey_states = 80;        // That a survey takes of one band, for each member.
+  uint32_t message_us = 300;          // What a message costs its two ends. The times of cells are multiples.
 };
 
 // Fixed for a member's life.

@@ -17,6 +17,7 @@ inline bool goes_by_stretches(const MemberConfig& config) {
 // outside.
 inline bool goes_by_cells(const MemberConfig& config) {
   return config.tuning.by_cells && config.limits.any_order &&
+         config.final_progress <= config.tuning.most_cell_progress &&
          (goes_by_stretches(config) || !config.limits.max_depth);
 }
 
