@@ -28,7 +28,6 @@ class MeddledModel : public Model {
     return std::make_unique<Steps>(real_->expander(), expand_);
   }
   std::unique_ptr<Expander> small_expander() const override { return real_->small_expander(); }
-  const Model& for_runs() const override { return real_->for_runs(); }
 
   std::optional<ViolationKind> initial;
 
