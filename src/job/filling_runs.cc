@@ -30,6 +30,7 @@ constexpr uint32_t kStepsBetweenLooks = 7;
 // Where a long queue can be drained in any order, each step is slow. A queue that is still growing after this
 // much work is too long for any search, and counts as full.
 constexpr uint64_t kMostWork = 2'000'000'000;
+constexpr size_t kLongQueue = 32;
 constexpr int64_t kLongLength = 100'000;
 
 bool may_end_old_values(const State& state, Step step) {
@@ -66,6 +67,24 @@ Step habit_of(const State& state, Step drawn, std::span<const Step> steps, uint3
   return drawn;
 }
 
+// Any item of a placement queue may be the next to go, so listing them takes as long as it is. Of a long
+// queue that is to be filled, only the head is offered.
+std::vector<Step> steps_to_fill(const Fabric& fabric, const State& state, const DefaultBound& bound,
+                                std::mt19937_64& random) {
+  std::vector<Step> heads;
+  size_t longest = 0;
+  if (bound.pair != kNone && bound.queue == Points::kPlacementQueue) {
+    for (const EndId end : {2 * bound.pair, 2 * bound.pair + 1}) {
+      longest = std::max(longest, state.ends[end].placement.size());
+      if (fabric.enabled(state, {StepKind::kPlace, end})) heads.push_back({StepKind::kPlace, end});
+    }
+  }
+  if (longest < kLongQueue || heads.empty()) return sample_steps(fabric, state, random);
+  std::vector<Step> steps = sample_steps(fabric, state, random, bound.pair);
+  steps.insert(steps.end(), heads.begin(), heads.end());
+  return steps;
+}
+
 // Adds the steps that it takes to `spent`.
 bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uint32_t seed, uint64_t& spent) {
   std::mt19937_64 random(seed);
@@ -84,7 +103,7 @@ bool run_fills(const Fabric& fabric, State state, const DefaultBound& bound, uin
   uint64_t work = 0;
   for (uint64_t taken = 0; taken < grew_at + patience && work < kMostWork && !reached.flags[bound.point];
        ++taken, ++spent) {
-    std::vector<Step> steps = sample_steps(fabric, state, random);
+    std::vector<Step> steps = steps_to_fill(fabric, state, bound, random);
     const bool is_free = taken < free_steps;
     if (!is_free || random() % free_steps >= kFaultsWhileFree)
       std::erase_if(steps, [&](Step step) {

@@ -15,7 +15,8 @@
 namespace ringcheck {
 namespace {
 
-// For each kind of queue. It goes on for twice as long as it took that to grow last.
+// For each kind of queue. It goes on for twice as long as it took that to grow last. Only a queue
+// that keeps growing, by a place in so many steps, is followed past the most work.
 constexpr uint64_t kLeastPilotWork = 20'000'000;
 constexpr uint64_t kMostPilotWork = 200'000'000;
 constexpr uint64_t kStepsPerPlace = 30;
@@ -63,8 +64,8 @@ class PilotRuns {
 
   bool has_work() const {
     const bool lacks_steps = filling_.steps < kStepsPerPlace * filling_.most;
-    return filling_.work <
-           std::clamp(lacks_steps ? kMostPilotWork : 2 * filling_.grew_at, kLeastPilotWork, kMostPilotWork);
+    const uint64_t twice = std::max(2 * filling_.grew_at, kLeastPilotWork);
+    return filling_.work < (lacks_steps ? std::max(twice, kMostPilotWork) : std::min(twice, kMostPilotWork));
   }
 
   // It ends a while after the queue last grew, or where each step leads back into it.
@@ -132,7 +133,7 @@ std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& wr
 
 Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old_values = kFirstOldValues) {
   const auto families = gauged_bounds(written, raised);
-  uint32_t ample = std::clamp(5 * written.words / 2, kLeastPilotRoom, 8 * kLeastPilotRoom);
+  uint32_t ample = std::max(5 * written.words / 2, kLeastPilotRoom);
   for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
   Bounds room = raised;
   for (const auto& [name, family] : families) {

@@ -27,9 +27,10 @@ bool has_wide_choice(const Fabric& fabric, const State& state) {
   return false;
 }
 
-std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt19937_64& random) {
+std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt19937_64& random,
+                               uint32_t unplaced) {
   std::vector<Step> steps;
-  if (!has_wide_choice(fabric, state)) {
+  if (unplaced == kNone && !has_wide_choice(fabric, state)) {
     fabric.list_all(state, steps);
     return steps;
   }
@@ -38,7 +39,7 @@ std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt
       if (const auto last = kind == StepKind::kThread ? wide_choice_of(fabric, state, actor) : std::nullopt) {
         for (const uint32_t which : {0U, *last, static_cast<uint32_t>(random() % *last)})
           steps.push_back({kind, actor, which});
-      } else {
+      } else if (kind != StepKind::kPlace || actor / 2 != unplaced) {
         fabric.list(state, kind, actor, steps);
       }
     }

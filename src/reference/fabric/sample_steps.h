@@ -13,6 +13,8 @@ namespace ringcheck {
 bool has_wide_choice(const Fabric& fabric, const State& state);
 
 // As Fabric::list_all(), but of such an `any` it gives only the first value, the last, and one at random.
-std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt19937_64& random);
+// It leaves out the placings of the queue pair `unplaced`, which take as long to list as their queue is.
+std::vector<Step> sample_steps(const Fabric& fabric, const State& state, std::mt19937_64& random,
+                               uint32_t unplaced = kNone);
 
 }  // namespace ringcheck
