@@ -25,8 +25,8 @@ std::vector<bool> find_plain_arrays(const Plan& plan) {
   std::vector<bool> arrays(program.arrays.size());
   for (uint32_t id = 0; id < program.arrays.size(); ++id) {
     arrays[id] = plan.usage.arrays[id].read && !program.arrays[id].device && !program.arrays[id].persistent &&
-                 !program.arrays[id].is_crash_mark && program.arrays[id].size <= DeadValues::kMostWords &&
-                 !plan.stale.is_dated(id) && !plan.readers.keeps_values[id];
+                 !program.arrays[id].is_crash_mark && !plan.stale.is_dated(id) &&
+                 !plan.readers.keeps_values[id];
   }
   for (const auto* properties :
        {&program.invariants, &program.finals, &program.covers, &program.exemptions}) {
@@ -304,9 +304,12 @@ DeadValues::DeadValues(const Plan& plan) {
     keys_rise.resize(program.regions.size());
     return;
   }
-  const std::vector<bool> plain = find_plain_arrays(plan);
-  arrays = private_among(plan, plain);
+  std::vector<bool> plain = find_plain_arrays(plan);
   std::vector<bool> only_loaded = only_loaded_among(program, plain);
+  // The rules for values loop over an array. The others take code for each of its words.
+  for (uint32_t array = 0; array < plain.size(); ++array)
+    plain[array] = plain[array] && program.arrays[array].size <= kMostWords;
+  arrays = private_among(plan, plain);
   for (uint32_t array = 0; array < only_loaded.size(); ++array) {
     if (Slots found = only_loaded[array] ? find_slots(plan, array) : Slots(); !found.messages.empty()) {
       slots.push_back(std::move(found));

@@ -32,7 +32,7 @@ struct DeadRules {
 };
 
 struct DeadValues {
-  static constexpr uint32_t kMostWords = 256;  // Of one array.
+  static constexpr uint32_t kMostWords = 1024;  // Of an array that is followed word by word.
 
   DeadValues() = default;
   explicit DeadValues(const Plan& plan);  // Of which all else must be made.
