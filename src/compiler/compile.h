@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "compiler/marks/trust.h"
 #include "compiler/model.h"
 #include "language/program.h"
 #include "merge/reductions.h"
@@ -18,6 +20,7 @@ struct CompileOptions {
   Reductions reductions;
   // Where the length is `any`: 0 at first, and one more after each false alarm. It changes no native code.
   uint32_t refinement = 0;
+  std::optional<compiler::Scouted> marks;  // If marks apply and this is not given, compile() scouts for them.
 };
 
 // Throws InputError if a state of the program is wider than kMaxStateBytes, or if it has too many steps to

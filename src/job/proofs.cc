@@ -54,9 +54,9 @@ void Proofs::shape(Search& search, const ProofOptions& options) const {
   search.aim = Search::Aim::kProve;
   search.limits.any_order = true;
   Reductions& reductions = search.compile.reductions;
-  reductions = for_proof(due == kCareful || marks.lose ? careful(reductions) : reductions);
+  reductions = for_proof(due == kCareful ? careful(reductions) : reductions);
   reductions.switched_off |= options.switched_off;
-  reductions.unmarked = marks.unmarked;
+  marks.apply_to(search.compile);
 }
 
 bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job) {

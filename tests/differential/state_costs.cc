@@ -106,13 +106,10 @@ class Sampler {
 
 std::shared_ptr<const Model> proof_of(const Program& written) {
   const Program program = with_bounds(written, fly_pilot(written, {}).needed);
-  Reductions proof = for_proof(kHopeful);
-  if (Plan(program, proof).reductions.applies(Reduction::kMarks)) {
-    const WeighedMarks marks = weigh_marks(program, proof);
-    proof.unmarked = marks.unmarked;
-    if (marks.lose) proof = careful(proof);
-  }
-  return compile(program, {proof});
+  CompileOptions proof{for_proof(kHopeful)};
+  if (Plan(program, proof.reductions).reductions.applies(Reduction::kMarks))
+    weigh_marks(program, proof.reductions).apply_to(proof);
+  return compile(program, proof);
 }
 
 }  // namespace

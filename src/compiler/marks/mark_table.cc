@@ -40,22 +40,34 @@ bool loads_from(const Thread& thread, uint32_t array) {
 }  // namespace
 
 Trust Trust::none(const NativeModel& model) {
-  const std::vector<bool> arrays(model.program.arrays.size());
+  const std::vector<uint8_t> arrays(model.program.arrays.size());
   return {std::vector(model.plan.readers.threads.size(), arrays), arrays,
-          std::vector(arrays.size(), model.plan.readers.threads.size() > 1)};
+          std::vector<uint8_t>(arrays.size(), model.plan.readers.threads.size() > 1)};
 }
 
 Trust Trust::all(const NativeModel& model) {
   Trust trust = none(model);
   const std::vector<bool> markable = markable_arrays(model.plan);
   for (uint32_t array = 0; array < markable.size() && !trust.loads.empty(); ++array) {
-    for (std::vector<bool>& loads : trust.loads) {
+    for (std::vector<uint8_t>& loads : trust.loads) {
       loads[array] = markable[array] && model.plan.readers.keeps_values[array];
     }
     trust.early[array] =
         markable[array] && model.pulls.is_only_loaded[array] != 0 && model.pulls.is_watched[array] == 0;
   }
   return trust;
+}
+
+Trust Trust::within(const NativeModel& model) const {
+  Trust sound = all(model);
+  if (loads.size() != sound.loads.size() || early.size() != sound.early.size()) return none(model);
+  for (uint32_t array = 0; array < early.size(); ++array) {
+    for (uint32_t reader = 0; reader < loads.size(); ++reader)
+      sound.loads[reader][array] = sound.loads[reader][array] && loads[reader].at(array);
+    sound.early[array] = sound.early[array] && early[array];
+    sound.by_word[array] = sound.by_word[array] || by_word.at(array);
+  }
+  return sound;
 }
 
 MarkTable::MarkTable(const NativeModel& native, Trust trusted)

@@ -6,18 +6,6 @@
 
 namespace ringcheck::compiler {
 
-// Where marks are used. Any part of what Trust::all() gives is sound.
-struct Trust {
-  static Trust all(const NativeModel& model);
-  static Trust none(const NativeModel& model);
-
-  std::vector<std::vector<bool>> loads;  // By reader and array.
-  std::vector<bool> early;               // By array: a write to it may be taken before its time.
-  // By array: each word that is written early gets a mark. Otherwise all its words count as marked, so that a
-  // state need not remember which were. That takes a lone reader.
-  std::vector<bool> by_word;
-};
-
 struct MarkTable {
   MarkTable(const NativeModel& native, Trust trusted);
 

@@ -126,9 +126,9 @@ class MarkedExpander final : public RecordByRecord<Expander> {
 
 class MarkedModel final : public Model {
  public:
-  MarkedModel(std::shared_ptr<const NativeModel> native, Scouted scouted)
+  MarkedModel(std::shared_ptr<const NativeModel> native, const Scouted& scouted)
       : native_(std::move(native)),
-        table_(*native_, std::move(scouted.trust)),
+        table_(*native_, scouted.trust.within(*native_)),
         initial_(native_->initial_state().begin(), native_->initial_state().end()) {
     initial_.resize(initial_.size() + 1 + scouted.most_marks);
   }
@@ -155,15 +155,14 @@ class MarkedModel final : public Model {
 
 std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native) {
   if (!native->plan.reductions.applies(Reduction::kMarks) || native->initial_violation()) return native;
-  std::optional<Scouted> scouted = scout_marks(*native);
-  return with_marks(std::move(native), std::move(scouted));
+  const Scouted scouted = native->options.marks ? *native->options.marks : scout_marks(*native);
+  return with_marks(std::move(native), scouted);
 }
 
-std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native,
-                                        std::optional<Scouted> scouted) {
-  if (!scouted || (native->state_words() + 1 + scouted->most_marks) * sizeof(uint64_t) > kMaxStateBytes)
-    return native;
-  return std::make_shared<MarkedModel>(std::move(native), std::move(*scouted));
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native, const Scouted& scouted) {
+  const size_t words = native->state_words() + 1 + scouted.most_marks;
+  if (scouted.trust.loads.empty() || words * sizeof(uint64_t) > kMaxStateBytes) return native;
+  return std::make_shared<MarkedModel>(std::move(native), scouted);
 }
 
 }  // namespace ringcheck::compiler

@@ -9,7 +9,6 @@ namespace ringcheck::compiler {
 // Gives `native` itself where marks would not pay.
 std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native);
 // For one who has already scouted it.
-std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native,
-                                        std::optional<Scouted> scouted);
+std::shared_ptr<const Model> with_marks(std::shared_ptr<const NativeModel> native, const Scouted& scouted);
 
 }  // namespace ringcheck::compiler

@@ -42,14 +42,13 @@ Reach first_levels_of(const Model& model, uint64_t most_states) {
   return {reach.states, kAllLevels};
 }
 
-uint64_t kept_in_vain(const Plan& plan, const std::optional<compiler::Scouted>& scouted) {
+uint64_t kept_in_vain(const Plan& plan, const compiler::Trust& trust) {
   uint64_t kept = 0;
   uint64_t marked = 0;
   for (uint32_t array = 0; array < plan.program.arrays.size(); ++array) {
-    const auto marks_it = [&](const std::vector<bool>& loads) -> bool { return loads[array]; };
+    const auto marks_it = [&](const auto& loads) -> bool { return loads[array]; };
     kept |= plan.readers.keeps_values[array] ? Reductions::bit_of_array(array) : 0;
-    if (scouted && std::ranges::any_of(scouted->trust.loads, marks_it))
-      marked |= Reductions::bit_of_array(array);
+    marked |= std::ranges::any_of(trust.loads, marks_it) ? Reductions::bit_of_array(array) : 0;
   }
   return kept & ~marked;
 }
@@ -58,17 +57,26 @@ WeighedMarks weigh_within_limits(const Program& program, Reductions proof) {
   const auto native =
       std::make_shared<const compiler::NativeModel>(program, CompileOptions{proof}, CodeSource());
   if (native->initial_violation()) return {};
-  const std::optional<compiler::Scouted> scouted = compiler::scout_marks(*native);
-  proof.unmarked = kept_in_vain(native->plan, scouted);
+  WeighedMarks marks{.scouted = compiler::scout_marks(*native)};
+  marks.unmarked = kept_in_vain(native->plan, marks.scouted->trust);
+  CompileOptions options{proof};
+  marks.apply_to(options);
   const std::shared_ptr<const Model> marked =
-      proof.unmarked == 0 ? compiler::with_marks(native, scouted) : compile(program, {proof});
+      marks.unmarked == 0 ? compiler::with_marks(native, *marks.scouted) : compile(program, options);
   const Reach with = first_levels_of(*marked, kMostWeighedStates);
-  if (with.depth == 0 || with.depth == kAllLevels) return {proof.unmarked};
+  if (with.depth == 0 || with.depth == kAllLevels) return marks;
   const Reach without = first_levels_of(*compile(program, {careful(proof)}), with.states / kLeastLossOfMarks);
-  return {proof.unmarked, without.depth >= with.depth};
+  marks.lose = without.depth >= with.depth;
+  return marks;
 }
 
 }  // namespace
+
+void WeighedMarks::apply_to(CompileOptions& proof) const {
+  if (lose) proof.reductions = careful(proof.reductions);
+  proof.reductions.unmarked = unmarked;
+  proof.marks = scouted;
+}
 
 WeighedMarks weigh_marks(const Program& program, Reductions proof) {
   try {

@@ -2,13 +2,16 @@
 // finds out before a proof. Nothing rests on it but time, and its work is counted. Thread-safe.
 #pragma once
 
-#include "merge/reductions.h"
+#include "compiler/compile.h"
 
 namespace ringcheck {
 
 struct WeighedMarks {
   uint64_t unmarked = 0;  // As in Reductions: the arrays on which no load would leave a mark anyway.
-  bool lose = false;      // Even then, the first levels have far fewer states without marks.
+  bool lose = false;      // Even then, the first levels have far fewer states without them.
+  std::optional<compiler::Scouted> scouted;
+
+  void apply_to(CompileOptions& proof) const;
 };
 
 // Marks must apply under `proof`.
