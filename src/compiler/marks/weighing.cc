@@ -1,12 +1,8 @@
 #include "compiler/marks/weighing.h"
 
-#include <xxhash.h>
-
-#include <unordered_set>
-
 #include "base/error.h"
-#include "base/reach.h"
 #include "compiler/marks/marked_model.h"
+#include "compiler/profile/counted_levels.h"
 
 namespace ringcheck {
 namespace {
@@ -20,26 +16,8 @@ constexpr uint32_t kAllLevels = UINT32_MAX;
 
 // The levels that are complete within the budget.
 Reach first_levels_of(const Model& model, uint64_t most_states) {
-  const std::unique_ptr<Expander> expander = model.expander();
-  const size_t words = model.state_words();
-  std::vector<uint64_t> level(model.initial_state().begin(), model.initial_state().end());
-  std::unordered_set<uint64_t> seen;
-  Reach reach;
-  for (uint64_t work = 0; !level.empty(); reach = {seen.size(), reach.depth + 1}) {
-    std::vector<uint64_t> next;
-    for (Expansion part = expander->take_steps(level);; part = expander->resume()) {
-      for (size_t at = 0; at < part.records.size(); at += words) {
-        const std::span<const uint64_t> state = part.records.subspan(at, words);
-        if (seen.insert(XXH3_64bits(state.data(), state.size_bytes())).second)
-          next.insert(next.end(), state.begin(), state.end());
-      }
-      work += part.work + part.records.size_bytes();
-      if (work > kMostWeighingWork || seen.size() > most_states) return reach;
-      if (!part.unfinished) break;
-    }
-    level.swap(next);
-  }
-  return {reach.states, kAllLevels};
+  const CountedLevels counted = count_levels(model, {most_states, kMostWeighingWork});
+  return {counted.reach.states, counted.is_whole ? kAllLevels : counted.reach.depth};
 }
 
 uint64_t kept_in_vain(const Plan& plan, const compiler::Trust& trust) {
