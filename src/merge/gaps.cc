@@ -142,8 +142,12 @@ Gaps of_due_deliveries(const Plan& plan) {
   return plan.program.streams.empty() ? Gaps() : of_sure_steps(plan);
 }
 
-// A form's counters wrap round.
-Gaps of_sure_steps(const Plan& plan) { return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}}; }
+// A form's counters wrap round. And a delivery that a run can put off may lead from a goal's hang to a state
+// whose runs are all cut.
+Gaps of_sure_steps(const Plan& plan) {
+  if (plan.cuts == Cuts::kJudged && !plan.program.goals.empty()) return {{kAvoidableEnd}};
+  return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}};
+}
 
 Gaps of_marks(const Plan& plan) {
   if (plan.program.crashes > 0) return {{"a crash can come before any step"}};

@@ -143,9 +143,10 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
   if (!has_avoidable_end(program)) return Cuts::kWaysOut;
   // In a form, a step that raises a count is a cut too, and may be taken for ever.
   if (!may_hide_hangs(program, asked) || !program.sequences.empty()) return Cuts::kJudged;
-  // A run may shun an `abort` that only an old value leads to. And a thread's flow has no crashes.
+  // A run may shun an `abort` that only an old value leads to. A thread's flow has no crashes. And the
+  // deadlock that would show the hang may be exempt.
   const bool may_be_finite = asked.is_for_proof() && !asked.is_off(Reduction::kFiniteRuns) &&
-                             program.cpu != Cpu::kArm && program.crashes == 0;
+                             program.cpu != Cpu::kArm && program.crashes == 0 && !watches_duties(program);
   if (may_be_finite && runs_are_finite(plan)) return Cuts::kWaysOut;
   return (asked.waived & Preserved::kCutRuns) != 0 ? Cuts::kDoubted : Cuts::kJudged;
 }

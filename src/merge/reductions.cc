@@ -7,6 +7,11 @@
 namespace ringcheck {
 namespace {
 
+// An eager step can leave its thread old values that give a way out, until the duty is exempt.
+bool watches_old_values(const Program& program) {
+  return program.cpu == Cpu::kArm && watches_duties(program);
+}
+
 Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
   const Program& program = plan.program;
   const ReductionRow& row = kReductions[reduction];
@@ -14,6 +19,7 @@ Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
     return {{"this search was to do without it"}};
   }
   if ((needs_of(program, asked) & ~row.preserves) == Preserved::kFairRuns) {
+    if (watches_old_values(program)) return {{"an `exempt` reads a word under `cpu = arm`"}};
     return {{has_avoidable(program, Code::kCut)
                  ? "a run can put off a false `assume`, so the search must keep every fair run"
                  : "a run can put off an `abort`, and only a search of every fair run "
@@ -27,7 +33,8 @@ Gaps gaps_of(const Plan& plan, Reductions asked, Reduction reduction) {
 uint8_t needs_of(const Program& program, Reductions reductions) {
   const uint8_t wanted = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth |
                          (has_avoidable_end(program) ? Preserved::kFairRuns : 0);
-  return (wanted & ~reductions.waived) | (has_avoidable(program, Code::kCut) ? Preserved::kFairRuns : 0);
+  const bool needs_fair_runs = has_avoidable(program, Code::kCut) || watches_old_values(program);
+  return (wanted & ~reductions.waived) | (needs_fair_runs ? Preserved::kFairRuns : 0);
 }
 
 bool may_hide_hangs(const Program& program, Reductions reductions) {

@@ -204,6 +204,7 @@ bool is_held_up_by_abort(const JobVerdict& verdict) {
                              cause == Cause::kMaybeStuck || cause == Cause::kNoProof;
   return verdict.is(Verdict::kIncomplete) && was_too_large && verdict.engine == Engine::kFast &&
          !verdict.reductions.is_off(Reduction::kEagerSteps) && !has_avoidable(program, Code::kCut) &&
+         has_avoidable(program, Code::kAbort) &&
          (needs_of(program, verdict.reductions) & Preserved::kFairRuns) != 0;
 }
 

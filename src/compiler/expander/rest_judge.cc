@@ -388,7 +388,7 @@ void RestJudge::take_next_goal() {
   const Program& program = plan_.program;
   for (uint32_t id = goal_ == kAnyGoal ? 0 : goal_ + 1; id < program.goals.size(); ++id) {
     const ProgressGoal& goal = program.goals[id];
-    if ((owes_nothing_ || goal.is_watched) &&
+    if ((owes_nothing_ || goal.is_watched || plan_.cuts != Cuts::kWaysOut) &&
         (goal.exemption == kNone || stepper_.run(stepper_.kernel->owes_goal, state_.data(), id) != 0))
       return begin_walk(id);
   }

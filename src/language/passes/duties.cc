@@ -15,6 +15,11 @@
 //   pulled steps, and each thread may pause. The eager steps that are left change no word and keep a quiet
 //   state quiet. So each quiet state has an image that the search asks, with the same words, in which what
 //   was out of reach still is. As for a `final`, those words are never dead.
+//   Under `cpu = arm` an image can have more old values, so no step of a thread is eager there.
+//
+// An end that a run can put off also lets a stuck state lead to one that is not, whose fair runs are all cut.
+// merge/hang_graph.h has that rule. Beside one, each goal is asked for in each state, whatever else is owed.
+// Ends and messages that are not watched are still asked for together: journal/bugs has what that can hide.
 #include <map>
 #include <set>
 

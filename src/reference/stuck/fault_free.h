@@ -51,9 +51,9 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
   const bool owes_nothing = fabric.owes_nothing(state);
   std::vector<uint32_t> open;
   if (!owes_nothing) open.push_back(kAnyGoal);
+  const bool asks_all = owes_nothing || (!program.goals.empty() && has_avoidable_end(program));
   for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
-    if ((owes_nothing || program.goals[goal].is_watched) && fabric.owes_goal(state, goal))
-      open.push_back(goal);
+    if ((asks_all || program.goals[goal].is_watched) && fabric.owes_goal(state, goal)) open.push_back(goal);
   }
   return open;
 }

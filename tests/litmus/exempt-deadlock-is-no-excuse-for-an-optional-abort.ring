@@ -1,0 +1,20 @@
+// After a fault the lane is dead. The operator may give up, or shut it down. Every run is finite, and its only deadlock
+// is exempt, so a proof may not take the `abort` for a way out.
+// expect: violation stuck
+// expect with MAY_STOP=false: safe
+param MAY_STOP = true;
+
+fabric { loss = 1; }
+may_abort loss > 0;
+
+host a { mem stop: bool; }
+host b { }
+
+qp q: a <-> b;
+
+stream messages: 1;
+
+service sender on a { flush(q); if (poll(q) == OK) { deliver(messages, 1); } }
+service operator on a { await (failed(q)); choose { when (MAY_STOP) { stop = true; } when (true) { abort; } } }
+
+exempt messages when a.stop;
