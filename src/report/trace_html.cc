@@ -39,7 +39,7 @@ bool is_arrival(StepKind kind) {
 // Without what is false, null or empty, which would be 40% of a long trace's page.
 json page_event(const Event& event) {
   json updates = json::array();
-  for (const auto& [cell, value] : event.updates) updates.push_back({cell, value});
+  for (const Event::Update& update : event.updates) updates.push_back({update.cell, update.value});
   json all = {{"kind", name_of(event.step.kind)},
               {"fault", is_fault(event.step.kind)},
               {"delivers", event.step.kind == StepKind::kThread && event.code == Code::kDeliver},

@@ -3,7 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/printable.h"
 #include "language/frontend.h"
@@ -17,12 +19,32 @@ namespace {
 constexpr size_t kKeptAtStart = 10;
 constexpr size_t kKeptAtEnd = 40;
 constexpr size_t kKeptAroundFault = 4;
+constexpr size_t kKeptOfASeries = 2;  // At each of its ends.
 constexpr size_t kLeastFold = 4;
 
 constexpr std::string_view kDeadValue = "-";  // Of a variable that will not be read again.
 
 bool is_trouble(const Event& event) {
   return is_fault(event.step.kind) || !event.failed.empty() || !event.lost.empty() || event.late;
+}
+
+// One fault can fail hundreds of requests, and as many can then arrive late. So between two faults, only the
+// first and the last few troubles of each kind of step count.
+std::set<size_t> telling_troubles(const Narration& narration) {
+  std::map<std::pair<size_t, StepKind>, std::vector<size_t>> series;
+  size_t faults = 0;
+  for (size_t i = 0; i < narration.events.size(); ++i) {
+    const Event& event = narration.events[i];
+    faults += is_fault(event.step.kind) ? 1 : 0;
+    if (is_trouble(event)) series[{faults, event.step.kind}].push_back(i);
+  }
+  std::set<size_t> telling;
+  for (const auto& [key, events] : series) {
+    const auto kept = static_cast<ptrdiff_t>(std::min(events.size(), kKeptOfASeries));
+    telling.insert(events.begin(), events.begin() + kept);
+    telling.insert(events.end() - kept, events.end());
+  }
+  return telling;
 }
 
 std::vector<bool> events_to_keep(const Narration& narration) {
@@ -36,12 +58,20 @@ std::vector<bool> events_to_keep(const Narration& narration) {
   const auto hang = std::ranges::find_if(narration.events, &Event::continuation);
   keep_range(hang - narration.events.begin(), kKeptAtEnd, 1);
   keep_range(count, kKeptAtEnd, 0);
-  for (size_t i = 0; i < count; ++i) {
+  std::set<uint32_t> requests;  // They are told from their posts on, and so are their retries.
+  for (const size_t i : telling_troubles(narration)) {
     const Event& event = narration.events[i];
-    if (is_trouble(event)) keep_range(i, kKeptAroundFault, kKeptAroundFault + 1);
-    if (event.request == kNone) continue;
-    const RequestStory& request = narration.requests[event.request - 1];
-    if (request.failed != kNone || request.repeats != kNone || request.was_lost()) keep[i] = true;
+    keep_range(i, kKeptAroundFault, kKeptAroundFault + 1);
+    if (event.request != kNone) requests.insert(event.request);
+    for (const std::vector<uint32_t>* harmed : {&event.failed, &event.lost}) {
+      if (!harmed->empty()) requests.insert({harmed->front(), harmed->back()});
+    }
+  }
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t request = narration.events[i].request;
+    if (request != kNone &&
+        (requests.contains(request) || requests.contains(narration.requests[request - 1].repeats)))
+      keep[i] = true;
   }
   return keep;
 }
@@ -92,7 +122,7 @@ class EventPrinter {
   std::string fold(size_t first, size_t end) {
     std::map<uint32_t, std::string> changed;
     for (size_t i = first; i < end; ++i) {
-      for (const auto& [cell, value] : narration_.events[i].updates) {
+      for (const auto& [cell, value, elements] : narration_.events[i].updates) {
         const Cell::Kind kind = narration_.cells[cell].kind;
         if (kind == Cell::kWord || kind == Cell::kStream || kind == Cell::kVariable) changed[cell] = value;
       }
@@ -113,9 +143,11 @@ class EventPrinter {
   // What the statements up to the thread's next step leave in its variables.
   std::string new_values(const Event& event) const {
     std::vector<std::string> values;
-    for (const auto& [index, value] : event.updates) {
+    for (const auto& [index, value, elements] : event.updates) {
       const Cell& cell = narration_.cells[index];
-      if (cell.kind == Cell::kVariable && value != kDeadValue) values.push_back(assignment(cell, value));
+      if (cell.kind != Cell::kVariable || value == kDeadValue) continue;
+      if (elements.empty()) values.push_back(assignment(cell, value));
+      values.insert(values.end(), elements.begin(), elements.end());
     }
     return values.empty() ? "" : "; now " + listed(values, 12);
   }

@@ -214,3 +214,11 @@ def test_users_text_stays_text(page, tmp_path):
     assert page.all("#injected") == [] and page.all("#title b") == []
     for selector in ("#summary", "#event", "#source"):
         assert MARKUP in page.texts(selector)[0]
+
+
+def test_a_number_in_the_summary_leads_to_its_post(page):
+    page.open(BLIND_RETRY)
+    link = page.all("#summary a")[0]
+    number = link.text
+    link.click()
+    assert f"posts {number} " in page.texts("#event")[0]

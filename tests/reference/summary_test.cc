@@ -43,6 +43,23 @@ TEST(Summary, TellsWhatBecameOfADatagram) {
               HasSubstr("arrived twice"));
 }
 
+TEST(Summary, NamesTheOldestRequestThatWasPassed) {
+  const std::string summary = told(two_hosts("", "transport = srd; rnr = wait;", R"(
+    process p on tx { send(q, 1); send(q, 2); send(q, 3); }
+    process r on rx { assert(recv(q) != 3); })"));
+  EXPECT_THAT(summary, HasSubstr("#3 send(q, 3) arrived before p's #1 send(q, 1)"));
+}
+
+TEST(Summary, NamesTheStoreThatErasedAFlag) {
+  EXPECT_THAT(
+      told(two_hosts("", "", R"(
+    process kernel on rx { x = 1; }
+    process cleaner on rx { x = 0; y = 1; }
+    process gate on rx { await (y == 1); await (x == 1); })")),
+      HasSubstr(
+          "cleaner's store replaced rx.x = 1, which kernel wrote, with 0 before anything had read it."));
+}
+
 TEST(Summary, NamesATimerAndALock) {
   EXPECT_THAT(
       told(two_hosts(

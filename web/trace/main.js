@@ -77,8 +77,23 @@ document.body.classList.toggle("too-long", trace.tooLong);
 document.title = `${trace.kind}: ${trace.title}`;
 byId("kind").textContent = `${trace.kind} at depth ${trace.depth}`;
 byId("title").textContent = trace.title;
+// Each "#12" leads to the post of that request.
+function linked(part) {
+  if (typeof part !== "string") return [part];
+  return part.split(/(#\d+)/).map((text, index) => {
+    const request = index % 2 === 1 && !trace.tooLong ? trace.requests[text.slice(1) - 1] : undefined;
+    if (!request) return text;
+    const link = html("a", {href: `#event=${request.posted + 1}`}, text);
+    link.addEventListener("click", (click) => {
+      click.preventDefault();
+      goTo(request.posted);
+    });
+    return link;
+  });
+}
+
 byId("summary").append(...trace.summary.map((sentence, index) =>
-  html(index === trace.summary.length - 1 ? "b" : "span", {}, prose(`${sentence} `))));
+  html(index === trace.summary.length - 1 ? "b" : "span", {}, prose(`${sentence} `).flatMap(linked))));
 byId("note").textContent = trace.note;
 byId("note").hidden = !trace.note;
 byId("slider").max = last + 1;

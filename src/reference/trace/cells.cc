@@ -2,21 +2,38 @@
 
 #include <fmt/format.h>
 
+#include <span>
+
 #include "language/frontend.h"
 #include "reference/fabric/names.h"
 
 namespace ringcheck {
 namespace {
 
+constexpr size_t kMaxShown = 16;
+
 // The oldest entries of a queue, each given by `show(index)`.
 template <typename Show>
 std::string listed(size_t size, const Show& show) {
-  constexpr size_t kMaxShown = 16;
   std::string text;
   for (size_t index = 0; index < std::min(size, kMaxShown); ++index) {
     text += (index == 0 ? "" : ", ") + show(index);
   }
   return size > kMaxShown ? fmt::format("{}, and {} more", text, size - kMaxShown) : text;
+}
+
+// In a long array, equal neighbours count as one entry.
+std::string variable_text(const Program& program, const Variable& variable, const int64_t* values) {
+  std::vector<std::pair<int64_t, size_t>> runs;
+  for (const int64_t value : std::span(values, variable.size)) {
+    if (runs.empty() || runs.back().first != value || variable.size <= kMaxShown) runs.emplace_back(value, 0);
+    ++runs.back().second;
+  }
+  return listed(runs.size(), [&](size_t index) {
+    const auto [value, times] = runs[index];
+    const std::string text = value_text(program, variable.type.notation, value);
+    return times == 1 ? text : fmt::format("{} ({} times)", text, times);
+  });
 }
 
 }  // namespace
@@ -62,14 +79,36 @@ std::vector<Event::Update> Cells::changes(const State& before, const State& afte
     }
     uint32_t index = block.first_cell;
     for (Cell& cell : show(block, after)) {
-      if (cell.initial != values_[index]) {
+      std::vector<std::string> elements;
+      if (cell.kind == Cell::kVariable)
+        elements = changed_elements(block.index, index - block.first_cell - 1, before, after);
+      if (cell.initial != values_[index] || !elements.empty()) {
         values_[index] = cell.initial;
-        updates.push_back({index, std::move(cell.initial)});
+        updates.push_back({index, std::move(cell.initial), std::move(elements)});
       }
       ++index;
     }
   }
   return updates;
+}
+
+// Of the thread's variable that comes after so many others with a name.
+std::vector<std::string> Cells::changed_elements(uint32_t thread, uint32_t named, const State& before,
+                                                 const State& after) const {
+  const std::vector<Variable>& variables = fabric_.program().threads[thread].variables;
+  uint32_t index = 0;
+  while (variables[index].name.empty() || named-- > 0) ++index;
+  const Variable& variable = variables[index];
+  std::vector<std::string> elements;
+  for (uint32_t element = 0; variable.size > kMaxShown && element < variable.size; ++element) {
+    const uint32_t at = fabric_.offset_of(thread, index) + element;
+    if (const int64_t value = after.threads[thread].variables[at];
+        value != before.threads[thread].variables[at]) {
+      elements.push_back(fmt::format("{}[{}] = {}", variable.name, element,
+                                     value_text(fabric_.program(), variable.type.notation, value)));
+    }
+  }
+  return elements;
 }
 
 std::vector<Cell> Cells::show(const Block& block, const State& state) const {
@@ -91,9 +130,7 @@ std::vector<Cell> Cells::show_thread(uint32_t thread, const State& state) const 
     const Variable& variable = declared.variables[index];
     if (!variable.name.empty()) {
       const int64_t* values = &self.variables[fabric_.offset_of(thread, index)];
-      const std::string text = listed(variable.size, [&](size_t element) {
-        return value_text(program, variable.type.notation, values[element]);
-      });
+      const std::string text = variable_text(program, variable, values);
       // A dead variable has been reset, so its value would mislead.
       cells.push_back({Cell::kVariable, declared.name, variable.name,
                        fabric_.liveness().live(thread, self.pc, index) ? text : "-"});

@@ -27,6 +27,8 @@ class Cells {
   };
 
   void add_block(Cell::Kind kind, uint32_t index, const State& state);
+  std::vector<std::string> changed_elements(uint32_t thread, uint32_t named, const State& before,
+                                            const State& after) const;
   // Each cell of the block, with its value in `state` as Cell::initial.
   std::vector<Cell> show(const Block& block, const State& state) const;
   std::vector<Cell> show_thread(uint32_t thread, const State& state) const;

@@ -59,6 +59,7 @@ struct Event {
   struct Update {
     uint32_t cell = 0;
     std::string value;
+    std::vector<std::string> elements;  // Of a long array, those that changed: "open[20] = 1".
   };
   std::vector<Update> updates;
 };

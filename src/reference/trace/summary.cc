@@ -252,6 +252,8 @@ void Summary::explain_failures() {
     return fmt::format("{} {} ({}).", named(number), refused ? "found no receive" : what_happened(story.fate),
                        why_failed(number));
   };
+  // A failed write that landed on a newer one tells more than the others that failed with it.
+  const bool has_landed_late = landed_on_newer_ != kNone && history_.story(landed_on_newer_).failed != kNone;
   bool counts_twice = false;
   uint32_t worst = kNone;
   for (uint32_t number = 1; number < facts_.size(); ++number) {
@@ -267,7 +269,7 @@ void Summary::explain_failures() {
       continue;
     }
     const bool counts = is_atomic(story.verb) || facts_[number].notifies;
-    if (counts || (!counts_twice && story.repeats != landed_on_newer_)) {
+    if (counts || (!counts_twice && !has_landed_late)) {
       counts_twice = counts;
       const bool second = facts_[number].ran > facts_[story.repeats].ran;
       found_[Hazard::kRanTwice] = {history_.story(story.repeats).failed,
@@ -277,7 +279,7 @@ void Summary::explain_failures() {
                                                is_atomic(story.verb) ? facts_[number].effect : "")};
     }
   }
-  if (worst != kNone && worst != landed_on_newer_ && worst != told_ && !found_.contains(Hazard::kRanTwice)) {
+  if (worst != kNone && !has_landed_late && worst != told_ && !found_.contains(Hazard::kRanTwice)) {
     found_[Hazard::kFailure] = {history_.story(worst).failed, account(worst)};
   }
 }

@@ -214,11 +214,12 @@ void Summary::watch_srd(const State& before, const Event& event, uint32_t index)
   } else if (step.kind == StepKind::kCompleteAny && !left.requests.empty()) {
     tell_passing("completed", left.requests.front());
   } else if (step.kind == StepKind::kPlace && !left.placement.empty()) {
-    tell_passing("became visible", left.placement.front());
+    tell_passing("became visible", std::ranges::min(left.placement));
   } else if (step.kind == StepKind::kPieceAtResponder) {
     facts_[event.request].ran = std::min(facts_[event.request].ran, index);
     facts_[event.request].notifies |= before.ends[step.actor].pieces[step.which].stage == PieceStage::kNotice;
-    for (uint32_t piece = 0; piece < step.which; ++piece) {
+    // The oldest that it passes is told last, and so stands.
+    for (uint32_t piece = step.which; piece-- > 0;) {
       const PieceStage stage = before.ends[step.actor].pieces[piece].stage;
       if (stage <= PieceStage::kWord || stage == PieceStage::kRead || stage == PieceStage::kNotice) {
         tell_passing("arrived", left.pieces[piece]);
@@ -693,6 +694,14 @@ void Summary::watch_write(const Event& event, uint32_t index, const Event::Write
   if (number != kNone) {
     watch_arrival(event, index, write);
     word.copied = facts_[number].copied[write.address];
+  } else if (is_of_thread(event.step.kind) && word.written != kNone && word.loads == 0 &&
+             write.before != write.after && !is_lock_word(fabric_, write.address)) {
+    if (const std::string& thread = fabric_.program().threads[event.step.actor].name; thread != word.writer) {
+      word.overran =
+          fmt::format("{}'s store replaced {}, which {} wrote, with {} before anything had read it.", thread,
+                      word_is(fabric_, write.address, write.before), word.writer,
+                      word_value(fabric_, write.address, write.after));
+    }
   }
   for (uint32_t thread = 0; thread < readers_.size(); ++thread) {
     const auto load = readers_[thread].past_post.find(write.address);
