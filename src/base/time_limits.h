@@ -25,6 +25,12 @@ inline bool names_a_trace(std::string_view word) {
   return word == "first" || word == "short" || word == "shortest";
 }
 
+// How long the replay of a violation may take, and the limit that says so.
+struct Overtime {
+  int64_t ms = 0;
+  Cause limit = Cause::kNone;
+};
+
 struct TimeLimits {
   int64_t max_ms = 0;        // Of its WorkTime; 0 for no limit.
   int64_t finish_by_ms = 0;  // In Unix time; likewise.
@@ -52,6 +58,15 @@ struct TimeLimits {
     if (max_ms == 0 && finish_by_ms == 0) return {};
     return std::max<int64_t>(0, std::min(max_ms > 0 ? max_ms - spent_ms - elapsed_ms : INT64_MAX,
                                          finish_by_ms > 0 ? finish_by_ms - unix_ms : INT64_MAX));
+  }
+
+  // A find is worth a little more than the time that is left.
+  std::optional<Overtime> for_replay(int64_t elapsed_ms, int64_t unix_ms) const {
+    constexpr int64_t kLeastMs = 3'000;
+    const std::optional<int64_t> left = left_ms(elapsed_ms, unix_ms);
+    if (!left) return {};
+    return Overtime{*left + (max_ms > 0 ? std::clamp(max_ms, kLeastMs, kExplainingMs) : kExplainingMs),
+                    reached(elapsed_ms + *left, unix_ms + *left, false)};
   }
 };
 

@@ -28,6 +28,7 @@
 #include "reference/merged/merged.h"
 #include "report/result.h"
 #include "report/weakenings.h"
+#include "search/member.h"
 
 namespace ringcheck::cli {
 namespace {
@@ -50,8 +51,10 @@ class SearchProgress {
   }
 
   // A short search ends before it is ever shown.
-  void count(const SearchOutcome& ended) {
+  void count(const SearchOutcome& ended, bool has_path) {
     const std::lock_guard lock(mutex_);
+    const std::optional<FoundViolation>& found = ended.violation;
+    stopped_.reason = found && has_path ? "; " + finding_text(found->kind, found->depth) : "";
     stopped_.states = ended.states;
     stopped_.depth = ended.depth;
   }
@@ -120,25 +123,25 @@ JobPlan plan_of(const Program& program, const CheckOptions& options) {
   return {std::make_shared<const Program>(program), plan};
 }
 
-// What random runs have found is replayed first, now that the search has left it the memory.
-JobVerdict call_off(const JobPlan& plan, SearchOutcome outcome, LocalHunt& hunt,
-                    const ChildControl& children) {
-  if (const std::optional<FoundViolation> found = hunt.unreplayed()) {
-    try {
-      if (std::optional<JobVerdict> early = plan.early(*found, Errands(children)))
-        hunt.keep(*std::move(early));
-    } catch (const ChildFailed& error) {
-      outcome.violation = found;
-      return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
-    }
+// A find is replayed whatever stops the job, for as long as its limits allow.
+JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const CheckOptions& options,
+                         const SearchProgress& progress, const SearchAlarm& alarm, ChildControl children) {
+  if (!outcome.violation && !plan.has_violation())
+    return plan.next(std::move(outcome), Errands(ChildControl{alarm.token(), children.alone}));
+  children.overtime = options.time.for_replay(progress.spent.ms(), coordinator::unix_time_ms());
+  try {
+    return plan.next(outcome, Errands(children));
+  } catch (const ChildFailed& error) {
+    if (!outcome.violation) throw;
+    return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
   }
-  return plan.cut_short(std::move(outcome));
 }
 
 // `model` is that of the search before, which has the code for this one if that is the same.
 JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
                                LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children,
                                std::shared_ptr<const Model>& model) {
+  if (plan.is_alone()) return plan.search_alone(Errands(ChildControl{alarm.token(), children.alone}));
   const std::atomic<bool>& cancel = alarm.flag();
   const Search& due = plan.due();
   const std::string name = due.name.empty() ? "" : due.name + ": ";
@@ -167,23 +170,15 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
     return hunt.ends_search(states);
   };
   SearchOutcome outcome = search_on_threads(model, search);
-  progress.count(outcome);
+  progress.count(outcome, due.limits.traces);
   disk.explain(outcome);
   hunt.finish(outcome, cancel);
   if (outcome.verdict == Verdict::kIncomplete && cancel) {
     outcome.cause = alarm.cause();
     outcome.reason = reason_of_alarm(outcome.cause, options);
-    return call_off(plan, std::move(outcome), hunt, children);
+    outcome.violation = hunt.unreplayed();
   }
-  const bool may_search_on =
-      plan.defers() || (outcome.violation ? due.numbered : outcome.verdict == Verdict::kSafe);
-  try {
-    return plan.next(outcome,
-                     Errands(may_search_on ? ChildControl{alarm.token(), children.alone} : children));
-  } catch (const ChildFailed& error) {
-    if (!outcome.violation || may_search_on) throw;
-    return plan.without_trace(std::move(outcome), Cause::kNoTrace, error.what());
-  }
+  return step_after(plan, std::move(outcome), options, progress, alarm, children);
 }
 
 ReferenceResult search_reference(const Semantics& semantics, bool numbered, const CheckOptions& options,
@@ -241,8 +236,8 @@ Searched search(const Program& program, const CheckOptions& options,
   for (JobPlan plan = plan_of(program, options);; plan = plan.after(next.value())) {
     LocalHunt hunt(plan, options.show, progress.watch, shown, options.time.first_trace);
     const auto cut_short = [&](Cause cause, const std::string& why) {
-      return Searched{hunt.with_shown(plan.cut_short(progress.cut_short(cause, why), false)),
-                      progress.seconds(), progress.spent.ms()};
+      return Searched{hunt.with_shown(plan.stopped(progress.cut_short(cause, why))), progress.seconds(),
+                      progress.spent.ms()};
     };
     const InterruptDeadline deadline(
         [&] { return last_words(cut_short(Cause::kStopped, kInterruptedReason).result()); });
@@ -260,6 +255,7 @@ Searched search(const Program& program, const CheckOptions& options,
         return {hunt.with_shown(std::move(*verdict)), progress.seconds(), progress.spent.ms(),
                 std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
+      if (plan.due().is_proof()) hunt.show(next->early);
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
       if (alarm.flag()) return cut_short(alarm.cause(), reason_of_alarm(alarm.cause(), options));
@@ -351,7 +347,7 @@ void add_search_options(CLI::App& app, CheckOptions& options) {
   add_count_option(app, "--max-states", options.max_states, UINT64_MAX,
                    "End as incomplete past this many states (default: 1.2e10)");
   add_count_option(app, "--max-depth", options.max_depth, UINT32_MAX,
-                   "End as incomplete past this depth (default: 100,000, and none in a proof)");
+                   "End as incomplete past this depth (default: 2,000,000, or 100,000 if no proof is tried)");
   app.add_option("--memory", options.memory_bytes,
                  "The most resident memory, as 8GiB (default: most of what is free)")
       ->transform(CLI::AsSizeValue(false).description(""))

@@ -42,11 +42,12 @@ class LocalHunt final : MemberClock {
   bool has_shown() const;  // Thread-safe.
   // Notes a violation that the job keeps, as if it had been shown. False if a shorter one has been.
   bool keep(JobVerdict early);
+  // Keeps, prints and saves a find of random runs, if it stands.
+  void show(const std::optional<JobVerdict>& early);
 
  private:
   uint64_t now_us() override { return static_cast<uint64_t>(watch_.seconds() * 1e6); }
   void stop_replay();
-  void show(const std::optional<JobVerdict>& early);
 
   const bool ends_at_first_;
   const JobPlan& plan_;

@@ -115,6 +115,7 @@ class Child {
     if (still_polls_ > kStillPolls) signal(SIGKILL);
     if (time_ != nullptr) time_->add(used_us_ - before_us);
   }
+  int64_t used_ms() const { return static_cast<int64_t>(used_us_ / 1000); }
   std::string fate() const {
     if (spawn_error_ != 0) return fmt::format("could not start: {}", std::strerror(spawn_error_));
     if (WIFSIGNALED(status_)) return fmt::format("died of signal {}", WTERMSIG(status_));
@@ -194,6 +195,8 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
   int lone_refusals = 0;
   while (child.runs()) {
     if (control.stop.stop_requested()) throw ChildFailed(fmt::format("{} was stopped", what));
+    if (control.overtime && child.used_ms() > control.overtime->ms)
+      throw ChildLate(fmt::format("{} outlasted the job's limit on time", what), control.overtime->limit);
     const uint64_t bytes = memory_limit_bytes() > 0 ? child.memory_bytes() : 0;
     const Clock::time_point now = Clock::now();
     const Sibling::Others others = sibling.meet({!claims.empty(), stopped_at.has_value()});

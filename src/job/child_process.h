@@ -13,6 +13,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/time_limits.h"
+
 namespace ringcheck {
 
 // It says nothing of the request: another machine may do better.
@@ -33,6 +35,14 @@ class ChildTooLarge : public ChildFailed {
   using ChildFailed::ChildFailed;
 };
 
+// It has had all the time that its job's limit leaves it.
+class ChildLate : public ChildFailed {
+ public:
+  ChildLate(const std::string& what, Cause limit) : ChildFailed(what), limit(limit) {}
+
+  Cause limit;
+};
+
 // main() must pass a process with this one argument to serve_as_child().
 inline constexpr std::string_view kChildArgument = "--child";
 
@@ -42,6 +52,7 @@ struct ChildControl {
   // If it is set, the child waits long for the memory of other children, and for that of searches while it is
   // true. Called from any thread.
   std::function<bool()> crowded;
+  std::optional<Overtime> overtime = {};  // Of its processor time.
 };
 
 // Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with

@@ -10,6 +10,8 @@ namespace ringcheck {
 
 struct ReferenceResult;  // reference/checker/checker.h
 
+inline constexpr uint64_t kFirstNumberedStates = 50'000;  // Of a brief one.
+
 // `reductions` must pull no steps. At its limit of states, beam searches look for a deeper violation. Nothing
 // limits its memory, so it is an errand.
 SearchOutcome search_numbered(const Program& program, Reductions reductions, const SearchLimits& limits);

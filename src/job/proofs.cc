@@ -1,7 +1,9 @@
 #include "job/proofs.h"
 
+#include "job/final_progress.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
+#include "stretch/make_member.h"
 
 namespace ringcheck {
 namespace {
@@ -23,7 +25,8 @@ bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
 
 // An alarm that may be false passes for an assertion.
 bool is_real(const SearchOutcome& alarm) {
-  return !alarm.unordered && alarm.violation.value().kind != ViolationKind::kAssertion;
+  return alarm.violation && !alarm.violation->is_of_runs &&
+         alarm.violation->kind != ViolationKind::kAssertion;
 }
 
 // By levels, each state empties its send queues, and each of those steps copies them. So it costs at least by
@@ -40,6 +43,7 @@ uint64_t states_of_opening(const Program& program, const ProofOptions& options) 
 
 void Proofs::take(const Search& search, const SearchOutcome& outcome, const ProofOptions& options) {
   due = kBold;
+  in_order = false;
   if (opening.states == 0 && outcome.states > states_of_opening(*search.program, options))
     opening = {outcome.states, outcome.depth};
 }
@@ -52,26 +56,38 @@ void Proofs::shape(Search& search, const ProofOptions& options) const {
   }
   if (due == kLevels) return;
   search.aim = Search::Aim::kProve;
-  search.limits.any_order = true;
+  search.limits.any_order = !in_order;
   Reductions& reductions = search.compile.reductions;
   reductions = for_proof(due == kCareful ? careful(reductions) : reductions);
   reductions.switched_off |= options.switched_off;
   marks.apply_to(search.compile);
 }
 
-bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job) {
+void Proofs::heed_alarm(const Search& proof, const SearchOutcome& alarm) {
+  in_order = alarm.unordered && alarm.cause != Cause::kNoRoom;
+  if (!in_order) due = over_approximates(proof) && !is_real(alarm) ? kCareful : kLevels;
+}
+
+bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome) {
   // The search by levels that follows a part is that of the whole.
   const bool is_part = proof.part != kNone && !has_any_length(*proof.program);
   if (has_alarm(proof, outcome)) {
-    due = over_approximates(proof) && !is_real(outcome) ? kCareful : kLevels;
+    heed_alarm(proof, outcome);
     return due == kCareful || outcome.unordered || !is_part;
   }
-  due = kLevels;  // Only they can say how deep the job has got within its limits.
-  const bool is_repeated =
-      has_reached_stop(proof.limits, outcome) ||
+  // Levels have more states, and so would pass the same limit.
+  const bool is_read =
+      outcome.verdict == Verdict::kSafe || outcome.cause == Cause::kStateLimit ||
+      outcome.cause == Cause::kDepthLimit || has_reached_stop(proof.limits, outcome) ||
       (outcome.cause == Cause::kMaybeStuck && may_hide_hangs(*proof.program, proof.compile.reductions));
-  const bool had_a_turn = outcome.cause == Cause::kStateLimit && proof.limits.max_states < states_of_job;
-  return outcome.verdict != Verdict::kSafe && !is_repeated && !is_part && !had_a_turn;
+  if (is_read || is_part) return false;
+  due = kLevels;
+  in_order = false;
+  return true;
+}
+
+bool may_leave_order(const Search& search) {
+  return goes_by_stretches({.limits = search.limits, .final_progress = final_progress(*search.program)});
 }
 
 }  // namespace ringcheck

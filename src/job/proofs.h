@@ -25,6 +25,7 @@ struct Proofs {
 
   Reach opening;  // Of the search by levels that showed the job to be large. It is empty before that.
   Try due = kBold;
+  bool in_order = false;  // That try has raised an alarm in no order, and is made again to tell which.
   WeighedMarks marks;
   std::optional<std::string> weighed;  // The part or length that `marks` is of, as its round names it.
 
@@ -36,7 +37,11 @@ struct Proofs {
 
   // Takes the outcome of the proof that is due, and moves on to the next try, unless the plan may read it as
   // it would that of a search by levels.
-  bool moves_on(const Search& proof, const SearchOutcome& outcome, uint64_t states_of_job);
+  bool moves_on(const Search& proof, const SearchOutcome& outcome);
+  void heed_alarm(const Search& proof, const SearchOutcome& alarm);
 };
+
+// Whether its outcome is `unordered`. That depends on the variant alone.
+bool may_leave_order(const Search& search);
 
 }  // namespace ringcheck

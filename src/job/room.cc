@@ -42,11 +42,10 @@ bool Room::may_suffice(const Search& search) const {
   return endless_raises == 0 && unsized.empty() && has_none(endless) && has_none(answers_for(*this, search));
 }
 
-std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens) const {
+std::vector<uint32_t> Room::stop_points(const Search& search, bool shortens, bool at_unsized) const {
   std::vector<uint32_t> points;
   for (const DefaultBound& bound : default_bounds(*search.written, *search.program)) {
-    // A small search goes on past a visible one, since it may meet a violation at no further cost.
-    if (bound.is_visible ? search.is_proof() : shortens || !is_endless(search, bound.name))
+    if (bound.is_visible ? at_unsized : shortens || !is_endless(search, bound.name))
       points.push_back(bound.point);
   }
   return points;

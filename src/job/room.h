@@ -36,7 +36,7 @@ struct Room {
   bool may_suffice(const Search& search) const;
 
   // The points at which a search should end, since it would have to be repeated with more room.
-  std::vector<uint32_t> stop_points(const Search& search, bool shortens) const;
+  std::vector<uint32_t> stop_points(const Search& search, bool shortens, bool at_unsized) const;
 
   // The states that a search may have. Only one that can give no `safe` has a budget.
   uint64_t budget(bool shortens) const;

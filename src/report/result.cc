@@ -217,6 +217,7 @@ json stopped_json(const Variant& variant, const Stopped& stopped) {
                  {"workers", stopped.workers},
                  {"recoveries", stopped.recoveries},
                  {"level_samples", stopped.level_samples}});
+  if (stopped.in_proof) result["method"] = "proof";
   add_collisions(result);
   if (stopped.unreplayed) result["unreplayed"] = unreplayed_json(*stopped.unreplayed);
   return result;

@@ -44,6 +44,7 @@ struct Stopped {
   std::vector<std::pair<uint32_t, uint64_t>> level_samples;  // Depth and width, by ascending depth.
   std::optional<FoundViolation> unreplayed;
   Cause cause = Cause::kStopped;
+  bool in_proof = false;  // Its depth is then that of the searches before.
 };
 
 // The `reason` of a job that has reached that one of its limits.

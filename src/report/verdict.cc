@@ -16,6 +16,10 @@ bool is_for_want_of_means(Cause cause) {
   return cause == Cause::kNoRoom || cause == Cause::kStopped || is_time_limit(cause);
 }
 
+bool is_from_outside(Cause cause) {
+  return cause == Cause::kStopped || cause == Cause::kFirstTrace || is_time_limit(cause);
+}
+
 std::vector<BoundWait> waits_of(const Program& program, const std::vector<bool>& reached) {
   std::vector<BoundWait> waits;
   if (reached[Points::kStoresFull]) waits.push_back({.setting = "stores", .value = program.stores});

@@ -27,6 +27,9 @@ bool is_of_the_variant(Cause cause);
 // Whether the same job might get further with more room or time.
 bool is_for_want_of_means(Cause cause);
 
+// Whether the search was stopped by a cancel, a failure or a limit on time.
+bool is_from_outside(Cause cause);
+
 // A bound that made a step wait, or a test fail.
 struct BoundWait {
   uint32_t pair = kNone;  // kNone for `stores`.

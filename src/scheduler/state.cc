@@ -442,7 +442,8 @@ void State::give_up(JobEntry& job, const std::string& reason, Cause cause) {
                   .seconds = static_cast<double>(elapsed_ms(job)) / 1000,
                   .workers = job.peak_workers,
                   .recoveries = job.note.recoveries,
-                  .cause = cause};
+                  .cause = cause,
+                  .in_proof = job.note.name == "proof"};
   for (const LevelSample& level : job.levels) {
     if (job.note.whole.states == 0 && level.depth <= reach.depth)
       stopped.level_samples.emplace_back(level.depth, level.width);

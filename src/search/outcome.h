@@ -27,8 +27,9 @@ struct SearchLimits {
   bool any_order = false;
   // Once random runs beside it have a violation, whoever hosts both ends the search past this many states.
   uint64_t states_to_shorten = UINT64_MAX;
+  uint32_t usual_depth = kUsualMaxDepth;
 
-  uint32_t depth_limit() const { return max_depth.value_or(kUsualMaxDepth); }
+  uint32_t depth_limit() const { return max_depth.value_or(usual_depth); }
 };
 
 // A `max_depth` of 0 was not stated.

@@ -50,42 +50,31 @@ JobResult job_result(std::optional<JobVerdict> verdict, double seconds) {
   return {std::move(made.json), std::move(made.trace), made.gist};
 }
 
-// Of a search that it stops, the scheduler knows only how far it got, and what random runs had found.
-JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const Errands& errands) {
-  if (is_time_limit(outcome.cause) || (outcome.cause == Cause::kStopped && outcome.violation)) {
-    const std::optional<FoundViolation> found = std::exchange(outcome.violation, {});
-    outcome.verdict = Verdict::kIncomplete;
-    JobVerdict verdict = plan.cut_short(std::move(outcome), false);
-    if (const auto early = found ? plan.early(*found, errands) : std::nullopt) verdict.fall_back_on(*early);
-    return verdict;
-  }
-  if (outcome.cause != Cause::kNoRoom) return plan.next(std::move(outcome), errands);
-  const Search& search = plan.due();
-  outcome.coverage.resize(search.program->points.count);
-  outcome.unordered =
-      goes_by_stretches({.limits = search.limits, .final_progress = final_progress(*search.program)});
-  JobPlan::Step step = plan.next(std::move(outcome), errands);
-  if (auto* verdict = std::get_if<JobVerdict>(&step); verdict != nullptr && verdict->is(Verdict::kIncomplete))
-    verdict->is_tallied = false;
-  return step;
-}
-
 JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double seconds,
-                       const ChildControl& control) {
+                       const TimeLimits& limits, ChildControl control) {
   const auto start = std::chrono::steady_clock::now();
   const Errands errands(control);
-  JobPlan::Step step = step_after(plan, outcome, errands);
+  const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
+  if (outcome.violation || plan.has_violation()) {
+    control.overtime =
+        limits.for_replay(static_cast<int64_t>(seconds * 1000),
+                          std::chrono::duration_cast<std::chrono::milliseconds>(unix_time).count());
+  }
+  const bool was_empty =
+      plan.is_alone() && !is_from_outside(outcome.cause) && outcome.cause != Cause::kUnsound;
+  JobPlan::Step step = was_empty ? plan.search_alone(errands) : plan.next(outcome, Errands(control));
   if (auto* next = std::get_if<NextSearch>(&step)) {
     JobResult result = job_result(std::move(next->early), 0);
     const JobPlan then = plan.after(*next);
     result.next_purpose = then.purpose();
-    result.next_name = then.due().is_proof() ? "proof" : "levels";
+    result.next_name = then.name();
     result.next_stage = std::move(next->note);
     result.of_part = then.due().part != kNone;
     result.whole = next->whole;
     return result;
   }
   JobVerdict& verdict = std::get<JobVerdict>(step);
+  verdict.outcome.recoveries = std::max(verdict.outcome.recoveries, outcome.recoveries);
   const Cause cause = verdict.outcome.cause;
   seconds += std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   explain_cost(verdict, errands);
@@ -223,8 +212,8 @@ class Process final : public WorkerHost {
     // This replay waits for no memory: if it lacks any, it is tried again once the search has been let go.
     return {model,
             [model] { model->optimise(); },
-            [plan, stop](const SearchOutcome& outcome, double seconds) {
-              return sound_result(*plan, outcome, seconds, {stop});
+            [plan, stop, time = job.time](const SearchOutcome& outcome, double seconds) {
+              return sound_result(*plan, outcome, seconds, time, {stop});
             },
             plan->has_random_runs(),
             final_progress(*search.program),
@@ -236,7 +225,7 @@ class Process final : public WorkerHost {
 
   JobResult replay(const JobSpec& job, const SearchOutcome& found, double seconds,
                    std::stop_token stop) override {
-    return sound_result(plan_of(job), found, seconds, patient(stop));
+    return sound_result(plan_of(job), found, seconds, job.time, patient(stop));
   }
 
   ChildControl patient(const std::stop_token& stop) {

@@ -43,11 +43,12 @@ Chain run_chain(const std::shared_ptr<const Program>& program, uint32_t threads,
     chain.searches.push_back(!due.name.empty()                       ? due.name
                              : due.limits.max_states == kShortStates ? "short"
                                                                      : "whole");
+    if (plan.is_alone()) chain.searches.back() = plan.name();
     const SearchOutcome outcome =
         search_on_threads(compile(*due.program, due.compile),
                           {.threads = threads, .limits = due.limits, .spread_after_states = 0});
     chain.states.push_back(outcome.states);
-    const JobPlan::Step step = plan.next(outcome, Errands());
+    const JobPlan::Step step = plan.is_alone() ? plan.search_alone(Errands()) : plan.next(outcome, Errands());
     if (const auto* verdict = std::get_if<JobVerdict>(&step)) {
       chain.result = result_json(*verdict, 0);
       return chain;
@@ -156,7 +157,7 @@ TEST(Chain, ASearchThatIsStoppedInAPartGivesTheReachOfTheWhole) {
           .cause = Cause::kStateLimit, .reason = "cut", .states = kStatesBeforeParts + 1, .depth = 7},
       Errands()));
   const nlohmann::json stopped =
-      result_json(plan.after(ending).cut_short({.reason = "interrupted", .states = 9, .depth = 8}), 0);
+      result_json(plan.after(ending).stopped({.reason = "interrupted", .states = 9, .depth = 8}), 0);
   EXPECT_EQ(stopped.at("depth"), 7);
   EXPECT_EQ(stopped.at("states"), ending.whole.states);
   EXPECT_EQ(stopped.at("reason"), "interrupted");
@@ -170,7 +171,7 @@ TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
   const auto next = std::get<NextSearch>(plan.next(hunted, Errands()));
   EXPECT_TRUE(next.early.has_value());
   EXPECT_EQ(plan.after(next).due().part, kNone);
-  EXPECT_EQ(plan.after(next).due().limits.max_states, SearchLimits().max_states);
+  EXPECT_EQ(plan.after(next).due().limits.max_states, PlanOptions().states_to_shorten - hunted.states);
 }
 
 // Whoever runs a search takes its violation for one that must get its trace, and so heeds no cancel.

@@ -282,11 +282,66 @@ TEST(KeptViolation, TheSearchForAShorterOneHasALimitUnlessTheShortestIsAskedFor)
   }
 }
 
-TEST(Proofs, LevelsSayHowFarALimitLetsAJobGet) {
+TEST(Proofs, OnlyLevelsKnowAStatedDepth) {
   EXPECT_THAT(tries_of(plan_of_one_round({}, {.limits = {.max_depth = 1000}})).kinds, ElementsAre("levels"));
-  EXPECT_THAT(
-      tries_of(plan_of_one_round({{"MESSAGES", "50"}}, {.limits = {.max_states = 2 * kOpening}})).kinds,
-      ElementsAre("opening", "proof", "levels"));
+}
+
+TEST(Proofs, OneThatPassesTheLimitOfStatesEndsTheJob) {
+  const JobPlan plan = plan_of_one_round({{"MESSAGES", "50"}}, {.limits = {.max_states = 10 * kOpening}});
+  const Tries tries = tries_of(plan);
+  EXPECT_THAT(tries.kinds, ElementsAre("opening", "proof"));
+  EXPECT_EQ(tries.result.at("cause"), "max_states");
+  EXPECT_EQ(tries.result.at("depth"), outcome_of_due(plan).depth);
+  EXPECT_GT(tries.result.at("states"), 10 * kOpening);
+}
+
+TEST(Proofs, OneInNoOrderIsMadeAgainInOrderAndGoesOnInNoOrderAfterAWait) {
+  const JobPlan plan = at_first_proof(plan_of_ring({{"MESSAGES", "64"}}));
+  const auto after = [](const JobPlan& before, const SearchOutcome& outcome) {
+    return before.after(std::get<NextSearch>(before.next(outcome, Errands())));
+  };
+  const JobPlan ordered = after(plan, {.cause = Cause::kStopPoint, .unordered = true});
+  EXPECT_TRUE(may_leave_order(plan.due()));
+  EXPECT_FALSE(may_leave_order(ordered.due()));
+  EXPECT_EQ(ordered.due().compile.reductions.switched_off, plan.due().compile.reductions.switched_off);
+  std::vector<uint8_t> waited(plan.due().program->points.count);
+  waited.at(Points::kStoresFull) = 1;
+  const JobPlan roomier = after(ordered, {.cause = Cause::kStopPoint, .coverage = waited});
+  EXPECT_TRUE(may_leave_order(roomier.due()));
+  EXPECT_GT(roomier.due().program->stores, plan.due().program->stores);
+}
+
+TEST(Proofs, AJobWhoseLevelsDoNotReachTheAlarmNamesIt) {
+  const JobPlan proof = at_first_proof(plan_of_one_round());
+  const SearchOutcome alarm{.verdict = Verdict::kViolation,
+                            .violation = FoundViolation{.kind = ViolationKind::kStuck}};
+  const JobPlan levels = proof.after(std::get<NextSearch>(proof.next(alarm, Errands())));
+  for (const Cause cause : {Cause::kStateLimit, Cause::kMaxTime, Cause::kStopped}) {
+    const auto verdict = std::get<JobVerdict>(levels.next(SearchOutcome{.cause = cause}, Errands()));
+    EXPECT_TRUE(verdict.is(Verdict::kIncomplete));
+    EXPECT_THAT(verdict.outcome.reason, testing::HasSubstr("a proof had met a violation (stuck)"));
+  }
+}
+
+TEST(Proofs, WhatRandomRunsMeetBesideOneIsKept) {
+  const JobPlan proof =
+      at_first_proof(plan_of_one_round({{"BUG", "EARLY_CREDIT"}}, {.limits = {.max_states = 1'000'000}}));
+  struct : MemberClock {
+    uint64_t now_us() override { return 0; }
+  } clock;
+  SearchOutcome outcome{.cause = Cause::kStopPoint, .states = 5'000};
+  for (Hunt hunt(compile(*proof.due().program, proof.due().compile), proof.due().limits, clock);
+       !hunt.finish(outcome);) {
+  }
+  const auto first = std::get<NextSearch>(proof.next(outcome, Errands()));
+  EXPECT_TRUE(first.early.has_value());
+  const JobPlan in_order = proof.after(first);
+  const auto next = std::get<NextSearch>(in_order.next(outcome, Errands()));
+  EXPECT_FALSE(next.early.value().trace.empty());
+  const auto at_limit =
+      std::get<JobVerdict>(proof.after(next).next(SearchOutcome{.cause = Cause::kStateLimit}, Errands()));
+  EXPECT_EQ(at_limit.trace, next.early.value().trace);
+  EXPECT_EQ(tries_of(proof.after(next)).result.at("violation").at("minimal"), true);
 }
 
 TEST(Proofs, AllWaysInWhichAnUnorderedOneFailsCountAlike) {
@@ -309,14 +364,14 @@ TEST(Proofs, AllWaysInWhichAnUnorderedOneFailsCountAlike) {
 TEST(Proofs, OneThatIsStoppedClaimsOnlyTheDepthOfTheOpening) {
   const JobPlan opening = plan_of_one_round();
   const JobVerdict stopped =
-      at_first_proof(opening).cut_short({.reason = "stopped", .states = 999, .depth = 99});
+      at_first_proof(opening).stopped({.reason = "stopped", .states = 999, .depth = 99});
   EXPECT_EQ(stopped.outcome.depth, outcome_of_due(opening).depth);
   EXPECT_EQ(stopped.outcome.states, 999);
 }
 
 TEST(Proofs, OneThatIsStoppedAtItsStartGivesTheChanceOfACollisionInTheOpening) {
   const JobPlan opening = plan_of_one_round();
-  const nlohmann::json stopped = result_json(at_first_proof(opening).cut_short({.reason = "stopped"}), 0);
+  const nlohmann::json stopped = result_json(at_first_proof(opening).stopped({.reason = "stopped"}), 0);
   EXPECT_EQ(stopped.at("states"), outcome_of_due(opening).states);
   EXPECT_GT(stopped.at("collision_probability"), 0);
   EXPECT_EQ(stopped.at("fingerprint_bits"), 96);

@@ -64,7 +64,7 @@ TEST(LastResort, NoOtherEndHidesALackOfRoom) {
       step = plan.after(*next).next(SearchOutcome{.cause = cause, .depth = 60}, Errands());
     expect_too_large(std::get<JobVerdict>(step), Cause::kNoRoom);
   }
-  expect_too_large(plan.cut_short({.cause = Cause::kMaxTime, .depth = 60}), Cause::kNoRoom);
+  expect_too_large(plan.stopped({.cause = Cause::kMaxTime, .depth = 60}), Cause::kNoRoom);
 }
 
 TEST(LastResort, ItsViolationIsNotFinalIfRoomRanOut) {
@@ -77,10 +77,12 @@ TEST(LastResort, ItsViolationIsNotFinalIfRoomRanOut) {
 
 TEST(LookForProgress, OneThatIsStoppedGivesNoVerdict) {
   const JobPlan plan = plan_of_text(R"(fabric { crashes = 1; } host h crashes { }
-      service s on h { loop { mfence; progress(served); } })");
+      fn work() { loop { mfence; progress(served); } }
+      service s on h { work(); } recover service on h { work(); })");
   const std::stop_source stop;
   stop.request_stop();
-  EXPECT_THROW(plan.next(searched(plan), Errands(ChildControl{stop.get_token(), true})), ChildFailed);
+  const JobPlan alone = plan.after(std::get<NextSearch>(plan.next(searched(plan), Errands())));
+  EXPECT_THROW(alone.search_alone(Errands(ChildControl{stop.get_token(), true})), ChildFailed);
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ class PartsRound final : public Round {
  public:
   PartsRound(Search whole, const std::string& note, uint64_t states_before_parts)
       : program_(whole.program),
+        states_of_job_(whole.limits.max_states),
         max_states_(whole.limits.max_states),
         progress_(wire::decode<PartsProgress>(note).value_or(PartsProgress())) {
     if (max_states_ > states_before_parts && progress_.phase != PartsProgress::kWhole)
@@ -94,9 +95,20 @@ class PartsRound final : public Round {
       next.due.push_back(due_.part + parts_.programs.size());
   }
 
+  // The whole has at least the states of its parts.
+  JobVerdict too_large(const SearchOutcome& part) const {
+    JobVerdict verdict =
+        for_round(verdict_of(program_, {.recoveries = part.recoveries, .workers = part.workers}));
+    verdict.outcome.states = part.states + (progress_.proof ? progress_.proof->states : 0);
+    verdict.withhold(Cause::kStateLimit,
+                     fmt::format("the search passed its limit of {} states", states_of_job_));
+    return verdict;
+  }
+
   Step after_part(const SearchOutcome& outcome) const {
     const bool is_safe = outcome.verdict == Verdict::kSafe;
-    if (outcome.states > max_states_ || !(is_safe || was_cut(outcome))) return go_on_with_whole(true);
+    if (!is_safe && !was_cut(outcome)) return go_on_with_whole(true);
+    if (outcome.states > max_states_) return Ends{too_large(outcome)};
     PartsProgress next = progress_;
     next.due.erase(next.due.begin());
     if (!is_safe) {
@@ -116,7 +128,8 @@ class PartsRound final : public Round {
   }
 
   std::shared_ptr<const Program> program_;
-  uint64_t max_states_;  // What the proven parts have left of the job's limit.
+  uint64_t states_of_job_;
+  uint64_t max_states_;  // What the proven parts have left of those.
   PartsProgress progress_;
   Parts parts_;
 };

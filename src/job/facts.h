@@ -1,0 +1,72 @@
+// All that a job's plan knows of its earlier searches. Every field is counted, and depends on the variant and
+// the options alone. It travels as the plan's note, so it holds no program and no trace. Not thread-safe.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "job/proofs.h"
+#include "job/room.h"
+#include "job/widths.h"
+
+namespace ringcheck {
+
+// How small the steps of a search are. Each starts off, since it multiplies the states.
+struct Caution {
+  bool pauses = false;      // A hopeful search has been undecided.
+  bool every_step = false;  // A hasty search has been undecided.
+  bool numbered = false;    // A search has ended at a violation that no sequence numbers allow.
+  // If it is not 0, the search merges no steps, to look for a hang that merged ones show late or leave
+  // undecided. It may have so many states.
+  uint64_t states_for_hangs = 0;
+
+  void take_numbers() { numbered = every_step = pauses = true; }  // The reference checker has no haste.
+};
+
+// The shortest violation so far, and the search that it is of. Its trace has replayed.
+struct Kept {
+  SearchOutcome outcome;
+  Bounds raised;
+  Caution caution;
+  Reductions reductions;
+
+  FoundViolation& found() { return outcome.violation.value(); }
+  const FoundViolation& found() const { return outcome.violation.value(); }
+};
+
+struct Facts {
+  enum class Phase : uint8_t {
+    kChosen,
+    kUsual,       // Each default bound is raised at its first wait.
+    kShorten,     // A search has ended at a violation, but more room or smaller steps may give a shorter one.
+    kLastResort,  // With more room it was too large, so only a violation at the defaults can still be found.
+  };
+
+  std::string build;
+  Phase phase = Phase::kUsual;
+  Caution caution;
+  Room room;
+  Proofs proofs;
+  Widths widths;
+
+  uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot,
+  Reach given_up;            // and how far the last of them got.
+  bool is_piloted = false;
+
+  std::string round;  // The round's note.
+  Needs open;         // What the round's safe searches have left open.
+  Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
+  // In the last resort: how far the search with more room got, and why no further.
+  SearchOutcome too_large;
+
+  std::optional<Kept> kept;
+  uint64_t shortening_states = 0;  // Of the searches from the one that gave the first trace.
+  std::string lead;                // A find that has no trace yet, as a clause. An `incomplete` names it.
+
+  // Unless it is empty, the search that is due is made by one process alone, and is the rule or the
+  // preparation of this name. The outcome that called for it then goes through the rules again.
+  std::string alone;
+  std::optional<SearchOutcome> parked;
+};
+
+}  // namespace ringcheck

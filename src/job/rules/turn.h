@@ -1,0 +1,113 @@
+// One outcome on its way through the rules of job/rules/table.cc. Not thread-safe.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "job/stage.h"
+
+namespace ringcheck {
+
+struct ReferenceResult;  // reference/checker/checker.h
+
+namespace rules {
+
+// What a rule does with an outcome.
+enum class Move : uint8_t {
+  kPass,   // It left nothing open that this rule closes.
+  kGoOn,   // The search that follows from Turn::next is due.
+  kAlone,  // The rule would search for long, and so is a step of the job by itself.
+  kAgain,  // It has made that search, whose outcome now goes through the rules in place of the last.
+  kEnd,    // Turn::verdict is the job's.
+};
+
+struct Turn {
+  Turn(const Stage& stage, SearchOutcome outcome, const Errands& errands)
+      : stage(stage), due(stage.due()), errands(errands), outcome(std::move(outcome)), next(stage.facts) {}
+
+  const Stage& stage;
+  const Search& due;  // That the outcome is of.
+  const Errands& errands;
+  SearchOutcome outcome;
+  const ReferenceResult* reference = nullptr;  // It stands for the outcome, if the user chose that checker.
+  bool is_stopped = false;                     // From outside, so no further search may follow.
+  bool is_alone = false;                       // A rule may search for long.
+  bool has_numbers = false;                    // The outcome is that of the search with sequence numbers,
+  bool was_brief = false;                      // and that was cut short to show a violation soon.
+
+  Facts next;
+  // The verdict of chosen steps. A `safe` stands if the usual ones agree, and a violation if none is shorter.
+  std::optional<JobVerdict> chosen;
+  std::optional<JobVerdict> shown;  // A violation that has replayed in this turn.
+  Reach whole;                      // As in Round::GoesOn.
+
+  // Earlier rules leave these for later ones.
+  std::optional<Replayed> unsettled;  // Why the outcome's violation does not stand.
+  Needs needs;
+  std::optional<JobVerdict> verdict;  // Of the round, and at last of the job.
+  bool maybe_stuck = false;           // These two are as in Round::Ends.
+  bool speaks_for_larger = false;
+
+  Move end(JobVerdict last) {
+    verdict = std::move(last);
+    return Move::kEnd;
+  }
+  bool shortens() const { return next.phase == Facts::Phase::kShorten; }
+  // Leaves it as before any rule, for a search that is made alone.
+  void forget_outcome();
+  // Counts the search as lost, and goes on.
+  Move give_up();
+  // Replays the violation of an outcome of that search, and keeps it if it stands. Otherwise says why not.
+  std::optional<Replayed> keep(const Search& searched, SearchOutcome found);
+};
+
+// The rules, by the file that has them. The table gives their order.
+
+// searches.cc
+Move end_if_stopped(Turn& turn);
+Move end_if_unsound(Turn& turn);
+Move keep_find_beside_proof(Turn& turn);
+Move widen_queues(Turn& turn);
+Move try_another_proof(Turn& turn);
+Move take_counts(Turn& turn);
+Move pause_after_lost_hope(Turn& turn);
+Move take_every_step(Turn& turn);
+Move raise_at_wait(Turn& turn);
+Move leave_opening(Turn& turn);
+
+// finds.cc
+Move keep_violation(Turn& turn);
+Move search_with_numbers(Turn& turn);
+Move raise_for_trace(Turn& turn);
+
+// shortening.cc
+Move settle_for_kept(Turn& turn);
+Move repeat_beside_kept(Turn& turn);
+Move shorten_with_room(Turn& turn);
+Move shorten_by_hang(Turn& turn);
+Move shorten_by_strays(Turn& turn);
+Move end_with_kept(Turn& turn);
+
+// rounds.cc
+Move go_on_in_round(Turn& turn);
+Move repeat_round_with_every_step(Turn& turn);
+Move follow_strays(Turn& turn);
+Move take_last_resort(Turn& turn);
+Move raise_after_round(Turn& turn);
+Move confirm_what_it_covered(Turn& turn);
+Move search_fair_cycles(Turn& turn);
+Move search_second_time(Turn& turn);
+Move look_past_stated_bounds(Turn& turn);
+
+// chosen.cc
+Move judge_reference(Turn& turn);
+Move go_on_with_usual_steps(Turn& turn, std::optional<JobVerdict> verdict);
+
+// preparations.cc
+bool needs_pilot(const Stage& stage);
+void fly_pilot(Turn& turn);
+bool needs_weighing(const Stage& stage);
+void weigh_marks(Turn& turn);
+
+}  // namespace rules
+}  // namespace ringcheck

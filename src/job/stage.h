@@ -1,0 +1,84 @@
+// A job at one of its searches: what is known so far, the search that follows from that, and the verdicts
+// that can be given there. Immutable, and so thread-safe.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "job/facts.h"
+#include "job/parts/parts_round.h"
+#include "job/round.h"
+#include "job/shortest.h"
+
+namespace ringcheck {
+
+// Steps that the user chose, to compare counts. They search only the variant as written, and where a default
+// bound would decide that, the usual searches follow.
+struct ChosenSteps {
+  Engine engine = Engine::kFast;
+  CompileOptions compile;
+  bool every_step = false;  // The search is not hasty.
+  // All are, from the start, for a search that does not end at the first violation.
+  bool late_receives = false;
+};
+
+struct PlanOptions {
+  SearchLimits limits;
+  bool exhaustive = false;      // It has no parts, proofs or random runs, and no `states_to_shorten`.
+  bool shortest_trace = false;  // It has no `states_to_shorten`.
+  bool second_search = true;    // A `safe` must survive search_literally().
+  std::optional<ChosenSteps> chosen;
+  uint64_t states_before_parts = kStatesBeforeParts;
+  ProofOptions proofs;
+  uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
+};
+
+class Stage {
+ public:
+  Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts);
+  Stage with(Facts other) const { return {job, options, std::move(other), this}; }
+
+  const std::shared_ptr<const Program> job;
+  const PlanOptions options;
+  const Facts facts;
+
+  const Round& round() const { return *round_; }
+  const Search& due() const { return due_; }
+  std::string purpose() const;
+  const char* name() const;
+
+  bool may_prove() const;
+  bool is_hopeful() const;
+  bool lists_kinds() const { return options.chosen && options.chosen->late_receives; }
+
+  // The rest are in job/endings.cc. Each outcome is one of the search that is due.
+  Needs needs_after(const SearchOutcome& outcome) const;
+  JobVerdict for_job(JobVerdict verdict) const;
+  // The levels of a proof rule out no violation of their depth, so one that fails has the opening's.
+  JobVerdict without_depth_of_proof(JobVerdict verdict) const;
+  JobVerdict cut_short(SearchOutcome outcome, bool is_tallied = true) const;
+  JobVerdict violated(SearchOutcome outcome, Replayed replayed) const;
+  JobVerdict without_trace(SearchOutcome outcome, Cause cause, const std::string& obstacle) const;
+  JobVerdict undecided(JobVerdict verdict, const Needs& needs) const;
+  JobVerdict replay_kept(const Kept& kept, const Errands& errands) const;
+  // Every verdict of a plan passes here last.
+  JobVerdict concluded(JobVerdict verdict) const;
+
+ private:
+  Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts, const Stage* before);
+  Search whole_search(const Stage* before) const;
+  std::shared_ptr<const Round> make_round() const;
+  void set_stop_points();
+  void set_limits();
+  void doubt_other_kinds(JobVerdict& verdict) const;
+
+  const Search whole_;
+  const std::shared_ptr<const Round> round_;
+  Search due_;
+};
+
+// By the search that found a violation. What its bounds have held back is not known yet.
+LeftOpen left_open_by(const SearchOutcome& outcome);
+
+}  // namespace ringcheck
