@@ -1,6 +1,6 @@
 # One pause made a night with a violation pass
 
-State: partly fixed; the rest: open
+State: fixed
 
 **Found by** a tester of the clients (a model).
 
@@ -38,3 +38,7 @@ Less search can only pass a job that expects `incomplete`, so the store now mark
 Charging every job over its stated workers was dropped, since `--workers 100` on a small cluster would then multiply its limit. Calling such a night undecided was dropped too, since it loses a violation that more time finds.
 The cost is that a marked job runs for longer in a fleet that is smaller than it states: 12 workers and 1 s took 8 s on two.
 The tests are `test_a_job_that_passes_at_its_limit_has_the_time_of_the_workers_that_it_states` and `Deadlines.NorDoThoseThatAreDrainedAndStillRun`.
+
+**The last fix** replaced the mechanism. After five repairs, slower cores and a busy fleet could still pass a night, and no count of time can help that: the same seconds are another search on another machine.
+So a job that `max_time` ends is now always undecided, which is the choice that was dropped above. A night that expects `incomplete` must end that job by `max_states`, which is the same search everywhere.
+The mark on such jobs is deleted, with its two tests. `test_a_night_passes_on_a_limit_of_states_and_not_on_one_of_time` and `Night.ALimitOnTimeIsNeverAsExpected` fail without the fix.

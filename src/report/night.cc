@@ -70,11 +70,9 @@ void judge_row(NightRow& row, const json& job, bool require_covers) {
   } else if (verdict == Verdict::kIncomplete && !is_of_the_variant(result.cause)) {
     row.standing = NightRow::kUndecided;
     row.problem = "incomplete, but not at its limits";
-  } else if (verdict == Verdict::kIncomplete && result.cause == Cause::kMaxTime &&
-             (row.states == 0 || job.value("recoveries", json(0)) > 0)) {
+  } else if (verdict == Verdict::kIncomplete && result.cause == Cause::kMaxTime) {
     row.standing = NightRow::kUndecided;
-    row.problem = row.states == 0 ? "incomplete, but its time was up before it had searched"
-                                  : "incomplete, but a fault may have cost it the time";
+    row.problem = "incomplete, but how far it got depends on the machines; end it by `max_states`";
   } else if (!result.vacuity.empty()) {
     row.standing = NightRow::kUndecided;
     row.problem = fmt::format("safe, but {}", result.vacuity);

@@ -20,7 +20,6 @@ const Headcount& headcount_of(State& state) {
   count = {.until_ms = state.now_ms + kHeadcountMs};
   for (const auto& [name, worker] : state.workers) {
     count.whole += worker.replaced || worker.draining ? 0 : 1;
-    count.drained += !worker.replaced && worker.draining && worker.present ? 1 : 0;
     count.ready += state.ready(worker) ? 1 : 0;
   }
   return count;
@@ -32,9 +31,8 @@ int64_t size_in_whole_fleet(State& state, const JobEntry& job) {
   const int64_t stated = job.spec->workers;
   const int64_t wanted = stated > 0 ? stated : std::max(job.wish(), job.progress.useful_members);
   if (job.spec->time.max_ms == 0 || job.only_describes() || members >= wanted) return members;
-  if (stated > 0 && job.spec->passes_at_limit) return stated;
   const Headcount& count = headcount_of(state);
-  const int64_t whole = count.whole + (job.spec->passes_at_limit ? count.drained : 0);
+  const int64_t whole = count.whole;
   const int64_t ready = count.ready;
   const int64_t share = stated > 0 || ready == 0 ? whole : (members * whole + ready / 2) / ready;
   return std::clamp(std::min(share, whole), members, wanted);

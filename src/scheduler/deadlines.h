@@ -4,8 +4,8 @@
 // goes on until it has the trace. Any other gives up its group, and one guest finds out what made it large.
 //
 // A job spends its `max_time` by the processor time that its members report, on average over the group, in
-// which absent workers count as idle. For a job that passes at its limit, so do drained workers, and all that
-// it states. So whatever keeps them from working costs it nothing. Nor does work that a loss takes away.
+// which absent workers count as idle. So whatever keeps them from working costs it nothing. Nor does work
+// that a loss takes away.
 //
 // Jobs that share a limit end once they have spent it together, but each is assured of a little. On a ladder
 // each leaves as much as it takes, for the rungs to come.

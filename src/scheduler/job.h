@@ -41,7 +41,6 @@ struct JobSpec {
   bool not_reached = false;  // As Cause::kNotReached.
   JobId weakens = 0;         // The job whose submission asked for this one, if any.
   SharedLimit shared{};
-  bool passes_at_limit = false;  // Its night expects `incomplete`, so less search could hide a violation.
 };
 
 // How a job ended.

@@ -343,7 +343,6 @@ struct TrialTurn {
 struct Headcount {
   int64_t until_ms = 0;  // It is then taken again.
   int64_t whole = 0;     // The workers that are meant to serve, whether or not they are here.
-  int64_t drained = 0;   // The others that are here.
   int64_t ready = 0;
 };
 

@@ -1,7 +1,6 @@
 """Ladders on a cluster, which climbs them with no client."""
 import json
 import re
-import time
 
 import pytest
 from dashboard_page import Dashboard
@@ -117,13 +116,13 @@ def test_the_weakenings_of_its_rungs_share_a_second_limit(cluster):
     assert "before it had a worker" not in reasons
 
 
-def test_a_job_that_passes_at_its_limit_has_the_time_of_the_workers_that_it_states(cluster, tmp_path):
+def test_a_night_passes_on_a_limit_of_states_and_not_on_one_of_time(cluster, tmp_path):
     (tmp_path / "steep.ring").write_text(STEEP)
-    job = {"file": "steep.ring", "params": {"N": 2}, "workers": 12, "max_time": "1s", "expect": "incomplete"}
-    (tmp_path / "m.json").write_text(json.dumps({"jobs": [job]}))
-    began = time.monotonic()
-    [row] = cluster.jobs("nightly", tmp_path / "m.json", "--wait", "--user=stated")
-    assert row["standing"] == "as_expected" and time.monotonic() - began > 12 / 2 - 1
+    for limit, standing in ({"max_time": "1s"}, "undecided"), ({"max_states": 1000}, "as_expected"):
+        job = {"file": "steep.ring", "params": {"N": 2}, "expect": "incomplete", **limit}
+        (tmp_path / "m.json").write_text(json.dumps({"jobs": [job]}))
+        [row] = cluster.jobs("nightly", tmp_path / "m.json", "--wait", "--user=stated")
+        assert row["standing"] == standing
 
 
 def test_rungs_that_fall_short_of_the_size_that_was_asked_for_do_not_pass(cluster, tmp_path):

@@ -33,7 +33,7 @@ TEST(Night, APartialComparisonDoesNotSayThatNothingChanged) {
   }
 }
 
-TEST(Night, ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected) {
+TEST(Night, ALimitOnTimeIsNeverAsExpected) {
   for (const auto& [states, recoveries] : {std::pair(900, 0), {900, 1}, {0, 0}}) {
     nlohmann::json job = safe_job(1, "a");
     job.update(
@@ -41,8 +41,7 @@ TEST(Night, ALimitOnTimeThatAFaultMayHaveUsedUpIsNotAsExpected) {
     job["tags"][kExpectTag] = "incomplete";
     Night night;
     judge_night(night, {job}, {}, false, {});
-    EXPECT_EQ(night.rows.at(0).standing,
-              states > 0 && recoveries == 0 ? NightRow::kAsExpected : NightRow::kUndecided);
+    EXPECT_EQ(night.rows.at(0).standing, NightRow::kUndecided);
   }
 }
 

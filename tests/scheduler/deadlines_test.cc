@@ -175,19 +175,6 @@ TEST_F(Deadlines, NorDoThoseThatAreDrainedAndStillRun) {
   EXPECT_EQ(explained(), Cause::kMaxTime);
 }
 
-TEST_F(Deadlines, AJobThatPassesAtItsLimitHasTheTimeOfAllWorkersThatItStates) {
-  add_workers({4});
-  scheduler->add({.id = ++job,
-                  .variant = {{{"a.ring", ""}}},
-                  .workers = 3,
-                  .time = {.max_ms = 10'000},
-                  .passes_at_limit = true});
-  run_for(29'000);
-  EXPECT_EQ(explained(), Cause::kNone);
-  run_for(2000);
-  EXPECT_EQ(explained(), Cause::kMaxTime);
-}
-
 TEST_F(Deadlines, WorkThatALossTakesAwayCountsOnce) {
   add_workers({4, 4});
   submit({.max_ms = 60'000});

@@ -650,9 +650,6 @@ std::vector<JobSpec> JobStore::load_specs(const std::vector<JobId>& jobs) const 
       specs.back().weakens = job.weakens;
       if (const Job* safe = index.find(job.weakens); safe != nullptr && job.time.max_ms > 0)
         specs.back().shared = limit_of_weakenings(index, *safe);
-      const auto expected = job.tags.find(kExpectTag);
-      specs.back().passes_at_limit =
-          expected != job.tags.end() && expected->second == verdict_name(Verdict::kIncomplete);
       add_lower_rungs(index, specs.back());
     }
   });
