@@ -61,21 +61,34 @@ TEST(CellFaults, ASilentMemberIsSuspectedAndNeverGivesSafe) {
   expect_same_states(group.finish(), on_one_thread(long_lanes()));
 }
 
+// Gifts follow a newcomer, so it or its giver falls silent while they may be on their way.
+void strike_during_gifts(TestGroup& group) {
+  group.add_members(1);
+  group.assign();
+  const MemberId victim = group.random() % 2 == 0 ? group.assignment.members.back() : any_follower(group);
+  group.run_for(group.random() % (4 * group.max_delay_us + 3'000));
+  group.pause(victim, group.random() % 40'000);
+  group.run_for(group.random() % 10'000);
+  group.unlist(victim);  // It goes on searching and sending when it wakes.
+}
+
 void strike(TestGroup& group) {
   Assignment& assignment = group.assignment;
   const uint64_t kind = group.random() % 16;
-  if (kind < 4 || assignment.members.size() < 3) {
+  if (kind < 2 || assignment.members.size() < 3) {
     group.add_members(1 + group.random() % 2);
-  } else if (kind < 9) {
+  } else if (kind < 5) {
     group.kill(any_follower(group));
   } else if (kind < 11) {
-    group.unlist(any_follower(group));  // It goes on searching and sending.
+    strike_during_gifts(group);
   } else if (kind < 12) {
     const MemberId leaver = any_follower(group);
     group.unlist(leaver);
     assignment.leaving.push_back(leaver);
-  } else if (kind < 15) {
+  } else if (kind < 13) {
     return group.pause(group.any_member(), group.random() % 30'000);
+  } else if (kind < 15) {
+    return group.slow_down(group.any_member(), 2 + group.random() % 10);
   } else {
     group.kill(group.any_member());
   }
@@ -90,7 +103,7 @@ struct Ending {
 Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
   TestGroup group(lanes_model(lanes), cells_config(lanes), seed);
   group.config.tuning.cell_states = 16 << group.random() % 6;
-  group.config.tuning.message_us = 1 + group.random() % 3;
+  group.config.tuning.message_us = group.random() % 4 == 0 ? 1'000 : 1 + group.random() % 3;
   group.config.tuning.window_bytes = 1024 << group.random() % 4;
   if (group.random() % 3 == 0) group.config.memory_bytes = 60'000 << group.random() % 3;
   group.max_delay_us = group.random() % 4'000;
