@@ -113,6 +113,13 @@ Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
     group.run_for(group.random() % (group.random() % 3 == 0 ? 3'000 : 50'000));
     if (!group.leader().outcome()) strike(group);
   }
+  // As a scheduler would, once the proof has gone on by levels.
+  const auto needs_room = [&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; };
+  while (group.run_until(needs_room) && !group.leader().outcome()) {
+    group.add_members(1);
+    group.assign();
+    group.run_for(20'000);
+  }
   return {group.finish(), group.leader().status().failed_checks};
 }
 
