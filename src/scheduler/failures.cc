@@ -11,7 +11,7 @@ namespace ringcheck::fleet {
 namespace {
 
 constexpr uint32_t kJobsToRest = 3;
-constexpr uint32_t kLongestStallS = 10;
+constexpr int64_t kLongestStallMs = 10'000;
 constexpr int64_t kRestMs = 60'000;
 constexpr uint32_t kMostQuickTries = 8;  // A job with a bug may crash each, or search for hours on each.
 constexpr int64_t kLeastPauseMs = 10'000;
@@ -129,7 +129,10 @@ void check_stall(State& state, JobEntry& job) {
 }
 
 void take_pulse(const State& state, WorkerEntry& worker, const Pulse& pulse) {
-  if (pulse.stalled_s >= kLongestStallS && state.in_service > (worker.in_service() ? 1 : 0))
+  // A disk that others keep busy answers in the end, so a job waits for it as for a silent member.
+  int64_t longest_ms = kLongestStallMs;
+  for (const JobEntry* job : worker.jobs()) longest_ms = std::max(longest_ms, patience_ms(state, *job));
+  if (int64_t{pulse.stalled_s} * 1000 >= longest_ms && state.in_service > (worker.in_service() ? 1 : 0))
     worker.complaint = "its disk does not answer";
 }
 

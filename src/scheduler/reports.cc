@@ -56,7 +56,8 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
   }
   note.had_stretches |= status.by_stretches;
   // Fewer members would only have fewer stretches open.
-  const uint64_t needed_bytes = status.group_memory_bytes / (status.by_stretches ? job.members.size() : 1);
+  const uint64_t needed_bytes =
+      status.group_memory_bytes / (status.by_stretches && !status.by_cells ? job.members.size() : 1);
   if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);

@@ -6,6 +6,7 @@
 
 #include "scheduler/drains.h"
 #include "scheduler/trials.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -50,7 +51,7 @@ bool growth_pays(const State& state, const Allotment& share, uint32_t more) {
     return state.now_ms - job.assigned_ms >= state.move_ms(job, job.size()) / (is_little ? 1 : kLeastGrowth);
   if (!job.is_steady() || (is_little && more < short_of(job, share.most))) return false;
   const uint32_t size = std::max(job.size(), 1U);
-  const double ahead_ms = std::max(job.progress.ahead_s * 1000, static_cast<double>(job.note.served_ms));
+  const double ahead_ms = std::max(work_ahead_s(job) * 1000, static_cast<double>(job.note.served_ms));
   const double saved_ms = ahead_ms / size * more / (size + more);
   const double price_ms = kPayback * static_cast<double>(state.move_ms(job, size + more));
   return saved_ms >= price_ms && static_cast<double>(state.now_ms - job.assigned_ms) >= 2 * price_ms;
@@ -121,11 +122,13 @@ class Resizer {
       meet_need(running_[place]);
       make_way(place);
     }
+    if (lacking_ <= free_.size()) state_.supplied_ms = state_.now_ms;
     sort_by_key(running_,
                 [](const Allotment& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Allotment& share : running_) grow(share);
-    sort_by_key(running_,
-                [&](const Allotment& s) { return std::pair(state_.move_ms(*s.job, s.target), s.job->id()); });
+    sort_by_key(running_, [&](const Allotment& s) {
+      return std::tuple(s.job->progress.by_cells, state_.move_ms(*s.job, s.target), s.job->id());
+    });
     for (const Allotment& share : running_) {
       shrink(share);
       refill_reserve(share);
@@ -228,7 +231,8 @@ class Resizer {
   void meet_need(const Allotment& share) {
     JobEntry& job = *share.job;
     coming_ += std::ranges::count_if(
-        job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->drains(); });
+                   job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->drains(); }) -
+               lingering_in(state_, job);
     const uint32_t lack = short_of(job, share.need);
     if (lack == 0) return;
     if (lack <= spare() || (is_stopped(job) && job.size() > 0)) {
@@ -290,12 +294,15 @@ class Resizer {
     const bool needed = lacking_ > supply && !job.is_in(MemberPhase::kNeedsRoom);
     const uint32_t size = job.size();
     const bool wished = lacking_ + wished_ > supply && size > share.target + share.target / 4;
-    if (!needed && !(wished && job.is_steady() && state_.may_shrink(job))) return;
+    const bool is_cheap = wished && job.is_steady() && state_.may_shrink(job);
+    if (!needed && !is_cheap) return;
     if (size + job.recruits.size() > share.target) {
       coming_ += job.recruits.size();
       state_.dismiss_recruits(job);
     }
-    coming_ += release_down_to(job, share.target);
+    // One whose leavers' work is lost gives up no more than it must.
+    const size_t most = job.progress.by_cells && !is_cheap ? std::min<size_t>(lacking_ - supply, size) : size;
+    coming_ += release_down_to(job, std::max<uint32_t>(share.target, size - most));
   }
 
   // Proofs give up members at little cost, so half comes from them. The rest waits for a job to end.
@@ -303,7 +310,8 @@ class Resizer {
     JobEntry& job = *share.job;
     const uint32_t supply = free_.size() + coming_;
     const uint32_t wanted = lacking_ + (state_.reserve() + 1) / 2;
-    if (supply >= wanted || !job.progress.by_stretches || !job.is_steady() || job.size() <= share.target)
+    if (supply >= wanted || !job.progress.by_stretches || job.progress.by_cells || !job.is_steady() ||
+        job.size() <= share.target)
       return;
     coming_ += release_down_to(job, job.size() - std::min(wanted - supply, job.size() - share.target));
   }
@@ -368,7 +376,8 @@ class Resizer {
       if (spared && !std::exchange(member.leaving, true)) job.mark_changed();
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };
-    if (lacking_ > free_.size() && overdue(job) && std::ranges::any_of(job.members, blocks)) {
+    if (state_.now_ms - state_.supplied_ms > kLongestLeavingMs && overdue(job) &&
+        std::ranges::any_of(job.members, blocks)) {
       state_.host.log(fmt::format("job {} has not finished its level in time to give up workers", job.id()));
       state_.remove_members(job);
     }

@@ -136,8 +136,10 @@ void Scheduler::plan() {
       check_stall(state_, job);
       continue;
     }
-    for (const MemberEntry& member : job.members)
+    for (MemberEntry& member : job.members) {
       job.note.served_ms += passed_ms / (member.guest ? std::ssize(member.worker->guests) : 1);
+      if (!member.leaving) member.stayed_ms = state_.now_ms;
+    }
     if (job.phase == Phase::kConcluding ? job.runs() : job.is_large()) large.push_back(&job);
     if (!job.is_large() && job.members.empty()) fresh.push_back(&job);
   }

@@ -8,15 +8,18 @@
 
 #include "report/words.h"
 #include "scheduler/drains.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
 
+constexpr int64_t kLongLeavingMs = 10'000;
 constexpr int64_t kNewMs = 4000;
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 200;
 constexpr double kLevelDrag = 2;  // A group that goes by levels keeps about half of its members' speed.
 constexpr double kLead = 2;       // Times what a job would take on all the workers that it can use.
+constexpr double kUnknownWeight = 0.5;
 constexpr uint32_t kWorkersPerBorrower = 8;
 constexpr int64_t kAssuredLoanMs = 20'000;
 constexpr int64_t kLeastStallMs = 60'000;
@@ -36,11 +39,12 @@ std::vector<JobEntry*> in_turn(const std::vector<JobEntry*>& jobs,
 bool has_had_its_turn(const State& state, const JobEntry& job) {
   const int64_t elapsed_ms = state.elapsed_ms(job);
   if (elapsed_ms < std::max(job.note.turn_ms, kFirstTurnMs)) return false;
-  const double ahead_ms = 1000 * job.progress.ahead_s / std::max(job.size(), 1U);
+  const double ahead_ms = 1000 * work_ahead_s(job) / std::max(job.size(), 1U);
   const bool ends_soon = job.found || !job.note.finding.empty() ||
                          (ahead_ms > 0 && ahead_ms < 2 * static_cast<double>(elapsed_ms));
   const auto lacks_disk = [](const MemberEntry& member) { return member.worker->disk_fill() > 0.5; };
-  return !ends_soon && job.note.admitted != 1 && std::ranges::none_of(job.members, lacks_disk);
+  return !ends_soon && job.note.admitted != 1 && !job.progress.by_cells &&
+         std::ranges::none_of(job.members, lacks_disk);
 }
 
 std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large) {
@@ -67,7 +71,7 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
   // Users take turns. Beyond that the longest go first, but pass only those that came less than their own
   // length before them, and only for their first turn.
   std::ranges::sort(others, {}, [&](const JobEntry* job) {
-    const double lead_s = state.elapsed_ms(*job) < kFirstTurnMs ? job->progress.ahead_s : 0;
+    const double lead_s = state.elapsed_ms(*job) < kFirstTurnMs ? work_ahead_s(*job) : 0;
     return std::tuple(state.admissions[job->spec->user],
                       static_cast<double>(job->waits_since_ms) / 1000 - lead_s, job->id());
   });
@@ -155,23 +159,46 @@ void choose_borrowers(const State& state, std::vector<Allotment>& shares) {
   for (Allotment& share : shares) share.borrows = chosen.contains(share.job);
 }
 
-// Each spare worker goes to the job that would end last. Where the sweep line does not show the work ahead,
-// costly levels are the best sign of it. A job that can use few workers cannot catch up, so it gets a lead,
-// and the night ends with those that can use any number.
-double seconds_left(const JobEntry& job, uint32_t workers) {
-  const MemberStatus& progress = job.progress;
-  const double work_s = progress.ahead_s * (progress.by_stretches ? 1 : kLevelDrag) +
-                        kLevelWeight * std::sqrt(progress.level_work_s);
-  return work_s / workers + kLead * work_s / std::max(progress.useful_members, 1U);
+// For each share. Where nothing shows the work ahead, costly levels are the best sign of it, or else the work
+// so far. But those signs only rank such jobs among themselves. On average they count as half as large as the
+// others at least, or they would never show their size on the few workers that are left to them.
+std::vector<double> work_of(const std::vector<Allotment>& shares) {
+  std::vector<double> work_s;
+  std::vector<size_t> unknown;
+  double known_s = 0;
+  double unknown_s = 0;
+  double known = 0;
+  for (const Allotment& share : shares) {
+    const JobEntry& job = *share.job;
+    const double ahead_s = work_ahead_s(job);
+    const double sign_s = kLevelWeight * std::sqrt(job.progress.level_work_s);
+    work_s.push_back(job.progress.by_stretches ? (ahead_s > 0 ? ahead_s : work_done_s(job)) + sign_s
+                                               : ahead_s * kLevelDrag + sign_s);
+    if (share.need == 0) continue;
+    if (ahead_s > 0) {
+      known_s += work_s.back();
+      ++known;
+    } else {
+      unknown_s += work_s.back();
+      unknown.push_back(work_s.size() - 1);
+    }
+  }
+  if (known == 0 || unknown_s == 0) return work_s;
+  const double scale = kUnknownWeight * known_s / known / (unknown_s / static_cast<double>(unknown.size()));
+  for (const size_t index : unknown) work_s[index] *= std::max(scale, 1.0);
+  return work_s;
 }
 
-// First to the jobs that make do.
+// Each spare worker goes to the job that would end last, but first to those that make do. A job that can use
+// few workers cannot catch up, so it gets a lead, and the night ends with those that can use any number.
 void divide_rest(std::vector<Allotment>& shares, uint32_t left) {
+  const std::vector<double> work_s = work_of(shares);
   std::priority_queue<std::tuple<bool, double, size_t>> claims;
   const auto claim = [&](size_t index) {
     const Allotment& share = shares[index];
-    if (share.target < share.most)
-      claims.emplace(share.target < share.job->need(), seconds_left(*share.job, share.target), index);
+    if (share.target >= share.most) return;
+    const double lead = kLead / std::max(share.job->progress.useful_members, 1U);
+    claims.emplace(share.target < share.job->need(), work_s[index] * (1.0 / share.target + lead), index);
   };
   for (size_t index = 0; index < shares.size(); ++index) claim(index);
   for (; left > 0 && !claims.empty(); --left) {
@@ -184,11 +211,20 @@ void divide_rest(std::vector<Allotment>& shares, uint32_t left) {
 
 }  // namespace
 
+uint32_t lingering_in(const State& state, const JobEntry& job) {
+  if (job.progress.phase != MemberPhase::kSearching) return 0;
+  return std::ranges::count_if(job.members, [&](const MemberEntry& member) {
+    return member.leaving && !member.guest && !member.drains() &&
+           state.now_ms - member.stayed_ms > kLongLeavingMs;
+  });
+}
+
 std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& large) {
   std::vector<Allotment> shares;
   uint32_t left = state.in_service;
   uint32_t promised = 0;  // Those of them that the jobs so far may soon want, or cannot cheaply give up.
   uint64_t usable = 0;    // How many workers those jobs could keep busy.
+  uint32_t lingering = 0;
   bool blocked = false;
   for (JobEntry* job : line_up(state, large)) {
     const uint32_t need = job->need();
@@ -208,14 +244,15 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     }
     const uint32_t most =
         granted == 0 ? 0 : std::max(need, most_useful(state, *job, state.jobs.size() > large.size()));
-    const uint32_t kept = state.may_shrink(*job) ? 0 : job->size();
+    const uint32_t kept = job->progress.by_cells || state.may_shrink(*job) ? 0 : job->size();
     promised += std::min(std::max(need + need / 2, kept), most) - granted;
     left -= granted;
     usable += most;
+    lingering += lingering_in(state, *job);
     shares.push_back({job, granted, most, granted});
   }
   state.foremost = shares.empty() ? 0 : shares.front().job->id();
-  divide_rest(shares, left - std::min(left, state.reserve()));
+  divide_rest(shares, left - std::min(left, state.reserve() + lingering));
   choose_borrowers(state, shares);
   return shares;
 }

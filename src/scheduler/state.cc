@@ -9,6 +9,7 @@
 #include "base/wire.h"
 #include "report/result.h"
 #include "scheduler/costs.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -16,6 +17,7 @@ namespace {
 constexpr int64_t kQuietMs = 2500;  // Over two of a worker's reports.
 constexpr int64_t kSlowMs = 5000;  // How long a slow worker is avoided. It doubles each time, up to 32 times.
 constexpr int64_t kSearchPerShrink = 10;
+constexpr double kCheapWorkS = 1000;
 constexpr int64_t kChangeGapMsPerMember = 10;
 constexpr int64_t kLeastLossWindowMs = 60'000;
 constexpr int64_t kReserveLastsMs = 60'000;
@@ -80,6 +82,7 @@ State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t toke
       options(options),
       token(token),
       now_ms(host.now_ms()),
+      supplied_ms(now_ms),
       started_ms(now_ms),
       regrouping_since_ms(now_ms),
       registered_ms(now_ms),
@@ -161,6 +164,8 @@ int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
 }
 
 bool State::may_shrink(const JobEntry& job) const {
+  if (job.progress.by_cells && kSearchPerShrink * work_done_s(job) > std::max(work_ahead_s(job), kCheapWorkS))
+    return false;
   const int64_t moves = job.progress.by_stretches ? 1 : kSearchPerShrink;
   return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }

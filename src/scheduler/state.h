@@ -127,6 +127,7 @@ struct MemberEntry {
   bool leaving = false;
   int64_t compiled_ms = 0;  // When it was first seen to run.
   TaskReport report;        // The latest.
+  int64_t stayed_ms = 0;    // When it was last seen not to be leaving.
 
   Peer peer() const { return {id, worker->id, worker->address, worker->key}; }
   bool drains() const { return worker->drains(); }
@@ -365,6 +366,7 @@ struct State {
   uint64_t memory_bytes = 0;  // The mean of theirs.
   bool unequal = false;       // Some that are present have over twice the memory of others.
   int64_t line_moved_ms = 0;  // When a job was last admitted.
+  int64_t supplied_ms;        // When every admitted job last had the workers that it needs.
   JobId foremost = 0;         // The first in the line.
   JobId last_job = 0;         // The newest that it knows to be saved.
   const int64_t started_ms;

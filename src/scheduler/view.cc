@@ -6,6 +6,7 @@
 
 #include "report/words.h"
 #include "scheduler/deadlines.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -66,6 +67,11 @@ std::string outlook_of(const State& state, const JobEntry& job) {
     };
     text = fmt::format("At this rate all its states would take {} to {} more", time_to(range->least),
                        time_to(range->most));
+  } else if (job.note.finding.empty() && job.progress.states < job.note.expected_states) {
+    text = fmt::format("Its smaller sizes suggest about {}", counted(job.note.expected_states, "state"));
+    if (const double ahead_s = work_ahead_s(job); ahead_s > 0 && job.size() > 0)
+      text +=
+          fmt::format(", which would take its workers at least {} more", duration_text(ahead_s / job.size()));
   }
   const std::optional<int64_t> left_ms = job.spec->time.left_ms(counted_ms(job), state.unix_ms);
   if (!left_ms) return text + ", and the job has no limit on time.";

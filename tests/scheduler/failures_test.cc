@@ -119,6 +119,20 @@ TEST_F(Blame, AViolationIsKeptUntilAWorkerIsLargeEnoughToReplayIt) {
   EXPECT_THAT(saved[job], HasSubstr(R"("path":["4","5"])"));
 }
 
+TEST_F(Blame, AJobWithMuchAtStakeWaitsLongerForADisk) {
+  add_workers({4, 4});
+  submit();
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching, .redo_s = 100});
+  const LinkId link = placed.back().worker;
+  for (const uint32_t stalled_s : {20, 26}) {
+    scheduler->receive(link, Pulse{stalled_s});
+    clock_ms += 500;
+    scheduler->tick();
+    EXPECT_EQ(worker(link).state, stalled_s == 20 ? "busy" : "sick");
+  }
+}
+
 TEST_F(Blame, AChildThatFitsOnNoWorkerLacksRoomAndIsNoRecovery) {
   add_workers({1});
   submit();

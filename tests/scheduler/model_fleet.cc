@@ -19,12 +19,22 @@ constexpr double kSavedBytesPerState = 12;
 constexpr double kPeerCostS = 100e-6;      // For each level.
 constexpr double kRingPeerCostS = 2.7e-3;  // As measured, times the square root of the group.
 
+// The states of a wide job grow as the fifth power of the depth, until half are searched.
+double share_of_levels(const ModelFleet::Search& search) {
+  const double done = search.states / search.job.states;
+  return search.job.is_wide ? std::pow(std::min(done / (1 - done), 32.0), 0.2) / 2 : std::sqrt(done);
+}
+
 // Levels widen over the first tenth of a search's states, and narrow over the last. If they widen to the end,
 // it is as the fifth power of the depth.
 double width_of(const ModelFleet::Search& search) {
   const double done = search.states / search.job.states;
   const double mean = search.job.states / search.job.levels;
   if (search.job.ring) return mean * std::clamp(search.states / mean / 20, 0.02, 1.0);
+  if (search.job.is_wide) {
+    const double shape = done * std::max(1 - done, 0.03) / std::max(share_of_levels(search), 0.01);
+    return 5 * mean * std::max(shape, 1e-5);
+  }
   if (search.job.widens) return 6 * mean * std::max(std::pow(done, 5.0 / 6), 0.002);
   return 1.2 * mean * std::clamp(std::sqrt(10 * std::min(done, 1 - done)), 0.02, 1.0);
 }
@@ -80,6 +90,10 @@ JobId ModelFleet::submit(const ModelJob& job) {
                      .time = {.max_ms = job.max_ms},
                      .weakens = job.weakens};
   searches[spec.id] = {.job = job, .spec = spec, .identity = identity_of(spec), .submitted_ms = now_ms_};
+  if (job.expected_states > 0) {
+    searches[spec.id].note = fmt::format(R"({{"format":1,"identity":"{}","expected_states":{:.0f}}})",
+                                         identity_of(spec), job.expected_states);
+  }
   if (scheduler) scheduler->add(spec);
   return spec.id;
 }
@@ -330,8 +344,7 @@ uint64_t ModelFleet::disk_used(const Node& node) const {
   return static_cast<uint64_t>(kSavedBytesPerState * states);
 }
 
-// Each member searches at its own pace, so all that is lost is the scheduler's doing. One that leaves needs a
-// second.
+// Each member searches at its own pace, so all that is lost is the scheduler's doing.
 void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   const ModelJob& job = search.job;
   MemberStatus& status = search.status;
@@ -369,7 +382,10 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   status.useful_members = static_cast<uint32_t>(
       std::max({1.0, std::min(messages_left / 3, status.ahead_s), std::min(messages_left, cores)}));
   status.useful_members = std::min(status.useful_members, search.spread.most_members());
-  status.released = now_ms_ - search.regrouped_ms < 1000 ? std::vector<MemberId>() : group.assignment.leaving;
+  status.by_cells = job.by_cells;
+  status.released = static_cast<double>(now_ms_ - search.regrouped_ms) < 1000 * job.stretch_s
+                        ? std::vector<MemberId>()
+                        : group.assignment.leaving;
   if (status.phase == MemberPhase::kFinished) nodes[leader].results.insert(search.spec.id);
 }
 
@@ -424,8 +440,7 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
   }
   status.phase = full ? MemberPhase::kNeedsRoom : MemberPhase::kSearching;
   status.states = static_cast<uint64_t>(search.states);
-  status.closed_levels =
-      static_cast<uint32_t>(search.job.levels * std::sqrt(search.states / search.job.states));
+  status.closed_levels = static_cast<uint32_t>(search.job.levels * share_of_levels(search));
   status.level = status.closed_levels;
   status.memory_bytes = static_cast<uint64_t>(16 * live_states(search)) / search.active;
   status.states_per_second = share * rate_of(search, drag);
@@ -440,6 +455,8 @@ void ModelFleet::advance(JobId id, const Group& group, size_t leader) {
                      (id % 3 == 0 ? 0.3 + 0.7 * search.states / search.job.states : 1);
     status.disk_bytes = static_cast<uint64_t>(search.states) / search.active;
   }
+  if (search.job.is_wide && search.states > 0.3 * search.job.states)
+    status.ahead_s = (search.job.states - search.states) / search.job.states_per_second;
   status.needed_members = static_cast<uint32_t>(1 + live_states(search) / ((1 + overflow) / 2) /
                                                         kStatesPerWorker / nodes[leader].size / 0.65);
   status.useful_members = std::max(status.needed_members, search::useful_members(status.level_work_s, 512));
@@ -475,6 +492,9 @@ Report ModelFleet::report_of(size_t index) {
                     .spent_ms = run.spent_ms,
                     .compiled = compiled};
     if (told.leader && node.logs.contains(id)) told.status = search.status;
+    if (told.leader)
+      told.activities[Activity::kSearching] =
+          static_cast<uint64_t>(1e6 * search.searched / search.job.states_per_second);
     if (blocked_since_ms_.contains(id)) told.idle_ms = now_ms_ - blocked_since_ms_[id];
     told.outgrown =
         told.trial && static_cast<double>(told.status.states) >= std::min(1e6, search.job.states_per_second);

@@ -33,6 +33,10 @@ struct ModelJob {
   double most_cores = 1e9;           // and keeps so many busy.
   int64_t max_ms = 0;                // As in TimeLimits.
   JobId weakens = 0;                 // As in JobSpec.
+  bool is_wide = false;              // Its levels form a hill, and its sweep line moves only near the top.
+  double stretch_s = 1;              // For so long a member that is told to leave goes on.
+  bool by_cells = false;             // As in MemberStatus.
+  double expected_states = 0;        // As in JobResult. Only a scheduler that starts later learns of it.
 };
 
 class ModelFleet final : private SchedulerHost, private SchedulerStore {

@@ -103,6 +103,30 @@ std::vector<ModelJob> mixed_night(int count, double fewest, double most, std::mt
   return jobs;
 }
 
+// As bench/real-night: wide jobs of 3 to 25 us a state, of which a fifth go by stretches.
+std::vector<ModelJob> real_night(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = uneven_night(count, fewest, most, random);
+  std::uniform_real_distribution<> uniform;
+  for (ModelJob& job : jobs) {
+    job = {.states = job.states,
+           .user = job.user,
+           .live_share = 0.5 + 1.5 * uniform(random),
+           .levels = 100 + 200 * uniform(random),
+           .states_per_second = 1e6 / 3 / std::pow(8, uniform(random)),
+           .messages = random() % 5 == 0 ? 100.0 : 0,
+           .is_wide = true};
+  }
+  return jobs;
+}
+
+// The same, with estimates that are up to three times too high or too low.
+std::vector<ModelJob> estimated_night(int count, double fewest, double most, std::mt19937& random) {
+  std::vector<ModelJob> jobs = real_night(count, fewest, most, random);
+  for (ModelJob& job : jobs)
+    job.expected_states = job.states * std::pow(3, std::uniform_real_distribution<>(-1, 1)(random));
+  return jobs;
+}
+
 enum class Trouble : uint8_t { kNone, kLosses, kSlowWorkers };
 
 struct Night {
@@ -127,11 +151,13 @@ constexpr uint32_t kSeeds = 6;
 // destroyed is replaced half a minute later.
 void run_night(const Night& night, uint32_t seed, double drag, Figures& figures) {
   std::mt19937 random(seed);
-  const auto make = night.name.starts_with("rings")    ? night_of_rings
-                    : night.name.starts_with("proofs") ? night_of_proofs
-                    : night.name.starts_with("chains") ? night_of_chains
-                    : night.name.starts_with("mixed")  ? mixed_night
-                                                       : uneven_night;
+  const auto make = night.name.starts_with("rings")       ? night_of_rings
+                    : night.name.starts_with("proofs")    ? night_of_proofs
+                    : night.name.starts_with("chains")    ? night_of_chains
+                    : night.name.starts_with("real")      ? real_night
+                    : night.name.starts_with("estimated") ? estimated_night
+                    : night.name.starts_with("mixed")     ? mixed_night
+                                                          : uneven_night;
   std::vector<ModelJob> jobs =
       night.jobs == 0 ? wide_night() : make(night.jobs, night.fewest_states, night.most_states, random);
   std::ranges::shuffle(jobs, random);
@@ -147,10 +173,10 @@ void run_night(const Night& night, uint32_t seed, double drag, Figures& figures)
   fleet.logs_every_level = false;
   fleet.moved_states_per_second = 3.1e6;
   fleet.compile_ms = 100;
-  fleet.start_scheduler();
   for (size_t node = 5; night.trouble == Trouble::kSlowWorkers && node < night.workers; node += 24)
     fleet.nodes[node].speed = 0.1;
   for (const ModelJob& job : jobs) fleet.submit(job);
+  fleet.start_scheduler();
   const auto night_is_over = [&] {
     return std::ranges::all_of(fleet.searches,
                                [&](const auto& e) { return e.first > jobs.size() || e.second.result; });
@@ -225,6 +251,10 @@ int main(int count, char** arguments) {
       {"chains-1000", 1000, 300},
       {"mixed-128", 128, 38, 5e7, 2.5e9},
       {"mixed-1000", 1000, 300, 5e7, 2.5e9},
+      {"real-128", 128, 19, 1e6, 3e9},
+      {"real-1000", 1000, 150, 1e6, 4e9},
+      {"estimated-128", 128, 19, 1e6, 3e9},
+      {"estimated-1000", 1000, 150, 1e6, 4e9},
       {"proofs-5000", 5000, 300},
       {"proofs-many", 5000, 3000, 1e6, 5e8}};
   fmt::print(

@@ -48,6 +48,63 @@ TEST(Placement, WorkersGoByTheWorkThatIsAheadSoJobsEndTogether) {
   EXPECT_TRUE(fleet.finish(120));
 }
 
+ModelJob wide_job_of(double states) {
+  return {.states = states, .live_share = 0.01, .levels = 200, .states_per_second = 1e5, .is_wide = true};
+}
+
+ModelJob proof_of(double states) { return {.states = states, .states_per_second = 1e5, .messages = 300}; }
+
+TEST(Placement, AJobThatShowsNoSizeYetIsNotStarvedByOneThatDoes) {
+  ModelFleet fleet(64);
+  fleet.submit(proof_of(2e9));
+  const JobId wide = fleet.submit(wide_job_of(2e9));
+  fleet.run_for(60);
+  EXPECT_GE(fleet.group_of(wide).size(), 16);
+}
+
+TEST(Placement, AnEstimateSharesOutTheWorkersFromTheStart) {
+  ModelFleet fleet(64);
+  for (const double states : {2e9, 2e8}) {
+    ModelJob job = wide_job_of(states);
+    job.expected_states = states;
+    fleet.submit(job);
+  }
+  fleet.start_scheduler();
+  fleet.run_for(30);
+  EXPECT_GE(fleet.group_of(1).size(), 52);
+  EXPECT_THAT(fleet.scheduler->status(1)->outlook,
+              HasSubstr("suggest about 2,000,000,000 states, which would take"));
+}
+
+TEST(Placement, NewcomersDoNotCostAProofWithLongStretchesItsGroup) {
+  ModelFleet fleet(32);
+  ModelJob slow = proof_of(1e9);
+  slow.stretch_s = 1000;
+  fleet.submit(slow);
+  fleet.submit(proof_of(1e9));
+  fleet.run_for(20);
+  fleet.submit(proof_of(1e10));
+  const MemberId leader = fleet.searches[1].assignment.leader;
+  for (int visit = 0; visit < 8; ++visit) {
+    fleet.run_for(30);
+    const JobId job = fleet.submit({.states = 5e5, .user = "bob", .states_per_second = 1e5});
+    EXPECT_TRUE(fleet.run_until([&] { return fleet.searches[job].result.has_value(); }, 15));
+  }
+  EXPECT_FALSE(fleet.searches[1].assignment.leaving.empty());
+  EXPECT_EQ(fleet.searches[1].assignment.leader, leader);
+}
+
+TEST(Placement, AProofByCellsGivesUpOnlyTheWorkersThatAnotherNeeds) {
+  ModelFleet fleet(32);
+  ModelJob cells = proof_of(1e9);
+  cells.by_cells = true;
+  fleet.submit(cells);
+  fleet.run_for(100);
+  fleet.submit(proof_of(1e10));
+  fleet.run_for(60);
+  EXPECT_EQ(fleet.group_of(1).size(), 31);
+}
+
 TEST(Placement, ADeepNarrowJobGetsNoMoreWorkersThanShortenItsLevels) {
   ModelFleet fleet(128);
   ModelJob job = ring_of(1e9);
