@@ -10,12 +10,12 @@
 
 #include "base/failed_check.h"
 #include "compiler/pull/spell_out.h"
-#include "job/loose_runs.h"
 #include "job/numbered_search.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
+#include "reference/stuck/loose_runs.h"
 #include "reference/stuck/merged_closure.h"
 #include "reference/stuck/progress_search.h"
 #include "reference/stuck/state_set.h"

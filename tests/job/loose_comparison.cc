@@ -7,7 +7,6 @@
 #include <set>
 #include <tuple>
 
-#include "job/loose_runs.h"
 #include "random/aftermaths.h"
 #include "random/buffered_calls.h"
 #include "random/doorbells.h"
@@ -18,6 +17,7 @@
 #include "random/reorderings.h"
 #include "reference/fabric/sample_steps.h"
 #include "reference/stuck/fault_free.h"
+#include "reference/stuck/loose_runs.h"
 #include "support/expectations.h"
 
 namespace ringcheck {

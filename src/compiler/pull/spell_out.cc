@@ -145,11 +145,13 @@ class Speller {
 
   void come_to_rest(ViolationKind kind) {
     const int64_t flags = stepper_.scan(state_.data());
-    if (((flags & kStatusMask) != kTaken && violation_of(flags) == kind) ||
-        ((flags & kMayBeQuiet) != 0 && shows(kind, state_.data(), flags))) {
-      return;
-    }
+    if ((flags & kStatusMask) != kTaken && violation_of(flags) == kind) return;
     puller_.expand(state_.data());
+    // To judge a large hang again takes seconds, so that is done only where there is a choice.
+    bool has_choice = false;
+    for (size_t rest = 0; rest < puller_.rests().size(); ++rest)
+      has_choice |= !puller_.rests().path(rest).empty();
+    if (!has_choice || ((flags & kMayBeQuiet) != 0 && shows(kind, state_.data(), flags))) return;
     for (size_t rest = 0; rest < puller_.rests().size(); ++rest) {
       if (shows(kind, puller_.rests().state(rest), flags)) {
         return append(puller_.rests().path(rest));
@@ -171,7 +173,7 @@ class Speller {
 }  // namespace compiler
 
 void spell_out(const Model& model, std::span<const StepId> path, ViolationKind kind, const SpeltSteps& take) {
-  compiler::Speller(dynamic_cast<const compiler::NativeModel&>(model)).spell(path, kind, take);
+  compiler::Speller(dynamic_cast<const compiler::NativeModel&>(model.for_runs())).spell(path, kind, take);
 }
 
 void spell_out(const Program& program, Reductions reductions, std::span<const StepId> path,

@@ -3,6 +3,7 @@
 // states are kept whole while there is room, and else made again from their steps.
 //
 // Heartbeats would multiply the states, so each team is searched alone, while the others stand still.
+// Datagrams in any order multiply them too, so a search that grows large first asks the loose runs.
 #include "reference/stuck/merged_closure.h"
 
 #include <fmt/format.h>
@@ -17,23 +18,29 @@
 #include "merge/parts.h"
 #include "reference/merged/merged.h"
 #include "reference/stuck/fault_free.h"
+#include "reference/stuck/loose_runs.h"
 #include "reference/stuck/state_set.h"
 
 namespace ringcheck {
 namespace {
 
 constexpr size_t kMostWaitingBytes = size_t{32} << 20U;
+constexpr uint32_t kStatesBeforeLooseRuns = 5'000;
+constexpr uint32_t kFirstFabricOfLooseRuns = 7;  // Earlier ones have ways out that those lack.
 
 class MergedClosure {
  public:
   MergedClosure(const Semantics& merged, const State& start)
       : merged_(&merged), start_(start), has_cuts_(has_avoidable_end(merged.fabric().program())) {}
 
-  std::optional<Hopelessness> search(uint32_t goal, Observer* observer) {
+  std::optional<Hopelessness> search(uint32_t goal, Observer* observer,
+                                     const std::function<bool()>& is_hopeless) {
     add(kNone, {}, start_);
     HangGraph graph;
     State state;
     for (uint32_t node = 0; node < nodes_.size(); ++node) {
+      if (node == kStatesBeforeLooseRuns && is_hopeless())
+        return Hopelessness{steps_back_from(nodes_.size() - 1).size()};
       take(node, state);
       const auto follow = [&](const Transition& step) {
         const uint32_t next = add(node, step.steps, step.state);
@@ -110,6 +117,14 @@ class MergedClosure {
   std::string bytes_;
 };
 
+std::vector<uint32_t> threads_of(const Team& team) {
+  std::vector<uint32_t> threads;
+  for (uint32_t thread = 0; thread < team.has_thread.size(); ++thread) {
+    if (team.has_thread[thread]) threads.push_back(thread);
+  }
+  return threads;
+}
+
 }  // namespace
 
 std::optional<Hopelessness> confirm_stuck(const Program& program, const State& start, uint32_t goal,
@@ -119,7 +134,13 @@ std::optional<Hopelessness> confirm_stuck(const Program& program, const State& s
     if (!team.has_work) continue;
     std::vector<bool> others = team.has_thread;
     others.flip();
-    const auto own = MergedClosure(*merged_semantics(program, {}, others), start).search(goal, observer);
+    const auto is_hopeless = [&] {
+      if (observer != nullptr || watches_duties(program) || program.variant.fabric < kFirstFabricOfLooseRuns)
+        return false;
+      return outlook_with_any_room(Fabric(program), start, threads_of(team), goal) == Outlook::kNothing;
+    };
+    const auto own =
+        MergedClosure(*merged_semantics(program, {}, others), start).search(goal, observer, is_hopeless);
     if (!own) return std::nullopt;
     all = {all.distance + own->distance, all.can_be_cut || own->can_be_cut,
            all.shunned.line != 0 ? all.shunned : own->shunned};

@@ -1,4 +1,4 @@
-#include "job/loose_fabric.h"
+#include "reference/stuck/loose_fabric.h"
 
 #include "language/evaluate.h"
 #include "reference/fabric/rules.h"

@@ -4,17 +4,18 @@
 // notice among those collected. So what no loose run comes to, no real one does.
 //
 // A violation only ends a loose run. If a real run has one, the variant is broken either way.
-#include "job/loose_runs.h"
+#include "reference/stuck/loose_runs.h"
 
 #include <algorithm>
 #include <numeric>
 #include <set>
 
-#include "job/loose_fabric.h"
 #include "language/evaluate.h"
 #include "language/locks.h"
+#include "language/signals.h"
 #include "reference/fabric/rules.h"
 #include "reference/stuck/fault_free.h"
+#include "reference/stuck/loose_fabric.h"
 
 namespace ringcheck {
 namespace {
@@ -114,6 +115,7 @@ class LooseRuns {
       case kQuiet: case kExpired: case kHasEvent: case kOutdated: case kRenew: give(at, 0); return give(at, 1);
       case kAny: return pick_any(at);
       case kChoose: for (const Pc arm : at.arms) { go_to(arm); } return;
+      case kGetEvent: if (!can_have_event(at)) { return; } break;
       case kStore: store(at); break;
       case kPostRecv: loose_.post_receive(at.number); break;
       case kClose: loose_.fail(end()); break;
@@ -121,7 +123,7 @@ class LooseRuns {
       case kBeginRevoke: loose_.revoke(at.number); break;
       case kJump: case kReach: case kEnterLoop: case kRound: case kAwait: case kRetry: case kDate:
       case kBeginSettle: case kFinishSettle: case kFinishRevoke: case kPersist:
-      case kStartTimer: case kStopTimer: case kArm: case kGetEvent: case kLeave:
+      case kStartTimer: case kStopTimer: case kArm: case kLeave:
       case kFence: case kAwaitStores: case kLoadFence: case kStoreFence: break;  // These only lead on, or wait.
     }
     // clang-format on
@@ -205,6 +207,14 @@ class LooseRuns {
         if (loose_.can_give(at.code, end, answer)) give(at, answer ? 1 : 0);
       }
     }
+  }
+
+  // Only an entry raises one.
+  bool can_have_event(const Instruction& at) const {
+    const ArmedQueue& queue = *armed_queue_of(program_, ends(at).front(), at.number != 0);
+    const Code test = queue.of_notices ? Code::kHasNotice : Code::kHasCompletion;
+    return start_.signals[queue.event] != 0 ||
+           std::ranges::any_of(queue.ends, [&](EndId end) { return loose_.can_give(test, end, true); });
   }
 
   void pick_any(const Instruction& at) {
