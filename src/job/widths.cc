@@ -1,6 +1,9 @@
 #include "job/widths.h"
 
+#include <fmt/format.h>
+
 #include "language/length/length.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
@@ -8,12 +11,37 @@ namespace {
 constexpr uint32_t kFirstWidth = 32;
 constexpr uint32_t kSpareEntries = 4;  // And a quarter.
 
-// A default bound is raised only as far as it is used.
-bool states_much(const Program& program, EndId end) {
+bool has_marks(const Search& search) {
+  const std::optional<compiler::Scouted>& marks = search.compile.marks;
+  return marks && marks->held.size() == search.program->ends() &&
+         !search.compile.reductions.is_off(Reduction::kMarks);
+}
+
+// A default bound is raised only as far as a lagging reader needs, but under marks none lags.
+bool has_much_to_spare(const Search& search, EndId end) {
+  const Program& program = *search.program;
   const QueuePair& pair = program.queue_pair_of(end);
+  const auto is_raised = [&](std::string_view bound) {
+    return !has_marks(search) && search.raised.contains(fmt::format("{}.{}", bound, pair.name));
+  };
+  const bool states_unplaced = pair.states_unplaced && !is_raised(kUnplacedOfPair.name);
   const bool states_receives = pair.states_notices || program.pool_of(peer_of(end)) != kNone;
-  return std::max({pair.states_depth ? pair.depth : 0, pair.states_unplaced ? pair.unplaced : 0,
+  return std::max({pair.states_depth ? pair.depth : 0, states_unplaced ? pair.unplaced : 0,
                    states_receives ? program.notice_places(peer_of(end)) : 0}) > kFirstWidth;
+}
+
+// Twice the most that the scout saw on that side of the end's declaration. Few runs make much use of a
+// standby.
+uint32_t width_under_marks(const Search& search, EndId end) {
+  const auto family = [&](EndId of) {
+    const std::string& name = search.program->queue_pair_of(of).name;
+    return std::pair(name.substr(0, name.find('[')), of % 2);
+  };
+  uint32_t width = 0;
+  for (EndId other = 0; has_marks(search) && other < search.program->ends(); ++other) {
+    if (family(other) == family(end)) width = std::max(width, 2 * search.compile.marks.value().held[other]);
+  }
+  return std::min<uint32_t>(width, UINT16_MAX);
 }
 
 uint16_t as_width(uint32_t entries) { return entries > UINT16_MAX ? 0 : entries; }
@@ -42,7 +70,9 @@ void Widths::shape(Search& search) const {
   QueueWidths& widths = search.compile.reductions.widths = {};
   if (search.engine != Engine::kFast || has_any_length(program)) return;
   for (EndId end = 0; end < program.ends(); ++end) {
-    if (states_much(program, end)) widths.of(end) = chosen ? chosen->of(end) : kFirstWidth;
+    if (!has_much_to_spare(search, end)) continue;
+    const uint32_t width = chosen ? chosen->of(end) : kFirstWidth;
+    widths.of(end) = width == 0 ? 0 : std::max(width, width_under_marks(search, end));
   }
   if (widths != QueueWidths()) search.limits.stop_points.push_back(Points::kTooNarrow);
 }

@@ -24,8 +24,9 @@ struct Trust {
 };
 
 struct Scouted {
-  Trust trust;              // It has no readers if marks would not pay.
-  uint32_t most_marks = 0;  // That a state should have room for.
+  Trust trust;                 // It has no readers if marks would not pay.
+  uint32_t most_marks = 0;     // That a state should have room for.
+  std::vector<uint32_t> held;  // By end: the most entries that the runs had in its queues.
 };
 
 }  // namespace ringcheck::compiler
