@@ -5,7 +5,7 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
 LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "cells", "stretch",
-          "hunt", "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
+          "hunt", "induction", "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
 
 
 def includes():

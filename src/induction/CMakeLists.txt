@@ -1,0 +1,3 @@
+pkg_check_modules(Z3 REQUIRED IMPORTED_TARGET z3)
+ringcheck_layer(induction rc_merge PkgConfig::Z3)
+target_compile_options(rc_induction PRIVATE -fopenmp-simd)

@@ -1,0 +1,54 @@
+#include "induction/check/check.h"
+
+#include "induction/check/hangs.h"
+#include "induction/check/obligations.h"
+
+namespace ringcheck::induction {
+namespace {
+
+// Gives the controls that the effect can lead to.
+std::vector<Control> check_effect(Solver& solver, const Invariant& invariant, const std::string& name,
+                                  const Substitution& effect, const std::vector<RecordCase>& records) {
+  const auto demand = [&](bool holds) {
+    if (!holds) throw Unproved(Obstacle::kAlarm, "the invariant does not hold after " + name);
+  };
+  std::vector<Control> targets;
+  for_each_control(solver, invariant.splits, effect, [&](const Control& target) {
+    const auto facts = invariant.facts.find(target);
+    demand(facts != invariant.facts.end() && solver.proves(effect(facts->second.state)));
+    for (const RecordCase& record : records) {
+      const Solver::Assumption assumption(solver, record.premise);
+      demand(solver.proves(record.effect(facts->second.views[record.view])));
+    }
+    targets.push_back(target);
+  });
+  return targets;
+}
+
+}  // namespace
+
+void check_invariant(const System& system, const Invariant& invariant, Effort& effort) {
+  Solver solver(system.length, effort);
+  check_effect(solver, invariant, "the start", initial_state(system), records_at_start(system));
+  std::vector<Passage> passages;
+  for (const auto& [control, facts] : invariant.facts) {
+    const Solver::Assumption state(solver, state_with(system, invariant.splits, control, facts));
+    for (const Hazard& hazard : system.hazards) {
+      if (!is_plainly_disabled(solver, hazard.guard) &&
+          !solver.proves(!enabled(system, facts, hazard.guard))) {
+        throw Unproved(Obstacle::kAlarm, "induction could not rule out " + hazard.what);
+      }
+    }
+    for (const Move& move : system.moves) {
+      if (is_plainly_disabled(solver, move.guard)) continue;
+      const Solver::Assumption guard(solver, enabled(system, facts, move.guard));
+      for (Control& target : check_effect(solver, invariant, "a move of " + move.name, effect_of(move),
+                                          records_after(system, facts, move))) {
+        passages.push_back({control, &move, std::move(target)});
+      }
+    }
+  }
+  rule_out_hangs(solver, system, invariant, passages);
+}
+
+}  // namespace ringcheck::induction

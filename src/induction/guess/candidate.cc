@@ -1,0 +1,176 @@
+#include "induction/guess/candidate.h"
+
+#include <ranges>
+
+#include "induction/guess/families.h"
+
+namespace ringcheck::induction {
+
+namespace {
+
+// For one unit of effort.
+constexpr size_t kPairsAdded = 400;
+constexpr size_t kPairsRead = 10;
+
+size_t pairs_of(const Shape& shape) { return shape.features.size() * shape.features.size(); }
+
+}  // namespace
+
+void Candidate::add_sample(const Control& control, Runner& runner, walking::Dice& dice) {
+  effort_.spend(pairs_of(templates_.state) / kPairsAdded);
+  Hulls& hulls = hulls_of(control);
+  state_.clear();
+  for (const Term feature : state_terms()) state_.push_back(runner.value(feature));
+  hulls.state.add(state_);
+  for (uint32_t view = 0; view < system_.views.size(); ++view) {
+    const Records& records = runner.records(view);
+    const auto numbers = std::views::iota(size_t{0}, records.size());
+    if (numbers.empty()) continue;
+    // The oldest and the newest lie at the bounds.
+    size_t oldest = 0;
+    size_t newest = records.size() - 1;
+    if (system_.views[view].is_ring()) {
+      const auto extremes =
+          std::ranges::minmax(numbers, {}, [&](size_t slot) { return records[slot][View::kIndex]; });
+      oldest = extremes.min;
+      newest = extremes.max;
+    } else {
+      while (oldest < newest && !runner.look_at(view, oldest)) ++oldest;
+    }
+    for (const size_t record : {oldest, newest, size_t{dice.below(records.size())}})
+      add_sampled_record(hulls, view, record, runner);
+  }
+}
+
+void Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner) {
+  if (!runner.look_at(view, record)) return;
+  for (size_t index = 0; index < templates_.views[view].size(); ++index) {
+    const Shape& shape = templates_.views[view][index];
+    if (!runner.holds(shape.premise)) continue;
+    effort_.spend(1 + shape.features.size() / kPairsRead);
+    point_.assign(state_.begin(), state_.begin() + shape.first_own);
+    for (const Term feature : shape.features | std::views::drop(shape.first_own))
+      point_.push_back(runner.value(feature));
+    hulls.views[view][index].add(point_);
+  }
+}
+
+void Candidate::generalise(int64_t scale) {
+  for_each_hull([&](const Control& control, const Shape& shape, const Hull& hull) {
+    hull.raise_ceilings(ceilings_[{phase_of(control), &shape}]);
+  });
+  Families families(templates_.state, scale);
+  for (const auto& [of, ceilings] : ceilings_) families.learn(*of.second, ceilings);
+  families.assign(templates_.state);
+  for (std::vector<Shape>& shapes : templates_.views) {
+    for (Shape& shape : shapes) families.assign(shape);
+  }
+  for_each_hull([&](const Control& control, const Shape& shape, Hull& hull) {
+    hull.rise_to(ceilings_[{phase_of(control), &shape}]);
+  });
+}
+
+Control Candidate::phase_of(Control control) const {
+  for (size_t index = 0; index < control.size(); ++index) {
+    if (std::ranges::count(system_.threads, splits()[index], &SystemThread::place) != 0) control[index] = 0;
+  }
+  return control;
+}
+
+void Candidate::for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit) {
+  for (auto& [control, hulls] : hulls_) {
+    visit(control, templates_.state, hulls.state);
+    for (size_t view = 0; view < hulls.views.size(); ++view) {
+      for (size_t index = 0; index < hulls.views[view].size(); ++index) {
+        effort_.spend(
+            hulls.views[view][index].is_empty() ? 0 : pairs_of(templates_.views[view][index]) / kPairsRead);
+        visit(control, templates_.views[view][index], hulls.views[view][index]);
+      }
+    }
+  }
+}
+
+void Candidate::widen(const Control& control, const Shape& shape, Hull& hull,
+                      std::span<const int64_t> point) {
+  std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), &shape}];
+  hull.add(point);
+  hull.raise_ceilings(ceilings);
+  hull.rise_to(ceilings);
+}
+
+std::vector<Term> Candidate::record_terms(uint32_t view) const {
+  std::vector<Term> terms;
+  for (const Shape& shape : templates_.views[view]) {
+    terms.push_back(as_number(shape.premise));
+    terms.insert(terms.end(), shape.features.begin(), shape.features.end());
+  }
+  return terms;
+}
+
+void Candidate::add_state(const Control& control, std::span<const int64_t> values) {
+  Hulls& hulls = hulls_of(control);
+  widen(control, templates_.state, hulls.state, values);
+  hulls.state_facts.reset();
+  std::ranges::fill(hulls.record_facts, std::nullopt);
+}
+
+void Candidate::add_record(const Control& control, uint32_t view, std::span<const int64_t> values) {
+  Hulls& hulls = hulls_of(control);
+  for (size_t index = 0; index < templates_.views[view].size(); ++index) {
+    const size_t size = templates_.views[view][index].features.size();
+    if (values[0] != 0)
+      widen(control, templates_.views[view][index], hulls.views[view][index], values.subspan(1, size));
+    values = values.subspan(1 + size);
+  }
+  hulls.record_facts[view].reset();
+}
+
+std::vector<Control> Candidate::controls() const {
+  const auto keys = std::views::keys(hulls_);
+  return {keys.begin(), keys.end()};
+}
+
+Formula Candidate::state_facts(const Control& control) {
+  Hulls& hulls = hulls_of(control);
+  if (!hulls.state_facts) {
+    effort_.spend(pairs_of(templates_.state) / kPairsRead);
+    hulls.state_facts = hulls.state.facts(nullptr);
+  }
+  return *hulls.state_facts;
+}
+
+Formula Candidate::record_facts(const Control& control, uint32_t view) {
+  Hulls& hulls = hulls_of(control);
+  if (!hulls.record_facts[view]) {
+    Formula facts = true;
+    Formula has_premise = templates_.views[view].size() == 1;
+    for (size_t index = 0; index < hulls.views[view].size(); ++index) {
+      effort_.spend(
+          hulls.views[view][index].is_empty() ? 0 : pairs_of(templates_.views[view][index]) / kPairsRead);
+      facts = facts && hulls.views[view][index].facts(&hulls.state);
+      if (index > 0) has_premise = has_premise || templates_.views[view][index].premise;
+    }
+    hulls.record_facts[view] = facts && has_premise;
+  }
+  return *hulls.record_facts[view];
+}
+
+Facts Candidate::facts(const Control& control) {
+  Facts facts{state_facts(control)};
+  for (uint32_t view = 0; view < system_.views.size(); ++view)
+    facts.views.push_back(record_facts(control, view));
+  return facts;
+}
+
+Candidate::Hulls& Candidate::hulls_of(const Control& control) {
+  if (const auto found = hulls_.find(control); found != hulls_.end()) return found->second;
+  Hulls hulls{.state = Hull(templates_.state, templates_.thresholds)};
+  for (const std::vector<Shape>& shapes : templates_.views) {
+    hulls.views.emplace_back();
+    for (const Shape& shape : shapes) hulls.views.back().emplace_back(shape, templates_.thresholds);
+  }
+  hulls.record_facts.resize(hulls.views.size());
+  return hulls_.emplace(control, std::move(hulls)).first->second;
+}
+
+}  // namespace ringcheck::induction

@@ -1,0 +1,65 @@
+// A guess at an invariant: for each control that has been met, the hulls of its states and their records.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "induction/check/invariant.h"
+#include "induction/guess/random_runs.h"
+#include "induction/guess/templates.h"
+
+namespace ringcheck::induction {
+
+class Candidate {
+ public:
+  Candidate(const System& system, Templates templates, Effort& effort)
+      : system_(system), templates_(std::move(templates)), effort_(effort) {}
+  Candidate(const Candidate&) = delete;
+  Candidate& operator=(const Candidate&) = delete;
+
+  // Takes in the runner's state, and some of its records.
+  void add_sample(const Control& control, Runner& runner, walking::Dice& dice);
+
+  // Call it once, after the last sample. It guesses what the runs have missed, and which bounds are by
+  // chance.
+  void generalise(int64_t scale);
+
+  const std::vector<Term>& splits() const { return templates_.splits; }
+  // The control with its places left out. Most other splits only rise.
+  Control phase_of(Control control) const;
+
+  // What the next two need to know of a state or of a record.
+  const std::vector<Term>& state_terms() const { return templates_.state.features; }
+  std::vector<Term> record_terms(uint32_t view) const;
+  void add_state(const Control& control, std::span<const int64_t> values);
+  void add_record(const Control& control, uint32_t view, std::span<const int64_t> values);
+
+  std::vector<Control> controls() const;
+  // All are false for a control that has not been met.
+  Formula state_facts(const Control& control);
+  Formula record_facts(const Control& control, uint32_t view);
+  Facts facts(const Control& control);
+
+ private:
+  struct Hulls {
+    Hull state;
+    std::vector<std::vector<Hull>> views;
+    std::optional<Formula> state_facts;
+    std::vector<std::optional<Formula>> record_facts;
+  };
+
+  void for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit);
+  void widen(const Control& control, const Shape& shape, Hull& hull, std::span<const int64_t> point);
+  Hulls& hulls_of(const Control& control);
+  void add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner);
+
+  const System& system_;
+  Templates templates_;
+  Effort& effort_;
+  std::map<Control, Hulls> hulls_;
+  std::map<std::pair<Control, const Shape*>, std::vector<int32_t>> ceilings_;  // By phase.
+  std::vector<int64_t> state_;
+  std::vector<int64_t> point_;
+};
+
+}  // namespace ringcheck::induction

@@ -1,0 +1,217 @@
+#include "induction/guess/templates.h"
+
+#include <set>
+
+#include "induction/logic/substitution.h"
+
+namespace ringcheck::induction {
+namespace {
+
+constexpr int64_t kLeastScale = 4;
+constexpr int64_t kLargestSize = 5000;
+constexpr int64_t kRareCounts = 3;
+
+void add_once(std::vector<Term>& terms, Term term) {
+  if (std::ranges::count(terms, term) == 0) terms.push_back(term);
+}
+
+void for_each_guard_node(const System& system, const std::function<void(const TermNode*)>& visit) {
+  for (const Move& move : system.moves) {
+    for (const Premise& premise : move.guard) for_each_node(premise.holds.node(), visit);
+  }
+}
+
+bool is_of_threads(const System& system, const TermNode* node) {
+  const auto variable = std::ranges::find(system.variables, Term(node), &StateVariable::symbol);
+  return variable != system.variables.end() && variable->thread != kNone;
+}
+
+// The sizes of rings and queues, and the constants that guards compare with.
+std::set<int64_t> sizes_of(const System& system) {
+  std::set<int64_t> sizes(system.hints.sizes.begin(), system.hints.sizes.end());
+  for (const View& view : system.views) sizes.insert(view.slots);
+  std::set<int64_t, std::greater<>> compared;
+  for_each_guard_node(system, [&](const TermNode* node) {
+    if (node->kind == TermNode::kMod) sizes.insert(node->number);
+    if (node->kind != TermNode::kAtMost && node->kind != TermNode::kZero) return;
+    const Term sum(node->parts[0].node);
+    const auto variable = std::ranges::find(system.variables, sum - sum.offset(), &StateVariable::symbol);
+    if (variable == system.variables.end() || !variable->is_control) compared.insert(std::abs(sum.offset()));
+  });
+  for (const int64_t size : compared) {
+    if (!sizes.contains(size - 1) && !sizes.contains(size + 1)) sizes.insert(size);
+  }
+  std::erase_if(sizes, [](int64_t size) { return size <= 2 || size > kLargestSize; });
+  return sizes;
+}
+
+std::vector<int64_t> thresholds_of(const System& system) {
+  std::set<int64_t> thresholds = {-2, -1, 0, 1, 2};
+  for (const int64_t size : sizes_of(system)) thresholds.insert({size - 1, size, size + 1});
+  return {thresholds.begin(), thresholds.end()};
+}
+
+// The remainders of a thread's variable that guards test, before and after it has moved on.
+std::vector<Term> tested_remainders(const System& system) {
+  std::vector<Term> remainders;
+  for_each_guard_node(system, [&](const TermNode* node) {
+    if (node->kind != TermNode::kMod) return;
+    const Term dividend(node->parts[0].node);
+    const std::vector<TermNode::Part> parts = dividend.summands();
+    if (parts.size() != 1 || !is_of_threads(system, parts[0].node)) return;
+    for (const int64_t moved : {0, 1}) add_once(remainders, mod(dividend - moved, node->number));
+  });
+  return remainders;
+}
+
+Shape state_shape(const System& system, size_t& plain) {
+  Shape shape{.features = {0}};
+  for (const bool of_threads : {true, false}) {
+    for (const StateVariable& variable : system.variables) {
+      if (!variable.is_control && (variable.thread != kNone) == of_threads)
+        shape.features.push_back(variable.symbol);
+    }
+  }
+  shape.length = shape.features.size();
+  shape.features.push_back(system.length.constant() ? system.hints.fixed_length : system.length);
+  for (const Hints::Feature& feature : system.hints.features) {
+    if (feature.view == kNone) add_once(shape.features, feature.term);
+  }
+  plain = shape.features.size();
+  for (const Term remainder : tested_remainders(system)) add_once(shape.features, remainder);
+  shape.is_exact.resize(plain);
+  shape.is_exact.resize(shape.features.size(), true);
+  return shape;
+}
+
+// Where the other fields of new records are remainders or quotients of their field `index`, as a stamp is:
+// those as terms of that field.
+std::vector<Term> functions_of(const System& system, uint32_t view, size_t index) {
+  std::vector<Term> functions;
+  for (const Move& move : system.moves) {
+    for (const Record& record : move.records) {
+      if (record.view != view) continue;
+      const Term cursor = record.fields[index] - record.fields[index].offset();
+      if (cursor->kind != TermNode::kSymbol) continue;
+      Substitution by_field;
+      by_field.bind(cursor, system.views[view].fields[index] - record.fields[index].offset());
+      for (const Term field : record.fields) {
+        for_each_node(field.node(), [&](const TermNode* node) {
+          const bool divides = node->kind == TermNode::kMod || node->kind == TermNode::kDiv;
+          if (divides && node->symbols == cursor->symbols) add_once(functions, by_field(Term(node)));
+        });
+      }
+    }
+  }
+  return functions;
+}
+
+Shape record_shape(const Shape& state, size_t plain, const std::vector<Term>& features,
+                   const std::vector<Term>& exact) {
+  Shape shape{.features = {state.features.begin(), state.features.begin() + plain},
+              .first_own = plain,
+              .length = state.length};
+  for (const Term feature : exact) add_once(shape.features, feature);
+  shape.is_exact.resize(plain);
+  shape.is_exact.resize(shape.features.size(), true);
+  for (const Term feature : features) add_once(shape.features, feature);
+  shape.is_exact.resize(shape.features.size(), false);
+  return shape;
+}
+
+class ViewShapes {
+ public:
+  ViewShapes(const System& system, const Shape& state, size_t plain)
+      : system_(system), state_(state), plain_(plain) {}
+
+  std::vector<Shape> of(uint32_t view) const {
+    return system_.views[view].is_ring() ? of_ring(view) : of_queue(view);
+  }
+
+ private:
+  std::vector<Term> stamps_of(uint32_t view) const {
+    const std::optional<uint32_t> slot = system_.views[view].slot_field;
+    return slot ? functions_of(system_, view, *slot) : std::vector<Term>();
+  }
+
+  std::vector<Shape> of_queue(uint32_t view) const {
+    std::vector<Term> features = system_.views[view].fields;
+    for (const Hints::Feature& feature : system_.hints.features) {
+      if (feature.view == view) add_once(features, feature.term);
+    }
+    const std::vector<Term> stamps = stamps_of(view);
+    Shape shape = record_shape(state_, plain_, features, {});
+    for (const Term stamp : stamps) add_once(shape.features, stamp);
+    shape.is_exact.resize(shape.features.size(), true);
+    return {shape};
+  }
+
+  // One for the indexes of all slots, and one for the values that each writer has left.
+  std::vector<Shape> of_ring(uint32_t view) const {
+    const View& ring = system_.views[view];
+    const Term index = ring.fields[View::kIndex];
+    std::vector<Term> writers = {0};
+    std::vector<Term> stamps = functions_of(system_, view, View::kIndex);
+    for (const Move& move : system_.moves) {
+      for (const Record& record : move.records) {
+        if (record.view != view) continue;
+        add_once(writers, record.fields[View::kWriter]);
+        const auto pick = std::ranges::find(move.guard, Premise::kPick, &Premise::kind);
+        for (const Term stamp : pick == move.guard.end() ? std::vector<Term>() : stamps_of(pick->view)) {
+          const View& queue = system_.views[pick->view];
+          Substitution by_index;
+          by_index.bind(queue.fields[*queue.slot_field], index);
+          add_once(stamps, by_index(stamp));
+        }
+      }
+    }
+    std::vector<Shape> shapes = {record_shape(state_, plain_, {index}, {})};
+    shapes[0].slots = ring.slots;
+    for (const Term writer : writers) {
+      shapes.push_back(record_shape(state_, 1, {index, ring.fields[View::kValue]}, stamps));
+      shapes.back().length = SIZE_MAX;
+      shapes.back().premise = equal(ring.fields[View::kWriter], writer);
+    }
+    return shapes;
+  }
+
+  const System& system_;
+  const Shape& state_;
+  size_t plain_;
+};
+
+}  // namespace
+
+std::vector<Term> control_splits(const System& system) {
+  std::vector<Term> splits;
+  for (const StateVariable& variable : system.variables) {
+    if (variable.is_control) splits.push_back(variable.symbol);
+  }
+  return splits;
+}
+
+int64_t scale_of(const System& system) {
+  int64_t scale = 0;
+  for (const View& view : system.views) scale = std::max(scale, view.slots);
+  const std::set<int64_t> sizes = sizes_of(system);
+  return std::max(scale != 0 || sizes.empty() ? scale : *sizes.rbegin(), kLeastScale);
+}
+
+Templates templates_for(const System& system, const std::vector<bool>& is_rare) {
+  Templates templates{.splits = control_splits(system), .thresholds = thresholds_of(system)};
+  for (size_t index = 0; index < is_rare.size(); ++index) {
+    const Hints::Count& count = system.hints.counts[index];
+    if (is_rare[index])
+      templates.splits.insert(templates.splits.end(),
+                              {min(count.made, kRareCounts), min(count.placed, kRareCounts)});
+    // A base means nothing before the first entry.
+    if (count.has_base) templates.splits.push_back(as_number(count.made > 0));
+  }
+  size_t plain = 0;
+  templates.state = state_shape(system, plain);
+  const ViewShapes shapes(system, templates.state, plain);
+  for (uint32_t view = 0; view < system.views.size(); ++view) templates.views.push_back(shapes.of(view));
+  return templates;
+}
+
+}  // namespace ringcheck::induction

@@ -1,0 +1,27 @@
+// How an attempt at a proof ends early.
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+
+namespace ringcheck::induction {
+
+enum class Obstacle : uint8_t {
+  kRefused,  // The variant uses something that the translation does not model.
+  kAlarm,    // The invariant does not rule out a violation or a hang. That may be a false alarm.
+  kEffort,   // The attempt needs more than it may spend.
+};
+
+// what() is one line, which says why there is no proof.
+class Unproved : public std::runtime_error {
+ public:
+  Unproved(Obstacle obstacle, const std::string& why) : std::runtime_error(why), obstacle(obstacle) {}
+  Obstacle obstacle;
+};
+
+[[noreturn]] inline void refuse(const std::string& what) {
+  throw Unproved(Obstacle::kRefused, "induction has no rule for " + what);
+}
+
+}  // namespace ringcheck::induction

@@ -1,0 +1,184 @@
+// Every field of a program is named here, and every instruction and setting has a case. So a new one does not
+// compile until somebody has said what it means to a proof. If in doubt, refuse it.
+#include "induction/translation/fragment.h"
+
+#include "induction/logic/unproved.h"
+#include "language/frontend.h"
+
+namespace ringcheck::induction {
+namespace {
+
+void refuse_if(bool is_used, const char* what) {
+  if (is_used) refuse(what);
+}
+
+// Fields that the rules read.
+void modelled(const auto&...) {}
+// Bounds that only make a step wait until the fabric has gone on. The translation has every value of them.
+void unbounded(const auto&...) {}
+// Fields that only name things, steer a search, or serve a feature that is refused.
+void immaterial(const auto&...) {}
+
+// Null if it has a rule.
+const char* lack_of(Code code) {
+  // clang-format off
+  switch (code) {
+    case Code::kAssign: case Code::kEvaluate: case Code::kBranch: case Code::kJump: case Code::kAssert:
+    case Code::kFail: case Code::kReach: case Code::kEnterLoop: case Code::kRound: case Code::kAwait:
+    case Code::kRetry: case Code::kEnd: case Code::kLoad: case Code::kStore: case Code::kPost: case Code::kPoll:
+    case Code::kRecv: case Code::kHasCompletion: case Code::kHasNotice: case Code::kHasRoom: case Code::kFailed:
+    case Code::kDrained: case Code::kClose: case Code::kBeginSettle: case Code::kFinishSettle:
+    case Code::kDeliver: case Code::kFence: case Code::kAwaitStores: case Code::kLoadFence:
+    case Code::kStoreFence: case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: case Code::kAny:
+    case Code::kChoose:
+    case Code::kAbort:  // It is an alarm, whatever may permit it.
+      return nullptr;
+    case Code::kProgress: case Code::kLeave: return "`progress`";
+    case Code::kDate: case Code::kOutdated: case Code::kRenew: case Code::kAcquire: return "`cpu = arm`";
+    case Code::kPostRecv: return "pools of receives";
+    case Code::kQuiet: return "`quiet()`";
+    case Code::kReset: return "`reset`";
+    case Code::kBeginRevoke: case Code::kFinishRevoke: return "`revoke`";
+    case Code::kCut: return "`assume`";
+    case Code::kPersist: return "`persist`";
+    case Code::kStartTimer: case Code::kStopTimer: case Code::kExpired: return "timers";
+    case Code::kArm: case Code::kHasEvent: case Code::kGetEvent: return "events";
+  }
+  // clang-format on
+  return "that instruction";
+}
+
+void admit(const Post& post) {
+  const auto& [verb, remote, local, words, values, notice, signaled, fence, id, key, region, strict, notation,
+               covers, persists] = post;
+  modelled(verb, remote, local, words, values, notice, signaled, id, strict, covers);
+  unbounded(fence);
+  immaterial(notation, persists);
+  refuse_if(region != kNone || key != kNone, "regions");
+}
+
+void admit(const Program& program, const Instruction& at) {
+  const auto& [code, where, next, other, arms, in_guard, is_avoidable, own_goals, is_fair, lingers, is_late,
+               follows_pick, left_timers, variable, id_variable, which_variable, number, date, after, index,
+               value, last, word, pick, post, text] = at;
+  modelled(next, other, arms, in_guard, variable, id_variable, number, index, value, last, word);
+  immaterial(is_avoidable, own_goals, is_fair, lingers, is_late, follows_pick, left_timers, date, after,
+             text);
+  if (const char* lack = lack_of(code)) refuse(lack + (" at " + file_and_line(program.variant, where)));
+  admit(post);
+  const auto& [ids, pick_index, completion_queue] = pick;
+  modelled(pick_index);
+  refuse_if(completion_queue != kNone || which_variable != kNone, "shared completion queues");
+  for (const EndId end : code == Code::kHasRoom ? ids : std::vector<EndId>()) {
+    refuse_if(!program.queue_pair_of(end).states_depth, "`has_room` where `depth` is not stated");
+  }
+}
+
+void admit(const Program& program, const Thread& thread) {
+  const auto& [name, host, is_service, recovers, is_clock, variables, dates, answer_dates, code, loops,
+               stores_privately, buffers_signals, revoke_bit, exemption, may_abort, buffered_calls,
+               prompt_receives] = thread;
+  modelled(is_service, variables);
+  unbounded(prompt_receives);
+  immaterial(name, host, dates, answer_dates, loops, stores_privately, buffers_signals, revoke_bit,
+             may_abort);
+  refuse_if(exemption != kNone, "`exempt`");
+  refuse_if(recovers, "crashes");
+  refuse_if(is_clock, "timers");
+  // Any other only gives a receive back late.
+  refuse_if(std::ranges::any_of(buffered_calls, &BufferedCall::is_shared),
+            "a call that another thread sees only behind stores");
+  for (const Instruction& at : code) admit(program, at);
+}
+
+void admit(const QueuePair& pair) {
+  const auto& [name, hosts, path, path_number, reliable, depth, states_depth, added_posts, notices,
+               own_receives, stale_requests, copies, states_notices, states_stale, late_receives, overflows,
+               frees_on_ack, unplaced, states_unplaced, placement, early_notice, ordered_atomics, any_arrival,
+               ordered_landing, signaled, reuses, completions, receives, rnr_fails, transport, lends, strays,
+               flush_bits] = pair;
+  modelled(path, reliable, depth, states_depth, notices, states_notices, overflows, frees_on_ack,
+           ordered_atomics, ordered_landing);
+  unbounded(unplaced, states_unplaced, stale_requests, states_stale);
+  immaterial(name, path_number, own_receives, copies, signaled, reuses, lends, strays, flush_bits);
+  refuse_if(hosts[0] == hosts[1], "a loopback");
+  refuse_if(added_posts != 0 || late_receives, "a bound that a job has raised");
+  refuse_if(early_notice, "`notice = early`");
+  refuse_if(completions != 0, "shared completion queues");
+  refuse_if(receives != 0, "pools of receives");
+  refuse_if(rnr_fails, "`rnr = fail`");
+  switch (placement) {
+    case Placement::kWord:  // It has fewer runs than the next.
+    case Placement::kMessage:
+      refuse_if(any_arrival, "`arrival = any` with this placement");
+      break;
+    case Placement::kAny:
+      break;
+  }
+  switch (transport) {
+    case Transport::kRc:
+      break;
+    case Transport::kSrd:
+    case Transport::kUc:
+    case Transport::kUd:
+      refuse("transports other than `rc`");
+  }
+}
+
+void admit(const Array& array) {
+  const auto& [name, host, first, size, shape, type, initial, region, device, is_lock, doorbell_of,
+               persistent, is_crash_mark] = array;
+  modelled(size, type, initial);
+  immaterial(name, host, first, shape, is_lock);
+  refuse_if(region != kNone, "regions");
+  refuse_if(device, "device memory");
+  refuse_if(doorbell_of != kNone, "pools of receives");
+  refuse_if(persistent || is_crash_mark, "crashes");
+}
+
+void admit(const Stream& stream) {
+  const auto& [name, messages, ordered, sequence, excess, exemption] = stream;
+  modelled(messages, sequence, excess);
+  immaterial(name);
+  refuse_if(!ordered, "an unordered stream");
+  refuse_if(exemption != kNone, "`exempt`");
+}
+
+}  // namespace
+
+void refuse_what_is_not_modelled(const Program& program) {
+  const auto& [variant, old, params, loss, link_failures, nic_failures, crashes, cpu, stores, states_stores,
+               ownership, dead_adapters_flush, has_progress, goals, tally, permits, survived, hosts, arrays,
+               words, paths, queue_pairs, completion_queues, pools, doorbells, regions, timers, armed_queues,
+               streams, sequences, notations, threads, exprs, invariants, finals, covers, exemptions,
+               exempted, points] = program;
+  modelled(loss, link_failures, paths, sequences, exprs, invariants, finals);
+  unbounded(stores, states_stores);
+  immaterial(old, params, dead_adapters_flush, tally, permits, survived, exempted, hosts, words, notations,
+             covers, points);
+  refuse_if(variant.fabric != kFabricVersion, "an older fabric");
+  switch (cpu) {
+    case Cpu::kTso:
+    case Cpu::kSc:
+      break;
+    case Cpu::kArm:
+      refuse("`cpu = arm`");
+  }
+  refuse_if(nic_failures != 0, "adapters that die");
+  refuse_if(crashes != 0, "crashes");
+  refuse_if(ownership, "`ownership`");
+  refuse_if(!exemptions.empty(), "`exempt`");
+  refuse_if(has_progress || !goals.empty(), "`progress`");
+  for (const QueuePair& pair : queue_pairs) admit(pair);
+  refuse_if(!completion_queues.empty(), "shared completion queues");
+  refuse_if(!pools.empty(), "pools of receives");
+  refuse_if(!doorbells.empty(), "receives that a notice can outrun");
+  refuse_if(!regions.empty(), "regions");
+  refuse_if(!timers.empty(), "timers");
+  refuse_if(!armed_queues.empty(), "events");
+  for (const Array& array : arrays) admit(array);
+  for (const Stream& stream : streams) admit(stream);
+  for (const Thread& thread : threads) admit(program, thread);
+}
+
+}  // namespace ringcheck::induction

@@ -1,0 +1,21 @@
+// What a log keeps of the operands that have gone through it. No move reads any of this, so no choice is
+// wrong: it only gives the invariant something to speak of.
+#pragma once
+
+#include <cstdint>
+
+namespace ringcheck::induction {
+
+struct Tracking {
+  enum Kind : uint8_t {
+    kNothing,
+    kBase,     // The operand less `step` for each entry before it, as of the last post.
+    kHighest,  // The greatest so far.
+    kTotal,    // Their sum, with each kept from 0 to `step`.
+  };
+  Kind kind = kNothing;
+  int64_t step = 0;
+  bool operator==(const Tracking&) const = default;
+};
+
+}  // namespace ringcheck::induction

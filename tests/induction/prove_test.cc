@@ -1,0 +1,171 @@
+#include "induction/prove.h"
+
+#include <gmock/gmock.h>
+
+#include "base/interruption.h"
+#include "language/frontend.h"
+#include "support/expectations.h"
+
+namespace ringcheck::induction {
+namespace {
+
+using testing::HasSubstr;
+
+std::string in_source(const std::string& file) { return std::string(RINGCHECK_SOURCE_DIR) + "/" + file; }
+
+Attempt prove_text(const std::string& text, Defines defines = {}) {
+  return prove(build_program({{{"test.ring", text}}, std::move(defines)}), {.heeds_random_runs = false});
+}
+
+struct Ring {
+  std::string name;
+  std::string file;
+  Defines sizes;
+};
+
+void PrintTo(const Ring& ring, std::ostream* out) { *out << ring.name; }
+
+const std::vector<Ring> kRings = {
+    {"PullCredits", "examples/pull-credits.ring", {{"DEPTH", "256"}}},
+    {"FailoverRing", "bench/failover-ring.ring", {{"DEPTH", "256"}}},
+#ifndef RINGCHECK_SANITIZED
+    {"CreditRing", "examples/credit-ring.ring", {{"WINDOW", "128"}}},
+    {"StripedFlush", "examples/striped-flush.ring", {{"WINDOW", "128"}}},
+    {"FetchAddTail", "examples/fetch-add-tail.ring", {{"WINDOW", "128"}}},
+    {"StandbyReplay", "examples/standby-replay.ring", {{"WINDOW", "128"}}},
+    {"CursorRewind", "examples/cursor-rewind.ring", {{"WINDOW", "128"}}},
+#endif
+};
+
+class RealRing : public testing::TestWithParam<Ring> {};
+
+TEST_P(RealRing, IsProvedAtItsProductionSizeForEveryLength) {
+  Defines defines = GetParam().sizes;
+  defines.insert({{"SLOTS", "128"}, {"MESSAGES", "any"}});
+  EXPECT_EQ(prove(build_program(load_variant(in_source(GetParam().file), defines))).why, "");
+}
+
+TEST_P(RealRing, NoPlantedBugIsProved) {
+  std::vector<Defines> bugs;
+  if (GetParam().file.starts_with("bench")) {
+    bugs.push_back({{"SETTLE", "0"}});
+  } else {
+    for (const Expectation& expected : read_expectations(in_source(GetParam().file))) {
+      if (!expected.safe && !expected.defines.contains("ADAPTER_FAILURES")) bugs.push_back(expected.defines);
+    }
+  }
+  ASSERT_FALSE(bugs.empty());
+  for (Defines& defines : bugs) {
+    // Each ring is proved at these sizes if it has no bug.
+    defines.insert({"SLOTS", defines.contains("BATCH") ? "2" : "6"});
+    if (GetParam().sizes.contains("WINDOW")) defines.insert({"WINDOW", "8"});
+    defines["MESSAGES"] = "any";
+    const Program program = build_program(load_variant(in_source(GetParam().file), defines));
+    // With a fault, the solver alone takes seconds for each.
+    EXPECT_EQ(prove(program, {.heeds_random_runs = program.loss + program.link_failures > 0}).obstacle,
+              Obstacle::kAlarm)
+        << testing::PrintToString(defines);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Induction, RealRing, testing::ValuesIn(kRings), testing::PrintToStringParamName());
+
+constexpr const char* kCounter = R"(
+param N = 3; param STOP = 0; param FACTOR = 1; param TOP = 0;
+fabric { }
+host a { mem seen: 0..N + TOP; }
+stream messages: N;
+process count on a {
+  for (i in 1..N) {
+    await (i != STOP);
+    seen = i;
+    deliver(messages, i);
+  }
+})";
+
+TEST(Induction, FindsNoProofBesideAHangThatNoRandomRunReaches) {
+  EXPECT_EQ(prove_text(kCounter, {{"N", "any"}}).why, "");
+  EXPECT_THAT(prove_text(kCounter, {{"N", "any"}, {"STOP", "2000"}}).why, HasSubstr("a deadlock"));
+  EXPECT_EQ(prove_text(kCounter, {{"N", "999999"}, {"STOP", "1000000"}}).why, "");
+  EXPECT_THAT(prove_text(kCounter, {{"N", "1000000"}, {"STOP", "1000000"}}).why, HasSubstr("a deadlock"));
+}
+
+TEST(Induction, KeepsTheLengthInEachType) {
+  EXPECT_THAT(prove_text(kCounter, {{"N", "any"}, {"TOP", "-1"}}).why,
+              HasSubstr("out of range at test.ring:9"));
+}
+
+TEST(Induction, DoesNotTakeArithmeticToBeUnbounded) {
+  const std::string text = R"(
+param BITS = 1;
+fabric { }
+host a { mem x: 1..100 = 9; }
+process shift on a { var y: 1..100 = x; assert(y << BITS > 0); })";
+  EXPECT_EQ(prove_text(text, {{"BITS", "50"}}).why, "");
+  EXPECT_THAT(prove_text(text, {{"BITS", "60"}}).why, HasSubstr("64 bits"));
+}
+
+// The first word shows, the store replaces it, and the second word follows.
+TEST(Induction, DoesNotLetALongWriteUndoAStoreAmidItsWords) {
+  const std::string text = R"(
+fabric { cpu = sc; }
+host tx { }
+host rx { mem cell[2]: 0..2; mem early: bool; }
+qp q: tx <-> rx;
+process sender on tx { write(q, rx.cell[0], {1, 1}); }
+process owner on rx { await (cell[0] == 1); cell[0] = 2; early = cell[1] == 0; }
+final !(rx.early && rx.cell[0] == 2);)";
+  EXPECT_THAT(prove_text(text).why, HasSubstr("another write amid the words of the write at test.ring:6"));
+}
+
+TEST(Induction, FindsNoProofBesideALoopThatNeverEnds) {
+  const std::string text = R"(
+param STEP = 1;
+fabric { }
+host a { mem x: bool; }
+host b { mem y: bool; }
+qp q: a <-> b;
+process spin on a { var n: 0..100; while (n < 100) { write(q, b.y, 1); poll(q); n += STEP; } })";
+  EXPECT_EQ(prove_text(text).why, "");
+  EXPECT_THAT(prove_text(text, {{"STEP", "0"}}).why, HasSubstr("a hang in the loop"));
+}
+
+TEST(Induction, FindsNoProofBesideALoopOfAwaitsWithNoStep) {
+  const std::string text = R"(
+fabric { }
+host a { mem x: 0..9; }
+process once on a { x = 1; }
+service idle on a { var n: 0..9 = x; loop { await (n < 5); } })";
+  EXPECT_THAT(prove_text(text).why, HasSubstr("a loop with no step"));
+}
+
+TEST(Induction, SaysWhatItDoesNotModel) {
+  const Attempt attempt =
+      prove_text("fabric { cpu = arm; } host a { mem x: bool; } process p on a { x = 1; }");
+  EXPECT_EQ(attempt.obstacle, Obstacle::kRefused);
+  EXPECT_EQ(attempt.why, "induction has no rule for `cpu = arm`");
+}
+
+class SmallRing : public testing::Test {
+ protected:
+  const Program program_ = build_program(
+      load_variant(in_source("examples/pull-credits.ring"), {{"SLOTS", "6"}, {"MESSAGES", "any"}}));
+};
+
+TEST_F(SmallRing, TakesTheSameEffortEachTimeAndNoMoreThanItMay) {
+  const Attempt first = prove(program_);
+  ASSERT_TRUE(first.is_proof());
+  const Attempt second = prove(program_, {.effort = first.effort});
+  EXPECT_TRUE(second.is_proof());
+  EXPECT_EQ(second.effort, first.effort);
+  EXPECT_EQ(prove(program_, {.effort = first.effort - 1}).obstacle, Obstacle::kEffort);
+}
+
+TEST_F(SmallRing, CanBeStopped) {
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THROW(prove(program_, {}, stop.get_token()), Interrupted);
+}
+
+}  // namespace
+}  // namespace ringcheck::induction
