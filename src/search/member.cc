@@ -90,6 +90,15 @@ class Member::Parts {
   search::MemoryRetries retries_;
   Epoch established_;
   uint64_t effective_term_ = 0;
+  // It costs more than a narrow level does, so it is made again only once the levels have grown by a share.
+  struct Forecast {
+    static constexpr uint32_t kShare = 4096;
+    uint32_t levels = 0;
+    std::optional<StateRange> expected;
+    double ahead = 0;
+    double widening = 1;
+  };
+  mutable Forecast forecast_;
 };
 
 Member::Parts::Parts(std::shared_ptr<const Model> model, MemberConfig config, MemberEnvironment environment)
@@ -245,6 +254,12 @@ MemberPhase Member::Parts::phase() const {
 MemberStatus Member::Parts::status() const {
   const uint32_t levels = knowledge.ledger.size();
   const bool traces = knowledge.ending && knowledge.ending->trail;
+  if (levels < forecast_.levels || levels - forecast_.levels > levels / Forecast::kShare) {
+    const uint64_t last = setup.config.final_progress;
+    forecast_ = {levels, search::expected_states(knowledge.ledger, last),
+                 search::states_ahead(knowledge.ledger, last),
+                 search::widening_ahead(knowledge.ledger, last)};
+  }
   MemberStatus status{
       .phase = phase(),
       .term = effective_term_,
@@ -256,9 +271,7 @@ MemberStatus Member::Parts::status() const {
       .level = statistics.progress.level,
       .states = knowledge.ledger.states_before(levels).count,
       .width = levels > 0 ? knowledge.ledger[levels - 1].states.count : 0,
-      .expected_states = knowledge.ending
-                             ? std::nullopt
-                             : search::expected_states(knowledge.ledger, setup.config.final_progress),
+      .expected_states = knowledge.ending ? std::nullopt : forecast_.expected,
       .states_per_second = statistics.progress.states_per_second,
       .level_work_s = statistics.progress.level_work_s,
       .is_long = statistics.progress.is_long,
@@ -278,7 +291,7 @@ MemberStatus Member::Parts::status() const {
         knowledge.search_us(statistics.progress.saved_level, status.level, current->epoch().plan.members) /
         1e6;
   }
-  if (const double ahead = search::states_ahead(knowledge.ledger, setup.config.final_progress); ahead > 0) {
+  if (const double ahead = forecast_.ahead; ahead > 0) {
     // The ledger outlasts a rewind.
     const uint64_t again =
         status.states - knowledge.ledger.states_before(std::min(status.level, levels)).count;
@@ -286,10 +299,9 @@ MemberStatus Member::Parts::status() const {
   }
   status.needed_members = std::max(search::needed_members(setup, statistics.progress, partitions),
                                    leader_ ? leader_->wanted_members() : 0);
-  const double widening = search::widening_ahead(knowledge.ledger, setup.config.final_progress);
   status.useful_members =
       std::max(status.needed_members,
-               search::useful_members(status.level_work_s * widening,
+               search::useful_members(status.level_work_s * forecast_.widening,
                                       partitions > 0 ? partitions : search::partitions_for(setup, 1)));
   follower.for_each_links([&](const Links& links) { links.add_suspects(status.suspects); });
   std::erase_if(status.suspects, [&](MemberId peer) { return !std::ranges::binary_search(listed_, peer); });

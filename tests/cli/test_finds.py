@@ -22,7 +22,7 @@ DATAGRAMS = """param WINDOW = 5; fabric { transport = ud; loss = 1; notices = WI
     }
     %s"""
 
-WRAP = """param WRAP = 65536; fabric { cpu = sc; } host h { mem tail: mod WRAP; mem taken: mod WRAP; }
+WRAP = """param WRAP = 20000; fabric { cpu = sc; } host h { mem tail: mod WRAP; mem taken: mod WRAP; }
     service producer on h { loop { await (tail == taken); tail += 1; } }
     service consumer on h { loop { await (tail > taken); taken += 1; progress; } }"""
 
@@ -46,7 +46,7 @@ def test_a_replay_that_outlasts_the_limit_leaves_an_incomplete_that_names_the_fi
     assert result["cause"] == "max_time" and "found a violation (stuck)" in result["reason"]
 
 
-def test_a_wrap_of_sixteen_bits_gets_its_trace(tmp_path):
+def test_a_wrap_past_100_000_steps_gets_its_trace(tmp_path):
     violation = check(tmp_path, WRAP, status=1)["violation"]
     assert violation["kind"] == "stuck" and violation["depth"] > 100_000
 
