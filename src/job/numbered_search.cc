@@ -1,3 +1,12 @@
+// A state has no sequence numbers, so a search has every real run and some false ones. Its `safe` stands, and
+// so does a trace that some numbers allow. No way out of a hang takes a stale packet, a copy, a discard or an
+// old acknowledgement, so no such run hides one.
+//
+// Beside each state, this search keeps the bounds on the differences between the numbers that can still
+// matter. It drops a step that contradicts them, and a state that it has seen with looser bounds. It forgets
+// how far a difference passes 1, which keeps it finite and only adds runs. Only atomics can make such a run
+// false, and it then starts again with a larger limit. Small steps keep each real run, since on a queue pair
+// that is reset, no step that demands anything of the numbers is eager.
 #include "job/numbered_search.h"
 
 #include <fmt/format.h>

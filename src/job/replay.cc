@@ -1,6 +1,12 @@
 // More room only adds runs, so most violations stand whatever the bounds. Two kinds may not. A full queue of
 // notices never drains by itself, so a run can be refused there, or fall quiet. And a hang is a hang only
 // while no added run leads out of it.
+//
+// So the replay lists what can follow the stuck state, for each team that has work, and doubles each bound
+// that waits there until none does. If that gives a way out, the job is searched again with more room. If a
+// bound still waits with much room, or the states are too many, the hang stands only if loose runs from the
+// end of its continuation make no progress. An avoidable end counts as progress there only if notices or
+// posts wait, since no other bound stops a thread in a quiet state.
 #include "job/replay.h"
 
 #include <fmt/core.h>

@@ -1,3 +1,30 @@
+// A *part* is a set of threads, joined by the words, streams, queue pairs and properties that they can use.
+// Queue pairs are joined by a shared pool or completion queue, and words by a region or by one host's device
+// memory. Budgets, paths and adapters join nothing. Nor does a *transparent* queue pair: neither end can go
+// into error, a full send queue only makes a post wait until an acknowledgement, it carries only unsignaled
+// writes without notices or keys, in order of arrival, and no step but a post names it.
+//
+// Each part is searched with all the queue pairs and the whole budget of faults. If all are safe, so is the
+// variant.
+// - Safety. Delete the other parts' steps from a run, and a run of the part remains. A transparent queue then
+//   only has more room, and the part can pay for any fault that the others paid for.
+// - `stuck`. In a quiet state that is not done, some part is not done, and the transparent queues are empty.
+//   So that part's way out is open while the others stand still. If another part has failed a path that it
+//   crosses, the part can instead time out there and pay for the failure itself. That leads to a state of its
+//   own search, which has a way out too.
+//
+// A variant is kept whole if it has:
+// - `reset` and `link_failures`. A disconnected queue pair times out for free, which breaks that last step.
+// - `crashes`. One crash ends the threads of several parts.
+// - declared timers. They order threads that share nothing else.
+// - `progress`, or an `exempt` on words. One part's progress can stand in for another's.
+// - `quiet()` or `assume`. One part could hold up or cut the runs of another.
+// - parts that could each need the same fault to finish. So of those that can abort, all but one must show a
+//   random run that finishes without a fault.
+//
+// A part with an avoidable `abort` may put off that time-out for ever. So if it shares a path that can fail,
+// it is searched once more, with one `send` of another part on each such path. That send can fail the path at
+// any time, so the search has every quiet state that the part has in the whole. Its coverage does not count.
 #include "merge/parts.h"
 
 #include <algorithm>

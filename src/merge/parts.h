@@ -1,5 +1,4 @@
 // Splits a variant into parts that cannot affect each other. If each part is safe, so is the variant.
-// docs/design/methods.md has the argument.
 #pragma once
 
 #include <vector>

@@ -1,3 +1,12 @@
+// In statements the length stays a term from 1 to 2^62, so whatever range analysis folds is right for all
+// lengths. A check against a type that ends at the length is dropped only if the value has such a type too. A
+// type that ends at a multiple of the length is checked as if it ended at the length, which can only add
+// violations. A constant is a multiple of the length plus a number. A test of one is folded as it comes out
+// for long lengths, and the length from which all those folds hold is noted.
+//
+// Copies and comparisons join counts into classes. What meets no stream joins the first, since it could
+// otherwise end long before the messages do. A difference that is stored or added again becomes a plain
+// number, and the proof gives up if that is not small.
 #include "language/length/length.h"
 
 #include <fmt/core.h>

@@ -1,4 +1,4 @@
-// The parameter that -D sets to `any`, which is called the length. docs/design/methods.md has the rules.
+// The parameter that -D sets to `any`, which is called the length.
 #pragma once
 
 #include <optional>

@@ -1,7 +1,31 @@
 // A real `post_recv` ends in a barrier and a plain store, to a word that the adapter reads when it needs a
 // receive. So its thread can run on while a notice still misses that receive. Under `late_receives` each such
-// step becomes a store to its pool's doorbell. docs/design/methods.md says why a job needs this only where a
-// pool has run dry.
+// step becomes a store to its pool's doorbell.
+//
+// That multiplies states, so a job's first round has none. Unless a notice there found a pool empty, no late
+// receive can be missed. Take the first run that misses one, and cut each thread off before its oldest
+// buffered `post_recv`. Nobody has seen what the thread did after that: its stores and posts are behind in
+// the buffer, and on hardware so is all else that another could see. That leaves a run of the first round in
+// which the same notice finds the pool empty.
+//
+// The argument fails, and the second round follows anyway:
+// - Under `cpu = arm`, for every pool that a notice could miss, since a later store can pass the receive.
+// - Where an adapter can see EFA's doorbell by reading memory, or by another thread's call. A late receive
+//   can ring after that, and be outrun once it has left the buffer.
+// - Where one thread posts receives and another resets the end, since a late one can outlive that.
+// - Where a store can come before a `post_recv` with no `mfence` between. No real receive passes such a
+//   store, so the first round waits there for the store buffer, without ordering loads. Its runs are then
+//   real, but it lacks those in which a later load passes the stores. So the second round follows its `safe`,
+//   and any hang within which a thread waits there, since such a run may be its way out. A deadlock has no
+//   such wait.
+//
+// In that round the commit is an explicit step, no post behind it counts as a fence unless all that follows
+// can be put off, and the pool's queue pairs pull nothing.
+//
+// Under `tso`, the receive that a `recv` gives back is not late at first either, unless threads share the
+// end, or its doorbell can be seen in that way or by an earlier post that still waits behind a store. The
+// same cut shows that this changes nothing until a notice finds no receive. So the second round starts as
+// soon as one has, and in place of any violation whose trace does not replay with such receives late.
 #include <algorithm>
 
 #include "base/error.h"

@@ -1,3 +1,21 @@
+// The duties, and what does each:
+// - A thread's step: any step of it, but a try of `quiet()` that fails.
+// - An arm of the `choose` that a thread is in: a try of that arm that fails, or of any arm that passes.
+// - An end's requests: any step of one. They have only so many steps and leave in order, so while one goes
+//   on, all do.
+// - What an end still sends after an error or a time-out; its strays; its atomics that no request awaits: any
+//   step of that kind of work.
+// - An end's stale packets: a step that takes the oldest away.
+// - A queue in which work can pass other work (stores, unplaced words, device words, `srd` pieces and
+//   datagrams): the step of the oldest work that has one.
+//
+// The debts, and what pays each:
+// - An atomic could run: a step of its end's requests, or a reset.
+// - A load gave an old value: a change of that word.
+// - A load was kept waiting: a late load of that thread.
+// - A packet was discarded: a reset of its queue pair.
+// - While a clock is held up, a thread chose among arms of which one tests the holding timer, or stood at a
+//   free lock: a try of that arm, or its taking the lock.
 #include "reference/starved/fairness.h"
 
 #include <fmt/format.h>
