@@ -21,23 +21,36 @@ void CellMember::assign(const Assignment& assignment) {
 
 void CellMember::enter(MemberId leader) {
   if (leader != setup_.config.self) leader_.reset();
-  epochs_leader_ = leader;
+  obeyed_ = {group_.links()->epoch().term, leader};
+  setback_.reset();
   owner_.reset();  // Its memory is free before the next takes any.
   owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_);
 }
 
 void CellMember::lead() {
   if (!group_.leads()) return;
-  const search::Links* links = group_.links();
+  search::Links* links = group_.links();
+  if (obeyed_.term > group_.assignment().term) return;
   if (!leader_) {
-    leader_ = std::make_unique<Leader>(setup_, owner_ && owner_->has_started() ? 1 : 0);
+    const bool has_started = owner_ && owner_->has_started();
+    leader_ = std::make_unique<Leader>(setup_, has_started ? 1 : 0);
     leader_->assign(group_.assignment());
+    if (has_started) leader_->take_over(*links);
   }
   if (links != nullptr && links->deserted() && links->epoch().term < group_.assignment().term)
     leader_->start_afresh("another member has led");
   if (leader_->course() != Leader::Course::kNeedsEpoch) return;
   group_.begin_epoch();
   leader_->begin(*group_.links());
+}
+
+void CellMember::take_order(MemberId from, const Order& order) {
+  const auto* takeover = std::get_if<Takeover>(&order);
+  if (takeover != nullptr ? takeover->term <= obeyed_.term : from != obeyed_.leader) return;
+  if (takeover != nullptr) obeyed_ = *takeover;
+  if (from != setup_.config.self && leader_ && obeyed_.term >= group_.assignment().term) leader_.reset();
+  if (owner_) return owner_->take(order);
+  if (takeover != nullptr && setback_) give_up(Setback(*setback_));
 }
 
 void CellMember::take_letters() {
@@ -47,7 +60,7 @@ void CellMember::take_letters() {
     if (!letter) {
       give_up({Setback::kFailedCheck, "a message between the leader and a member is malformed"});
     } else if (const auto* order = std::get_if<Order>(&*letter)) {
-      if (owner_) owner_->take(*order);
+      take_order(link->peer(), *order);
     } else if (leader_) {
       leader_->take(link->peer(), std::get<Report>(std::move(*letter)));
     }
@@ -56,9 +69,10 @@ void CellMember::take_letters() {
 
 void CellMember::give_up(const Setback& setback) {
   owner_.reset();
+  setback_ = setback;
   if (setback.kind != Setback::kAlarm) last_trouble_ = setback;
   group_.links()
-      ->to(epochs_leader_, search::Lane::kControl)
+      ->to(obeyed_.leader, search::Lane::kControl)
       .send(search::encode(Letter(Report{.setback = setback})));
 }
 

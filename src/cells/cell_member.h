@@ -41,6 +41,7 @@ class CellMember final : public SearchMember {
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const override;
   void enter(MemberId leader);
   void lead();
+  void take_order(MemberId from, const Order& order);
   void take_letters();
   bool work_as_owner();
   void give_up(const search::Setback& setback);
@@ -49,10 +50,11 @@ class CellMember final : public SearchMember {
   search::TimeAccount time_;
   search::Activity rest_ = search::Activity::kForming;
   search::Membership group_;
-  MemberId epochs_leader_ = 0;
+  Takeover obeyed_;               // The leader of the epoch, or the last to take it over.
   std::unique_ptr<Owner> owner_;  // Null after a setback, until the next epoch.
   std::unique_ptr<Leader> leader_;
   std::optional<SearchOutcome> outcome_;
+  std::optional<search::Setback> setback_;  // Of this epoch.
   std::optional<search::Setback> last_trouble_;
   std::string failed_own_check_;
 };

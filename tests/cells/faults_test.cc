@@ -28,6 +28,20 @@ TEST(CellFaults, ALossCostsLittleMoreThanThatMembersShare) {
   EXPECT_EQ(group.finish().recoveries, 1);
 }
 
+TEST(CellFaults, ANewLeaderGoesOnWhetherOrNotTheOldOneIsLost) {
+  for (const bool is_lost : {false, true}) {
+    TestGroup group(lanes_model(long_lanes()), cells_config());
+    begin_with(group, 8);
+    run_to_states(group, 10'000);
+    const MemberId old = std::exchange(group.assignment.leader, any_follower(group));
+    if (is_lost) group.kill(old);
+    group.assign();
+    group.run_for(5'000);
+    EXPECT_GT(group.leader().status().states, 6'000);
+    expect_same_states(group.finish(), on_one_thread(long_lanes()));
+  }
+}
+
 TEST(CellFaults, NewcomersGetWorkAndNobodyStartsAgain) {
   TestGroup group(lanes_model(long_lanes()), cells_config());
   begin_with(group, 3);
@@ -74,7 +88,7 @@ void strike_during_gifts(TestGroup& group) {
 
 void strike(TestGroup& group) {
   Assignment& assignment = group.assignment;
-  const uint64_t kind = group.random() % 16;
+  const uint64_t kind = group.random() % 20;
   if (kind < 2 || assignment.members.size() < 3) {
     group.add_members(1 + group.random() % 2);
   } else if (kind < 5) {
@@ -89,8 +103,12 @@ void strike(TestGroup& group) {
     return group.pause(group.any_member(), group.random() % 30'000);
   } else if (kind < 15) {
     return group.slow_down(group.any_member(), 2 + group.random() % 10);
+  } else if (kind < 17) {
+    group.kill(assignment.leader);
+  } else if (kind < 18) {
+    group.unlist(assignment.leader);
   } else {
-    group.kill(group.any_member());
+    assignment.leader = group.any_member();
   }
   group.assign();
 }

@@ -156,6 +156,8 @@ const char* Judge::explained_event_of_cells(const std::string& line) const {
   if (mentions(line, " ends its cells, since ")) return "alarms of cells";
   if (mentions(line, " states by cells, ")) return "large proofs by cells";
   if (line.ends_with("its group has grown")) return "young cells begun again";
+  if (line.ends_with(" under a new leader")) return "cells taken over";
+  if (line.ends_with(" left a deal half told")) return "cells begun again by a new leader";
   if (mentions(line, " searches the cells of ")) return "cells inherited";
   if (scenario_.memory != Memory::kRoomy && line.ends_with(": a member's cells outgrew its memory"))
     return "cells out of memory";

@@ -80,7 +80,8 @@ Statement audit(std::span<const Statement> statements, const Tally& initial_stat
     search::add_coverage(statement.coverage, total.coverage);
   }
   demand(total, total.unmatched == 0, "the states that members sent are not those that they got");
-  demand(total, total.initial == initial_state, "the initial state was not filed");
+  demand(total, total.initial.count > 0 && total.initial.digest == total.initial.count * initial_state.digest,
+         "the initial state was not filed");
   demand(total, total.territory == territory, "the members' cells do not fit together");
   return total;
 }

@@ -33,6 +33,12 @@ struct Pace {
 
 struct Hello {};
 
+// In place of Hello, from a leader that goes on with the epoch of another.
+struct Takeover {
+  uint64_t term = 0;
+  MemberId leader = 0;
+};
+
 struct SurveyOrder {
   uint32_t band = 0;
   uint32_t states = 0;
@@ -44,7 +50,9 @@ struct News {
   std::vector<MemberId> lost;  // Nothing more goes to these, or is taken from them.
   std::vector<Move> moves;
   bool has_heirs = false;  // With these moves, no cell belongs to a member that is lost.
+  bool is_awaited = true;  // The leader needs a report that it has been taken.
   uint32_t members = 0;
+  uint32_t deals = 0;               // How often cells have been dealt out, the first time included.
   uint32_t due_bands = kMostBands;  // The others wait, so that memory lasts.
 };
 
@@ -60,11 +68,20 @@ struct AuditOrder {
 // The last audit has passed.
 struct RetireOrder {};
 
-using Order = std::variant<Hello, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder>;
+using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder>;
 
 struct Surveyed {
   uint32_t band = 0;
   std::vector<Plot> plots;
+};
+
+// The answer to a Takeover. The report's moves have the member's own cells.
+struct Stock {
+  uint64_t term = 0;
+  uint32_t deals = 0;  // 0 if it has not started.
+  std::vector<MemberId> lost;
+  std::vector<MemberId> involved;  // All that it knows to have had cells or states.
+  uint64_t most_version = 0;
 };
 
 // The counts are since the epoch began.
@@ -76,6 +93,7 @@ struct Report {
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
   // are left out.
   uint64_t in_transit = 0;
+  uint64_t gifts_in_transit = 0;  // Likewise.
   uint64_t backlog_us = 0;
   uint64_t answers = 0;  // To the orders to give it cells.
   uint64_t found = 0;    // States, which over all members count none twice,
@@ -92,6 +110,7 @@ struct Report {
   std::vector<Move> moves;  // The cells that it has taken, and those that it knows a lost member to have had.
   std::vector<Surveyed> surveyed;
   std::optional<Statement> statement;
+  std::optional<Stock> stock;
   std::optional<search::Setback> setback;
 };
 

@@ -40,6 +40,9 @@ void Leader::begin(search::Links& links) {
   hands_.clear();
   lost_.clear();
   surveyed_.clear();
+  takeover_.reset();
+  involved_.clear();
+  deals_ = least_version_ = 0;
   untold_.clear();
   tree_ = Tree(setup_.model->state_words());
   first_members_ = assignment_.members.size();
@@ -62,9 +65,11 @@ void Leader::order(MemberId member, const Order& order, bool is_awaited) {
   links_->to(member, search::Lane::kControl).send(search::encode(Letter(order)));
 }
 
-void Leader::tell_all(News news, bool is_awaited) {
+void Leader::tell_all(News news) {
+  const bool is_awaited = news.is_awaited;
   news.moves = std::exchange(untold_, {});
   news.members = hands_.size();
+  news.deals = deals_;
   news.due_bands = due_bands_;
   const Order same = std::move(news);
   for (const auto& [member, hand] : hands_) {
@@ -76,7 +81,8 @@ void Leader::tell_all(News news, bool is_awaited) {
 // A member that is to leave is taken for lost at once. If it is listed again, it sits the epoch out.
 void Leader::regroup() {
   const std::set<MemberId> listed(assignment_.members.begin(), assignment_.members.end());
-  if (listed.size() >= 2 * first_members_ && totals_.searching_us < listed.size() * pace_.young_us)
+  if (!takeover_ && listed.size() >= 2 * first_members_ &&
+      totals_.searching_us < listed.size() * pace_.young_us)
     return start_afresh("its group has grown");
   News news;
   std::erase_if(hands_, [&](const auto& entry) {
@@ -88,10 +94,10 @@ void Leader::regroup() {
   });
   for (const MemberId member : listed) {
     if (lost_.contains(member) || !hands_.try_emplace(member).second) continue;
-    order(member, Hello{});
+    order(member, takeover_ ? Order(*takeover_) : Hello{});
     links_->to(member, search::Lane::kControl).await(true);
   }
-  if (news.lost.empty()) return;
+  if (news.lost.empty() || course_ == Course::kTakingStock) return;
   ++recoveries_;
   audited_line_ = 0;
   note_ = fmt::format("searches the cells of {} of its members again, at {} states", news.lost.size(),
@@ -141,6 +147,7 @@ void Leader::deal() {
       before += plot.states;
     }
   }
+  deals_ = 1;
   course_ = Course::kSearching;
 }
 
@@ -151,6 +158,7 @@ void Leader::admit_newcomers() {
     if (!welcome) {
       News news{.lost = {lost_.begin(), lost_.end()},
                 .members = static_cast<uint32_t>(hands_.size()),
+                .deals = deals_,
                 .due_bands = due_bands_};
       for (const Node leaf : tree_.leaves_of(kRoot)) news.moves.push_back(tree_.move_of(leaf));
       welcome = std::move(news);
@@ -165,20 +173,19 @@ void Leader::find_heirs() {
   std::vector<std::pair<uint64_t, MemberId>> heirs;
   for (auto& [member, hand] : hands_) {
     if (hand.has_started()) heirs.emplace_back(hand.report.backlog_us, member);
-    if (!lost_.contains(hand.giver)) continue;
-    hand.giver = 0;
-    hand.asked = hand.report.answers;
+    if (lost_.contains(hand.giver)) hand.giver = 0;
   }
   std::ranges::sort(heirs);
   std::vector<Node> orphans = tree_.leaves_of(kRoot);
-  std::erase_if(orphans, [&](Node leaf) { return !lost_.contains(tree_.owner(leaf)); });
+  std::erase_if(orphans, [&](Node leaf) { return hands_.contains(tree_.owner(leaf)); });
   for (size_t index = 0; index < orphans.size(); ++index) {
     Move move = tree_.move_of(orphans[index]);
     move.owner = heirs[index * std::min(heirs.size(), orphans.size()) / orphans.size()].second;
-    ++move.version;
+    move.version = std::max(move.version + 1, least_version_);
     tree_.apply(move);
     untold_.push_back(std::move(move));
   }
+  ++deals_;
   tell_all({.has_heirs = true});
   course_ = Course::kSearching;
 }
@@ -186,6 +193,12 @@ void Leader::find_heirs() {
 bool Leader::has_all_obeyed() const {
   return std::ranges::all_of(
       hands_, [](const auto& entry) { return !entry.second.has_started() || entry.second.has_obeyed(); });
+}
+
+bool Leader::are_gifts_settled() const {
+  uint64_t in_transit = 0;
+  for (const auto& [member, hand] : hands_) in_transit += hand.report.gifts_in_transit;
+  return in_transit == 0;
 }
 
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
@@ -218,7 +231,7 @@ void Leader::balance() {
     rich.pop();
     if (plenty_us / 2 >= pace_.rich_us) rich.emplace(plenty_us / 2, giver);
     hands_.at(member).giver = giver;
-    ++hands_.at(member).asked;
+    hands_.at(member).asked = hands_.at(member).report.answers + 1;
     order(giver, GiftOrder{member});
   }
 }
@@ -325,6 +338,7 @@ void Leader::take(MemberId from, Report report) {
   if (found == hands_.end() || !is_in_epoch()) return;
   if (report.setback) return suffer(*report.setback);
   Hand& hand = found->second;
+  if (!take_stock(hand, report) || !is_in_epoch()) return;
   try {
     for (Move& move : report.moves) {
       if (tree_.apply(move) && !lost_.contains(move.owner)) untold_.push_back(std::move(move));
@@ -345,7 +359,8 @@ void Leader::act() {
   add_up();
   if (std::exchange(has_new_assignment_, false)) regroup();
   if (course_ == Course::kSurveying) survey();
-  if (course_ == Course::kFencing && has_all_obeyed()) find_heirs();
+  if (course_ == Course::kTakingStock) end_takeover();
+  if (course_ == Course::kFencing && has_all_obeyed() && are_gifts_settled()) find_heirs();
   if (is_in_epoch() && has_all_statements()) judge_audit();
   if (course_ != Course::kSearching) return;
   // Every state that was found is one of the proof's, so the limit would be passed in any order.
@@ -362,8 +377,8 @@ bool Leader::work() {
   now_us_ = setup_.now_us();
   if (!is_in_epoch()) return false;
   if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us())
-    tell_all({}, false);
-  if (!has_news_ && course_ != Course::kSurveying) return false;
+    tell_all({.is_awaited = false});
+  if (!has_news_ && course_ >= Course::kSearching) return false;
   if (now_us_ - acted_us_ < pace_.message_us * hands_.size() / 32) return has_news_;
   has_news_ = false;
   acted_us_ = now_us_;

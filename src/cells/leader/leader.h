@@ -22,6 +22,7 @@ class Leader {
   enum class Course : uint8_t {
     kNeedsEpoch,  // Call begin() with the links of a new one, in which the search starts afresh.
     kSurveying,
+    kTakingStock,  // Of the search of an earlier leader.
     kSearching,
     kFencing,   // It waits for all to say what they know of the cells of the lost.
     kAuditing,  // All are idle, so the audit must pass.
@@ -33,6 +34,8 @@ class Leader {
 
   void assign(const Assignment& assignment);
   void begin(search::Links& links);
+  // In place of that, with the links of an epoch in which this member has started.
+  void take_over(search::Links& links);
   void start_afresh(const std::string& why);
   void take(MemberId from, Report report);
   // True if it should be called again at once.
@@ -50,10 +53,11 @@ class Leader {
     bool has_obeyed() const { return report.orders >= awaited_order; }
 
     Report report;  // The latest.
+    bool has_told_stock = false;
     uint64_t orders = 0;
     uint64_t awaited_order = 0;    // The last that it must answer.
     uint64_t started_at = 0;       // The order with which it did.
-    uint64_t asked = 0;            // How often a gift was ordered for it.
+    uint64_t asked = 0;            // Its Report::answers once the last gift that was ordered for it has come.
     MemberId giver = 0;            // While the last such order is unanswered.
     std::optional<uint32_t> band;  // That it is surveying.
     uint64_t audited_at = 0;       // The order that called the audit in hand, if it has a part in that.
@@ -75,14 +79,17 @@ class Leader {
   bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
   uint64_t news_gap_us() const { return std::max(pace_.report_us, 4 * pace_.message_us * hands_.size()); }
   void order(MemberId member, const Order& order, bool is_awaited = true);
-  void tell_all(News news, bool is_awaited = true);
+  void tell_all(News news);
   void act();
   void regroup();
+  bool take_stock(Hand& hand, Report& report);
+  void end_takeover();
   void survey();
   void deal();
   void admit_newcomers();
   void find_heirs();
   bool has_all_obeyed() const;
+  bool are_gifts_settled() const;
   bool is_quiet() const;
   void balance();
   void sweep();
@@ -112,6 +119,11 @@ class Leader {
   std::set<MemberId> lost_;
   std::map<uint32_t, std::vector<Plot>> surveyed_;
   size_t first_members_ = 0;  // For so many the bands were divided.
+  uint32_t deals_ = 0;
+  std::optional<Takeover> takeover_;
+  std::set<MemberId> involved_;  // As in Stock.
+  uint64_t least_version_ = 0;   // For an orphan.
+  uint64_t begun_us_ = 0;
   Tree tree_;
   std::vector<Move> untold_;
   uint32_t line_ = 0;          // So many bands have passed an audit.

@@ -354,6 +354,7 @@ void Holdings::give(Node node, Peer& to) {
   }
   tree_.apply(gift.move);
   places_.assign(tree_.size(), {});
+  to.gifts_in_transit += link_weight(self_, to.id);
   post_.send(to, search::encode(Parcel::kGift, gift));
 }
 
@@ -376,6 +377,7 @@ Move Holdings::accept(const Gift& gift, Peer& from) {
   states += done;
   if (states.total() != gift.states)
     throw search::Setback{search::Setback::kFailedCheck, "a gift has changed"};
+  from.gifts_in_transit -= link_weight(from.id, self_);
   from.account.in.done += done;
   from.account.in.cells += states;
   return gift.move;

@@ -1,6 +1,7 @@
 #include "cells/owner/owner.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "cells/owner/giving.h"
@@ -43,8 +44,25 @@ bool Owner::obey() {
     orders_.pop_front();
     ++next_.orders;
   }
-  charge(has_started_ ? Activity::kMoving : Activity::kForming);
+  charge(has_started() ? Activity::kMoving : Activity::kForming);
   return true;
+}
+
+bool Owner::obey(const Takeover& takeover) {
+  leader_ = takeover.leader;
+  next_ = {.searching_us = next_.searching_us};
+  Stock& stock = next_.stock.emplace(Stock{takeover.term, deals_});
+  std::set<MemberId> involved{setup_.config.self};
+  const Tree& tree = holdings_.tree();
+  for (const Node leaf : tree.leaves_of(kRoot)) {
+    if (holdings_.owns(leaf)) next_.moves.push_back(tree.move_of(leaf));
+    involved.insert(tree.owner(leaf));
+    stock.most_version = std::max(stock.most_version, tree.version(leaf));
+  }
+  for (const auto& [id, peer] : post_.peers())
+    peer.is_lost ? stock.lost.push_back(id) : void(involved.insert(id));
+  stock.involved.assign(involved.begin(), involved.end());
+  return has_news_ = true;
 }
 
 bool Owner::obey(const SurveyOrder& order) {
@@ -68,7 +86,7 @@ bool Owner::obey(const SurveyOrder& order) {
 }
 
 void Owner::lose(MemberId member) {
-  if (has_started_ && !post_.keeps()) throw Setback{Setback::kLostCheckpoint, "a member was lost"};
+  if (has_started() && !post_.keeps()) throw Setback{Setback::kLostCheckpoint, "a member was lost"};
   post_.lose(post_.peer(member));
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
@@ -78,7 +96,7 @@ void Owner::lose(MemberId member) {
 
 bool Owner::obey(const News& news) {
   members_ = news.members;
-  has_news_ = std::exchange(holdings_.due_bands, news.due_bands) != news.due_bands || has_news_;
+  holdings_.due_bands = news.due_bands;
   holdings_.apply(news.moves);
   for (const MemberId member : news.lost) lose(member);
   for (auto& [id, peer] : post_.peers()) {
@@ -86,9 +104,12 @@ bool Owner::obey(const News& news) {
     to_file_.take(peer.kept);
     to_expand_.take(peer.trusted);
   }
-  has_news_ = has_news_ || !has_started_ || !news.lost.empty() || news.has_heirs;
-  if (std::exchange(has_started_, true)) return true;
-  if (leader_ == setup_.config.self) books_.initial += holdings_.file(setup_.model->initial_state());
+  has_news_ = has_news_ || news.is_awaited;
+  deals_ = news.deals;
+  // An earlier leader may have taken the initial state with it.
+  if (leader_ == setup_.config.self && books_.initial.total().count == 0)
+    books_.initial += holdings_.file(setup_.model->initial_state());
+  if (seeds_.empty()) return true;
   // With these, all bands have work from the start.
   check_own_work(holdings_.file_successors(std::exchange(seeds_, {}), nullptr).total() == seeds_tally_,
                  shard::kChangedState);
@@ -159,6 +180,7 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
     if (!gift) throw Setback{Setback::kFailedCheck, "a gift is malformed"};
     // Others hear of it only now, so no state comes before its cell.
     next_.moves.push_back(holdings_.accept(*gift, from));
+    has_news_ = true;
     charge(Activity::kMoving);
   } else {
     Tally sent;
@@ -270,7 +292,7 @@ bool Owner::search() {
 bool Owner::work() {
   now_us_ = setup_.now_us();
   bool worked = obey();
-  if (has_started_) {
+  if (has_started()) {
     worked = make_room() || worked;
     worked = take_parcels() || worked;
     while (!steps_.is_midway() && holdings_.split_a_large_cell()) charge(Activity::kMoving);
@@ -286,7 +308,7 @@ bool Owner::work() {
 }
 
 Activity Owner::rest() const {
-  if (!has_started_) return Activity::kForming;
+  if (!has_started()) return Activity::kForming;
   return backlog() == 0 ? Activity::kWaiting : post_.is_backed_up() ? Activity::kBlocked : Activity::kHost;
 }
 

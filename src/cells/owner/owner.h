@@ -29,7 +29,7 @@ class Owner {
 
   // What its time goes to until the next call, if it has nothing to do at once.
   search::Activity rest() const;
-  bool has_started() const { return has_started_; }
+  bool has_started() const { return deals_ > 0; }
   uint64_t memory_bytes() const { return store_.arena.used_bytes(); }
   uint64_t disk_bytes() const { return store_.file.used_bytes(); }
 
@@ -38,6 +38,7 @@ class Owner {
   bool obey();
   // These are false if the order needs more time.
   bool obey(const Hello&) { return true; }
+  bool obey(const Takeover& takeover);
   bool obey(const SurveyOrder& order);
   bool obey(const News& news);
   bool obey(const GiftOrder& order);
@@ -62,7 +63,7 @@ class Owner {
   const search::MemberSetup& setup_;
   const Pace pace_;
   search::Links& links_;
-  const MemberId leader_;
+  MemberId leader_;
   search::TimeAccount& time_;
   uint64_t now_us_;  // As of the last charge().
 
@@ -80,7 +81,7 @@ class Owner {
   Tally seeds_tally_;
   Statement statement_;    // While its tables are being read.
   Node next_audited_ = 0;  // Where for_audited_cells() goes on.
-  bool has_started_ = false;
+  uint32_t deals_ = 0;     // As in News.
 
   std::vector<uint64_t> room_ = std::vector<uint64_t>(steps_.batch_words);
   std::span<const uint64_t> batch_;

@@ -88,6 +88,7 @@ void Post::describe(Report& report) const {
   report.sent_bytes = sent_bytes_;
   for (const auto& [id, peer] : peers_) {
     report.in_transit += peer.is_lost ? 0 : peer.in_transit;
+    report.gifts_in_transit += peer.is_lost ? 0 : peer.gifts_in_transit;
     report.unfound += peer.is_lost ? peer.account.out.cells.total().count : 0;
     report.sent_states += peer.account.out.successors.total().count;
     report.moved_states += peer.account.out.cells.total().count;

@@ -22,7 +22,8 @@ struct Peer {
   const MemberId id;
   Account& account;
   bool is_lost = false;
-  uint64_t in_transit = 0;  // As in Report.
+  uint64_t in_transit = 0;  // These two are as in Report.
+  uint64_t gifts_in_transit = 0;
 
   shard::RecordWriter outlet;
   Tally unsent;

@@ -1,0 +1,65 @@
+// A new leader goes on with the search of the old one, which knew nothing that the members do not.
+//
+// Each member stops obeying the old leader, and tells which cells it owns. Those who are no longer listed are
+// then fenced off like any that are lost. Once no gift is on its way, a leaf that nobody has claimed is an
+// orphan. If the old leader went while only some had heard of a deal, the search starts afresh.
+#include <algorithm>
+
+#include "cells/leader/leader.h"
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr uint64_t kSuspicionsToWait = 6;  // It may be one that the others have fenced off.
+
+}  // namespace
+
+void Leader::take_over(search::Links& links) {
+  begin(links);
+  course_ = Course::kTakingStock;
+  takeover_ = {assignment_.term, setup_.config.self};
+  begun_us_ = setup_.now_us();
+}
+
+// False if the report is one to an earlier leader on this worker.
+bool Leader::take_stock(Hand& hand, Report& report) {
+  if (!takeover_ || hand.has_told_stock) return true;
+  if (!report.stock || report.stock->term != takeover_->term) return false;
+  hand.has_told_stock = true;
+  const Stock& stock = *report.stock;
+  if (stock.deals == 0) return true;
+  if (course_ != Course::kTakingStock ? !report.moves.empty() : deals_ != 0 && deals_ != stock.deals)
+    start_afresh("its last leader left a deal half told");
+  if (course_ != Course::kTakingStock) return true;
+  deals_ = stock.deals;
+  hand.started_at = 1;
+  lost_.insert(stock.lost.begin(), stock.lost.end());
+  involved_.insert(stock.involved.begin(), stock.involved.end());
+  least_version_ = std::max(least_version_, stock.most_version + 1);
+  return true;
+}
+
+void Leader::end_takeover() {
+  if (now_us_ - begun_us_ > kSuspicionsToWait * setup_.config.tuning.suspect_after_us ||
+      lost_.contains(setup_.config.self))
+    return start_afresh("another member has led");
+  if (!hands_.at(setup_.config.self).has_told_stock) return;
+  for (const MemberId member : involved_) {
+    const auto hand = hands_.find(member);
+    if (hand == hands_.end() || lost_.contains(member)) continue;
+    if (!hand->second.has_told_stock) return;
+    if (!hand->second.has_started()) return start_afresh("its last leader left a deal half told");
+  }
+  for (const MemberId member : involved_) {
+    if (!hands_.contains(member)) lost_.insert(member);
+  }
+  for (const MemberId member : lost_) {
+    hands_.erase(member);
+    links_->drop(member);
+  }
+  note_ = "goes on with its cells under a new leader";
+  tell_all({.lost = {lost_.begin(), lost_.end()}});
+  course_ = Course::kFencing;
+}
+
+}  // namespace ringcheck::cells
