@@ -18,16 +18,22 @@ constexpr size_t kWaypoints = 16;  // At most 4 MiB, which fit in the margin of 
 bool Shrinker::ended() const { return best_.path.empty() || fruitless_ >= kMostFruitlessTries; }
 
 void Shrinker::edit(std::vector<StepId>& script) {
-  const size_t length = std::min<size_t>(dice_.any_scale(0, std::bit_width(script.size())), script.size());
+  const size_t length =
+      std::min<size_t>(dice_.any_scale(0, std::bit_width(script.size()) + 1), script.size());
   const auto stretch = std::span(script).subspan(dice_.below(script.size() - length + 1), length);
   const StepId some = stretch[dice_.below(length)];
-  switch (dice_.below(4)) {
+  switch (dice_.below(5)) {
     case 0:
     case 1:
       std::ranges::fill(stretch, 0);
       break;
     case 2:
       std::ranges::replace_if(stretch, [&](StepId step) { return lane_of(step) == lane_of(some); }, 0);
+      break;
+    case 3:  // The fabric keeps its order, which is easier to read, and which sequence numbers allow more
+             // often.
+      for (StepId& step : stretch)
+        step = step == 0 || is_of_thread(kind_of(step)) ? step : lane_of(step) << 32U;
       break;
     default: {  // One lane goes first, or last.
       std::vector<StepId> later;

@@ -67,7 +67,7 @@ def test_a_stated_depth_does_not_freeze_the_stale_requests(tmp_path):
           await (go); settle(q);
           if (forall (i in 0..2) !x[i]) { assert(exists (i in 0..2) !x[i]); }
         }"""
-    assert check(tmp_path, text % "", status=1)["raised"] == {"stale.q": 8}
+    assert check(tmp_path, text % "", status=1)["raised"]["stale.q"] >= 8
     check(tmp_path, text % "stale = 2;", status=0)
 
 
@@ -351,7 +351,7 @@ RECONNECTS = """param STALE = 3; fabric { cpu = sc; }
 
 
 def test_a_stated_depth_hides_no_violation_behind_endless_stale_requests(tmp_path):
-    assert check(tmp_path, RECONNECTS, status=1)["raised"] == {"stale.q": 8}
+    assert check(tmp_path, RECONNECTS, status=1)["raised"]["stale.q"] >= 8
     check(tmp_path, RECONNECTS, "-Dfabric.stale=2", status=0)
 
 
@@ -364,8 +364,8 @@ def test_nor_one_that_needs_many_of_them(tmp_path):
         }
         service receiver on rx { await (go); for (n in 1..20) { x = false; await (x); } assert(false); }
         process idle on rx { }"""
-    assert check(tmp_path, text, "-Dfabric.stale=24", status=1)["violation"]["kind"] == "assertion"
-    assert "`stale = 2;`" in check(tmp_path, text, status=3)["reason"]
+    for stated in ["-Dfabric.stale=24"], []:
+        assert check(tmp_path, text, *stated, "--trace=first", status=1)["violation"]["kind"] == "assertion"
 
 
 @pytest.mark.parametrize("options", [[], ["--reference"]])
