@@ -255,7 +255,8 @@ Searched search(const Program& program, const CheckOptions& options,
         return {hunt.with_shown(std::move(*verdict)), progress.seconds(), progress.spent.ms(),
                 std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
-      if (plan.due().is_proof()) hunt.show(next->early);
+      if (plan.due().is_proof() || plan.is_alone()) hunt.show(next->early);
+      if (!plan.survey()) hunt.tell(plan.after(*next).survey());
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
       if (alarm.flag()) return cut_short(alarm.cause(), reason_of_alarm(alarm.cause(), options));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 namespace ringcheck::cli {
 namespace {
@@ -74,6 +75,16 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
   print_note(first && !ends_at_first_
                  ? text + "\nThe search goes on for the shortest trace. Ctrl-C ends it with this one."
                  : text);
+}
+
+void LocalHunt::tell(const std::optional<Survey>& survey) const {
+  if (!survey || !survey->violation) return;
+  std::vector<std::string> paragraphs = survey_text(survey_json(*survey));
+  if (options_.json) paragraphs.resize(1);
+  std::string text;
+  for (const std::string& paragraph : paragraphs)
+    text += TextStyle().paragraph(text.empty() ? "" : "  ", paragraph);
+  print_note(text + "The search goes on at your sizes.");
 }
 
 bool LocalHunt::has_shown() const {

@@ -10,7 +10,12 @@ Simulation simulate(const Model& model, const hunt::RunOptions& options, const S
   const auto stops = [&](bool shrinking) { return should_stop && should_stop(runs.counts(), shrinking); };
   std::optional<hunt::Bug> bug;
   if (const std::optional<ViolationKind> kind = model.initial_violation()) bug = {*kind};
-  while (!bug && !runs.ended() && !stops(false)) bug = runs.work();
+  // A wide state takes long to compile, and its steps are mostly copying.
+  const uint64_t work_before_optimising = 1'000'000'000 + 2'000'000 * model.state_words();
+  while (!bug && !runs.ended() && !stops(false)) {
+    if (runner.work() > work_before_optimising) model.optimise();
+    bug = runs.work();
+  }
   SearchOutcome outcome{.transitions = runs.counts().steps,
                         .coverage = {runner.coverage().begin(), runner.coverage().end()},
                         .workers = 1};

@@ -136,6 +136,7 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
   if (facts.phase == Facts::Phase::kLastResort) recall_too_large(verdict, facts.too_large);
   if (lists_kinds() && verdict.is(Verdict::kViolation) && outcome.cause == Cause::kNone)
     doubt_other_kinds(verdict);
+  if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;
   if (!verdict.is(Verdict::kIncomplete)) return verdict;
   if (outcome.cause == Cause::kDepthLimit && !options.limits.max_depth)
     outcome.reason += ", which `--max-depth` raises";

@@ -4,10 +4,13 @@
 #include "base/interruption.h"
 #include "base/memory_limit.h"
 #include "base/wire.h"
+#include "compiler/profile/counted_levels.h"
+#include "hunt/simulate.h"
 #include "job/filling_runs.h"
 #include "job/length/points.h"
 #include "job/numbered_search.h"
 #include "job/shared_reply.h"
+#include "job/sizes/survey.h"
 #include "job/threads.h"
 #include "language/frontend.h"
 #include "merge/parts.h"
@@ -66,6 +69,15 @@ struct WeighingRequest {
   Recipe program;
 };
 
+struct SurveyRequest {
+  Variant written;
+};
+
+struct HuntRequest {
+  Recipe program;
+  uint64_t work = 0;
+};
+
 struct SampleRequest {
   Variant variant;
   uint32_t depth = 0;
@@ -101,7 +113,7 @@ struct PassRequest {
 
 using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
                                   ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest,
-                                  WeighingRequest, ConfirmRequest, QueuesRequest>;
+                                  WeighingRequest, ConfirmRequest, QueuesRequest, SurveyRequest, HuntRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -135,6 +147,23 @@ QueueWidths reply_to(const QueuesRequest& request) {
 
 WeighedMarks reply_to(const WeighingRequest& request) {
   return weigh_marks(request.program.build(), request.program.reductions);
+}
+
+Survey reply_to(const SurveyRequest& request) { return survey_sizes(build_program(request.written)); }
+
+Hunted reply_to(const HuntRequest& request) {
+  constexpr uint64_t kWorkOfASmallSearch = 200'000'000;
+  constexpr uint64_t kShrinkingWork = 1'000'000'000;
+  try {
+    const auto model = compile(request.program.build(), {request.program.reductions});
+    // An estimate can be far too high, and then the search will end sooner than the runs.
+    if (!model->initial_violation() && count_levels(*model, {.work = kWorkOfASmallSearch}).is_whole)
+      return {};
+    const Simulation made = simulate(*model, {.work = request.work, .shrinking_work = kShrinkingWork});
+    return {made.outcome.violation, made.runs.started};
+  } catch (const InputError&) {
+    return {};  // It passes a limit of the language. The search will say so, if it gets that far.
+  }
 }
 
 std::vector<uint8_t> reply_to(const SampleRequest& request) {
@@ -260,6 +289,19 @@ WeighedMarks Errands::weigh_marks(const Search& proof) const {
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {
   return wire::decode<std::vector<uint8_t>>(ask("sampling runs", bytes_of(SampleRequest{variant, depth})))
       .value();
+}
+
+Survey Errands::survey(const Variant& written) const {
+  return unless_too_large([&] {
+    return wire::decode<Survey>(ask("trying smaller sizes", bytes_of(SurveyRequest{written}))).value();
+  });
+}
+
+Hunted Errands::hunt(const Search& search, uint64_t work) const {
+  return unless_too_large([&] {
+    return wire::decode<Hunted>(ask("making random runs", bytes_of(HuntRequest{recipe_of(search), work})))
+        .value();
+  });
 }
 
 CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {

@@ -21,6 +21,11 @@ namespace ringcheck {
 // that has replayed and stands.
 using SmallOutcome = std::optional<SearchOutcome>;
 
+struct Hunted {
+  std::optional<FoundViolation> violation;  // It is shrunk, and has yet to be replayed.
+  uint64_t runs = 0;
+};
+
 class Errands {
  public:
   // Without a control they run in this process, which suits only a variant that is known to be small.
@@ -34,6 +39,8 @@ class Errands {
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These take as long as a search.
+  Survey survey(const Variant& written) const;
+  Hunted hunt(const Search& search, uint64_t work) const;
   CyclesJudged judge_cycles(const CycleRequest& request) const;
   SearchOutcome search_numbered(const Search& search) const;
   // It gives nothing if the variant passes a limit of the language or a violation does not replay, and

@@ -53,6 +53,9 @@ struct Facts {
   Reach given_up;            // and how far the last of them got.
   bool is_piloted = false;
 
+  std::optional<Survey> survey;
+  bool has_hunted = false;
+
   std::string round;  // The round's note.
   Needs open;         // What the round's safe searches have left open.
   Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.

@@ -11,19 +11,20 @@
 namespace ringcheck {
 namespace {
 
-Facts facts_in(const PlanNote& note, const PlanOptions& options) {
+Facts facts_in(const Program& job, const PlanNote& note, const PlanOptions& options) {
   const auto noted = wire::decode<Facts>(std::string(note.begin(), note.end()));
   if (noted && noted->build == build_id()) return *noted;
   const std::optional<ChosenSteps>& chosen = options.chosen;
   return {.build = std::string(build_id()),
           .phase = chosen ? Facts::Phase::kChosen : Facts::Phase::kUsual,
-          .caution = {.every_step = chosen && (chosen->every_step || chosen->engine != Engine::kFast)}};
+          .caution = {.every_step = chosen && (chosen->every_step || chosen->engine != Engine::kFast)},
+          .alone = std::string(rules::begins_with_survey(job, options) ? rules::kSurveyName : "")};
 }
 
 }  // namespace
 
-JobPlan::JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note)
-    : JobPlan(std::make_shared<const Stage>(std::move(job), options, facts_in(note, options)), {}) {}
+JobPlan::JobPlan(const std::shared_ptr<const Program>& job, const PlanOptions& options, const PlanNote& note)
+    : JobPlan(std::make_shared<const Stage>(job, options, facts_in(*job, note, options)), {}) {}
 
 JobPlan::JobPlan(std::shared_ptr<const Stage> stage, std::optional<JobVerdict> chosen)
     : stage_(std::move(stage)), chosen_(std::move(chosen)), due_(stage_->due()) {
@@ -39,6 +40,10 @@ std::string JobPlan::purpose() const {
 }
 
 std::string JobPlan::name() const { return is_alone() ? stage_->facts.alone : stage_->name(); }
+
+uint64_t JobPlan::expected_states() const {
+  return survey() && !is_alone() ? std::min(survey()->states, due_.limits.max_states) : 0;
+}
 
 bool JobPlan::has_random_runs() const {
   return stage_->round().due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&

@@ -34,7 +34,7 @@ struct NextSearch {
 class JobPlan {
  public:
   // A note of another build counts as empty.
-  JobPlan(std::shared_ptr<const Program> job, const PlanOptions& options, const PlanNote& note = {});
+  JobPlan(const std::shared_ptr<const Program>& job, const PlanOptions& options, const PlanNote& note = {});
   JobPlan after(const NextSearch& next) const;
 
   // If is_alone(), it is an empty one, for whoever must have a search to host.
@@ -42,6 +42,8 @@ class JobPlan {
   // Which search that is and why, as "part 2 of 3, since independent parts are proved one by one".
   std::string purpose() const;
   std::string name() const;  // One word for its kind.
+  const std::optional<Survey>& survey() const { return stage_->facts.survey; }
+  uint64_t expected_states() const;  // Of that search, or 0 if nothing tells.
   bool has_random_runs() const;
   bool has_violation() const { return stage_->facts.kept.has_value(); }
   // Whether search_alone() is due, in place of a search on the fast engine.

@@ -32,6 +32,7 @@ struct PlanOptions {
   uint64_t states_before_parts = kStatesBeforeParts;
   ProofOptions proofs;
   uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
+  bool hunts = true;                         // Only tests of other rules do without job/rules/hunting.cc.
 };
 
 class Stage {

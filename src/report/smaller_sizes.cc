@@ -34,9 +34,16 @@ nlohmann::json survey_json(const Survey& survey) {
   return json;
 }
 
-std::vector<std::string> survey_text(const nlohmann::json& survey) {
+std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_violation) {
   std::vector<std::string> paragraphs;
-  if (const nlohmann::json& found = survey.at("violation"); !found.is_null()) {
+  const nlohmann::json& found = survey.at("violation");
+  if (has_violation) {
+    if (found.is_null()) return {};
+    return {fmt::format("For a trace at smaller sizes, with a violation ({}) at depth {}, check it with {}.",
+                        found.at("kind").get<std::string>(), found.at("depth").dump(),
+                        options_of_sizes(found.at("sizes")))};
+  }
+  if (!found.is_null()) {
     paragraphs.push_back(fmt::format(
         "At these smaller sizes it has a violation ({}) at depth {}: {}. That is no verdict on your sizes. "
         "For its trace, check the variant with those options.",
@@ -50,14 +57,13 @@ std::vector<std::string> survey_text(const nlohmann::json& survey) {
   }
   // By the rule of three.
   if (const uint64_t runs = survey.at("runs_at_full_size"); runs >= 30) {
-    paragraphs.push_back(
-        fmt::format("At your sizes, {} met none. With 95% confidence, they would have met a bug that shows "
-                    "in one such run "
-                    "of {}. Rarer bugs exist.",
-                    counted(runs, "random run"), with_commas(runs / 3)));
+    paragraphs.push_back(fmt::format(
+        "At your sizes, {} met no violation. With 95% confidence, they would have met a bug that shows "
+        "in one such run "
+        "of {}. Rarer bugs exist.",
+        counted(runs, "random run"), with_commas(runs / 3)));
   }
-  if (const nlohmann::json& states = survey.at("estimated_states");
-      !states.is_null() && survey.at("violation").is_null())
+  if (const nlohmann::json& states = survey.at("estimated_states"); !states.is_null() && found.is_null())
     paragraphs.push_back(
         fmt::format("By the smaller sizes, a proof needs about {:.0e} states.", states.get<double>()));
   return paragraphs;

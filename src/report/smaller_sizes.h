@@ -31,7 +31,8 @@ struct Survey {
 // The member `smaller_sizes` of a result.
 nlohmann::json survey_json(const Survey& survey);
 
-// What that member says, as paragraphs.
-std::vector<std::string> survey_text(const nlohmann::json& survey);
+// What that member says, as paragraphs. Beside a violation at the job's own sizes, only a shorter trace is
+// news.
+std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_violation = false);
 
 }  // namespace ringcheck

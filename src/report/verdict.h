@@ -11,6 +11,7 @@
 #include "compiler/profile/profile.h"
 #include "language/program.h"
 #include "merge/reductions.h"
+#include "report/smaller_sizes.h"
 #include "search/outcome.h"
 
 namespace ringcheck {
@@ -114,6 +115,7 @@ struct JobVerdict {
   std::vector<LargerSearch> larger;
   std::optional<LengthFacts> length;
   std::optional<Profile> profile;
+  std::optional<Survey> survey;
   std::vector<uint32_t> unconfirmed;  // Reached points, to which no run with sequence numbers was found.
   // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
   std::optional<uint64_t> cycle_states;

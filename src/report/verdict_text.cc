@@ -9,6 +9,7 @@
 #include "language/tables/settings.h"
 #include "report/caveats.h"
 #include "report/length_text.h"
+#include "report/smaller_sizes.h"
 #include "report/stored_result.h"
 #include "report/weakenings.h"
 
@@ -259,6 +260,11 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   if (!violation.is_null()) {
     out += '\n';
     for (const json& sentence : violation.at("summary")) out += style.paragraph("  ", plain(sentence));
+  }
+  if (const json& survey = field(job, "smaller_sizes"); !survey.is_null()) {
+    const std::vector<std::string> paragraphs = survey_text(survey, !violation.is_null());
+    if (!paragraphs.empty()) out += '\n';
+    for (const std::string& paragraph : paragraphs) out += style.paragraph("  ", paragraph);
   }
   if (job.at("state") == "queued") return out;
   out += '\n';

@@ -68,6 +68,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
     const JobPlan then = plan.after(*next);
     result.next_purpose = then.purpose();
     result.next_name = then.name();
+    result.expected_states = then.expected_states();
     result.next_stage = std::move(next->note);
     result.of_part = then.due().part != kNone;
     result.whole = next->whole;

@@ -52,3 +52,52 @@ def test_a_violation_at_a_limit_counts_the_states_of_its_last_search():
     [whole] = run_json("check", *flags, "--exhaustive", status=3)
     assert result["cause"] == "max_states"
     assert (result["states"], result["depth"]) == (whole["states"], whole["depth"])
+
+
+REPLAY = ROOT / "bench/deep-bugs/standby-replay.ring"
+REAL_REPLAY = [REPLAY, "-DSLOTS=128", "-DWINDOW=128", "-DMESSAGES=400", "-DFAULTS=2"]
+
+
+def test_a_job_of_real_size_hunts_before_it_searches(tmp_path):
+    traces = []
+    for workers in 1, 2:
+        [result] = run_json("check", *REAL_REPLAY, "-DBUG=TWO_FULL", "--trace=first", "--workers", workers,
+                            "--trace-out", tmp_path / "trace", status=1)
+        traces.append((tmp_path / "trace").read_bytes())
+    assert traces[0] == traces[1]
+    assert result["params"]["SLOTS"] == 128
+    smaller = result["smaller_sizes"]["violation"]
+    assert smaller["depth"] < 20 < result["violation"]["depth"]
+    sizes = [f"-D{name}={value}" for name, value in smaller["sizes"].items()]
+    [small] = run_json("check", REPLAY, *sizes, "-DFAULTS=2", "-DBUG=TWO_FULL", status=1)
+    assert small["violation"]["message"] == smaller["message"]
+
+
+SIZED = """param SLOTS = 128; param MESSAGES = 256; fabric { }
+    host tx { } host rx { mem slot[SLOTS]: 0..MESSAGES; } qp link: tx <-> rx; stream messages: MESSAGES;
+    process sender on tx {
+      for (n in 1..MESSAGES) { write(link, rx.slot[n %% SLOTS], n, imm = 0); poll(link); recv(link); }
+    }
+    process receiver on rx {
+      for (n in 1..MESSAGES) {
+        recv(link); deliver(messages, slot[n %% SLOTS]); assert(%s); send(link, 0); poll(link);
+      }
+    }"""
+
+
+def test_a_violation_at_smaller_sizes_is_told_and_is_no_verdict(tmp_path):
+    (tmp_path / "a.ring").write_text(SIZED % "SLOTS > 100")
+    done = run("check", tmp_path / "a.ring", status=0)
+    assert "At these smaller sizes it has a violation (assertion)" in done.stderr
+    assert done.stdout.startswith("safe") and "smaller sizes" not in done.stdout
+
+
+def test_a_clean_search_at_smaller_sizes_is_no_verdict_either(tmp_path):
+    (tmp_path / "a.ring").write_text(SIZED % "n < 250")
+    [result] = run_json("check", tmp_path / "a.ring", status=1)
+    assert result["smaller_sizes"]["no_violation"] and result["smaller_sizes"]["violation"] is None
+
+
+def test_an_incomplete_says_what_smaller_sizes_have_shown():
+    text = " ".join(run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", status=3).stdout.split())
+    assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs about" in text

@@ -52,6 +52,15 @@ def test_no_result_of_a_job_that_may_settle_for_a_short_trace_is_reused_for_the_
     assert [each["trace"] for each in options] == ["short", "shortest"]
 
 
+def test_a_worker_hunts_as_check_does(cluster, tmp_path):
+    real = [ROOT / "bench/deep-bugs/standby-replay.ring", "-DSLOTS=128", "-DWINDOW=128", "-DMESSAGES=400",
+            "-DFAULTS=2", "-DBUG=TWO_FULL", "--trace", "first"]
+    assert cluster.run("check", *real, "--trace-out", tmp_path / "check").returncode == 1
+    [job] = cluster.jobs("submit", *real, "--wait")
+    cluster.run("trace", job["job"], "--trace-out", tmp_path / "job")
+    assert (tmp_path / "job").read_bytes() == (tmp_path / "check").read_bytes()
+
+
 def test_a_variant_with_a_watchdog_gets_an_early_trace_too(cluster, tmp_path):
     watched = tmp_path / "watched.ring"
     watched.write_text(RING.read_text() + """may_abort faults > 0;

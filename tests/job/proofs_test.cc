@@ -18,6 +18,7 @@ constexpr uint64_t kOpening = 20;
 JobPlan plan_of_ring(const std::map<std::string, std::string>& defines, PlanOptions options = {}) {
   options.second_search = false;
   options.proofs.states_before = kOpening;
+  options.hunts = false;
   const Variant variant = load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring", defines);
   return {std::make_shared<const Program>(build_program(variant)), options};
 }
@@ -66,6 +67,7 @@ TEST(Proofs, ALargeSafeJobEndsWithItsProof) {
 JobPlan plan_of_free_values(const std::string& reader, PlanOptions options = {}) {
   options.second_search = false;
   options.proofs.states_before = kOpening;
+  options.hunts = false;
   std::string text = R"(
       fabric { unplaced = 8; } host tx { } host rx { mem x: 0..3; } qp link: tx <-> rx;
       process writer on tx {
@@ -161,8 +163,9 @@ TEST(Proofs, OneWithLateReceivesIsEnoughUnlessTheirThreadStores) {
     std::string& text = variant.files[0].text;
     text.insert(text.find('{', text.find("service receiver")) + 1, statement);
     text.insert(text.find('{', text.find("host rx")) + 1, "mem note: bool;");
-    const Tries tries = tries_of({std::make_shared<const Program>(build_program(variant)),
-                                  {.second_search = false, .proofs = {.states_before = kOpening}}});
+    const Tries tries =
+        tries_of({std::make_shared<const Program>(build_program(variant)),
+                  {.second_search = false, .proofs = {.states_before = kOpening}, .hunts = false}});
     EXPECT_EQ(tries.result.at("verdict"), "safe");
     EXPECT_TRUE(tries.result.at("raised").contains("late_receives.lane[0]"));
     return std::ranges::count(tries.kinds, "proof");

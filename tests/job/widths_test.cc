@@ -31,7 +31,8 @@ struct Burst {
 
 Burst check_burst(const std::map<std::string, std::string>& defines) {
   const Variant variant{.files = {{"burst.ring", std::string(kBurst)}}, .defines = defines};
-  JobPlan plan(std::make_shared<const Program>(build_program(variant)), {.second_search = false});
+  JobPlan plan(std::make_shared<const Program>(build_program(variant)),
+               {.second_search = false, .hunts = false});
   for (int void_searches = 0;;) {
     const std::shared_ptr<const Model> model = compile(*plan.due().program, plan.due().compile);
     const SearchOutcome outcome = search_on_threads(model, {.limits = plan.due().limits});

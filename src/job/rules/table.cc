@@ -81,7 +81,9 @@ struct Preparation {
 };
 
 constexpr auto kPreparations = std::to_array<Preparation>({
-    {needs_pilot, fly_pilot},       // Sizes the default bounds.
+    {needs_pilot, fly_pilot},  // Sizes the default bounds.
+    {needs_survey, survey_smaller_sizes, kSurveyName, "to try smaller sizes first"},
+    {needs_hunt, hunt_at_full_size, "runs", "to look for a violation with random runs"},
     {needs_weighing, weigh_marks},  // Chooses the reductions of a proof.
 });
 

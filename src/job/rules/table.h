@@ -7,6 +7,8 @@
 
 namespace ringcheck::rules {
 
+inline constexpr std::string_view kSurveyName = "survey";
+
 // Gives the stage that follows, or nothing if the turn's verdict is the job's.
 std::shared_ptr<const Stage> follow(Turn& turn);
 

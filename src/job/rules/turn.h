@@ -103,6 +103,13 @@ Move look_past_stated_bounds(Turn& turn);
 Move judge_reference(Turn& turn);
 Move go_on_with_usual_steps(Turn& turn, std::optional<JobVerdict> verdict);
 
+// hunting.cc
+bool begins_with_survey(const Program& job, const PlanOptions& options);
+bool needs_survey(const Stage& stage);
+void survey_smaller_sizes(Turn& turn);
+bool needs_hunt(const Stage& stage);
+void hunt_at_full_size(Turn& turn);
+
 // preparations.cc
 bool needs_pilot(const Stage& stage);
 void fly_pilot(Turn& turn);

@@ -6,10 +6,11 @@
 #include "compiler/compile.h"
 #include "compiler/profile/counted_levels.h"
 #include "hunt/simulate.h"
+#include "job/final_progress.h"
 #include "job/replay.h"
 #include "job/sizes/estimate.h"
 #include "job/threads.h"
-#include "language/syntax/lexer.h"
+#include "merge/parts.h"
 
 namespace ringcheck {
 namespace {
@@ -24,8 +25,9 @@ constexpr uint64_t kShareOfSurvey = 10;  // Early estimates tend to be low.
 constexpr uint64_t kMostGrowthOfCopies = 30;
 constexpr uint64_t kLeastGrowthOfCopies = 3;
 constexpr size_t kMostCopiesTried = 8;
-// Until there are two copies. Both are high, so that the second is seldom too large, or left out.
+// Until there are two copies. It is high, so that the second is seldom too large, or left out.
 constexpr double kLikelyExponent = 9;
+constexpr double kTypicalExponent = 7;  // For the estimate, if there is no second.
 constexpr double kLikelyExponentOfCost = 1;
 // No estimate beyond this changes anything.
 constexpr uint64_t kHopelessStates = 1'000'000'000'000;
@@ -79,13 +81,13 @@ class Surveyor {
       untried = untried.subspan(*next + 1);
     }
     if (states_.empty()) return std::move(survey_);
-    survey_.states = std::max(states_.at(0, kLikelyExponent, repeats()), least_states_);
+    survey_.states = std::max(states_.at(0, kTypicalExponent, repeats()), least_states_);
     survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
     return std::move(survey_);
   }
 
  private:
-  double repeats() const { return copies_.front().repeats; }
+  double repeats() const { return copies_.front().repeats * static_cast<double>(parts_); }
 
   double work_at(double scale) const {
     return static_cast<double>(states_.at(scale, kLikelyExponent)) *
@@ -113,7 +115,11 @@ class Surveyor {
     const std::optional<Program> copy = program_at_sizes(written_, smaller.sizes);
     if (!copy) return true;
     const Program searched = with_bounds(*copy, ample_room(*copy, smaller.sizes));
-    const std::shared_ptr<const Model> model = compile(searched, {for_proof(kHasty)});
+    // Independent parts are proved one by one, and are mostly alike.
+    const std::vector<Program> parts = independent_parts(searched).programs;
+    parts_ = std::max<size_t>(parts.size(), 1);
+    const std::shared_ptr<const Model> model =
+        compile(parts.empty() ? searched : parts.front(), {for_proof(kHasty)});
     const bool is_first = states_.empty();
     const CountedLevels counted =
         model->initial_violation()
@@ -129,7 +135,7 @@ class Surveyor {
       states_.add(smaller.scale, last_states_);
       costs_.add(smaller.scale, counted.work / last_states_ + 1);
     }
-    if (counted.is_whole &&
+    if (counted.is_whole && parts.empty() &&
         needs_of(*copy, searched, {counted.coverage.begin(), counted.coverage.end()}).empty())
       survey_.clean.push_back(smaller.sizes);
     return counted.is_whole;
@@ -139,6 +145,7 @@ class Surveyor {
   const std::vector<SmallerSizes> copies_;
   Growth states_;
   Growth costs_;
+  size_t parts_ = 1;
   uint64_t last_states_ = 0;
   uint64_t least_states_ = 0;
   uint64_t work_ = 0;
@@ -147,13 +154,11 @@ class Surveyor {
 
 }  // namespace
 
-bool has_dear_levels(const Program& written, size_t state_words) {
-  constexpr int64_t kDear = 40'000;
-  const auto words = static_cast<int64_t>(state_words);
-  return std::ranges::any_of(written.params, [&](const auto& parameter) {
-    const int64_t size = language::parse_integer(parameter.second).value_or(0);
-    return !parameter.first.starts_with("fabric.") && words * std::clamp<int64_t>(size, 0, words) >= kDear;
-  });
+bool has_real_sizes(const Program& written) {
+  constexpr uint64_t kRealSize = 100;
+  uint64_t room = written.words;
+  for (const QueuePair& pair : written.queue_pairs) room = std::max<uint64_t>(room, pair.depth);
+  return room >= kRealSize && final_progress(written) >= kRealSize;
 }
 
 bool is_worth_a_survey(const Program& written) {
@@ -172,7 +177,7 @@ Survey survey_sizes(const Program& written) {
 // Nothing else of the job goes on meanwhile, though a proof could have hundreds of workers. So a state earns
 // only a nanosecond, unless a copy has a bug.
 uint64_t hunting_allowance(const Survey& survey, uint64_t max_states) {
-  constexpr uint64_t kMostHunting = 30 * kSecond;
+  constexpr uint64_t kMostHunting = 20 * kSecond;
   constexpr uint64_t kLeastHunting = kSecond / 4;  // The runs beside a search do about as much.
   constexpr uint64_t kGainByABug = 1000;
   const uint64_t states = std::min({survey.states, 3 * std::min(max_states, kMostHunting), kMostHunting});

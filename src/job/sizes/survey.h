@@ -7,8 +7,8 @@
 
 namespace ringcheck {
 
-// Whether even its first levels may take many seconds, since its queues are deep and it can fill them.
-bool has_dear_levels(const Program& written, size_t state_words);
+// Whether its rings or queues are so large that even its first levels may take many seconds.
+bool has_real_sizes(const Program& written);
 
 // Whether it has a copy that is much smaller. It takes milliseconds.
 bool is_worth_a_survey(const Program& written);
@@ -18,5 +18,6 @@ Survey survey_sizes(const Program& written);
 
 // What the job may spend on random runs before it searches, as Expansion::work.
 uint64_t hunting_allowance(const Survey& survey, uint64_t max_states);
+inline constexpr uint64_t kBlindAllowance = 2'000'000'000;  // If it has real sizes, and no estimate.
 
 }  // namespace ringcheck
