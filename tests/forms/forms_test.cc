@@ -195,9 +195,9 @@ TEST(Forms, TakeNoStepInDoubtAsAWay) {
 }
 
 TEST(Forms, GiveUpOnACountThatStraysFromItsLevel) {
-  std::string sums = "var b0: 0..2000000000; b0 = n + 2048;";
+  std::string sums = "var b0: 0..0x7FFFFFFFFFFFFFFF; b0 = n + 2048;";
   for (int sum = 1; sum < 8; ++sum) {
-    sums += fmt::format(" var b{0}: 0..2000000000; b{0} = b{1} + 2048;", sum, sum - 1);
+    sums += fmt::format(" var b{0}: 0..0x7FFFFFFFFFFFFFFF; b{0} = b{1} + 2048;", sum, sum - 1);
   }
   EXPECT_NE(alarm_of("for (n in 1..MESSAGES) { a = n; " + sums + " assert((b7 - n) % 3 == 0); }"),
             std::nullopt);
