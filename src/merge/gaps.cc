@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kAvoidableEnd = "a run can put off an `abort` or a false `assume`";
 constexpr const char* kArmsAQueue = "a thread arms a queue";
+constexpr const char* kWatched = "an `exempt` reads a word, so each quiet state is judged";
 constexpr const char* kAnyLength = "the length is `any`";
 
 // `why_not` gives null where there is no gap.
@@ -31,6 +32,10 @@ const char* why_not_pulled(const Plan& plan, EndId end) {
   if (program.queue_pair_of(end).has_pieces() && (plan.directions[end].uses_device || program.crashes > 0)) {
     return "it is `srd` or `ud`, and writes device memory or can meet a crash";
   }
+  // There, an image can have its pieces in another order, or more receives that its adapter has yet to see.
+  if (watches_duties(program) &&
+      (program.queue_pair_of(end).has_pieces() || is_behind_a_doorbell(program, end)))
+    return kWatched;
   const bool is_read =
       !program.queue_pair_of(end).is_srd() && plan.usage.ends[peer_of(end)].posts_any(has_result);
   if (is_behind_a_doorbell(program, end) && (usage.posts_any(has_source) || is_read)) {
@@ -98,7 +103,6 @@ Gaps of_dead_values(const Plan& plan) {
 
 Gaps of_pulled_steps(const Plan& plan) {
   if (!plan.program.armed_queues.empty()) return {{kArmsAQueue}};
-  if (watches_duties(plan.program)) return {{"an `exempt` reads a word, so each quiet state is judged"}};
   if (!plan.program.timers.empty()) return {{"a timer orders threads that share no word or queue"}};
   if (Gaps gaps = of_strays(plan); !gaps.empty()) {
     return gaps;
@@ -118,6 +122,7 @@ Gaps of_deferred_polls(const Plan& plan) {
            : !plan.stale.of(thread).empty()          ? "it can load old values"
            : !program.sequences.empty()              ? kAnyLength
            : plan.cuts == Cuts::kJudged              ? kAvoidableEnd
+           : watches_duties(program)                 ? kWatched
                                                      : nullptr;
   });
 }
@@ -145,6 +150,7 @@ Gaps of_due_deliveries(const Plan& plan) {
 // A form's counters wrap round. And a delivery that a run can put off may lead from a goal's hang to a state
 // whose runs are all cut.
 Gaps of_sure_steps(const Plan& plan) {
+  if (watches_duties(plan.program)) return {{kWatched}};
   if (plan.cuts == Cuts::kJudged && !plan.program.goals.empty()) return {{kAvoidableEnd}};
   return plan.program.sequences.empty() ? Gaps() : Gaps{{kAnyLength}};
 }

@@ -1,7 +1,15 @@
 #include "random/exemptions.h"
 
+#include <fmt/format.h>
+
+#include <set>
+
+#include "language/frontend.h"
 #include "random/dice.h"
+#include "random/event_loops.h"
+#include "random/generator.h"
 #include "random/permits.h"
+#include "random/ways_out.h"
 
 namespace ringcheck {
 namespace {
@@ -82,10 +90,48 @@ std::string lane_with_shutdown(Dice& dice) {
   return text;
 }
 
+// Exempts all that a variant of another source owes, by its own words. Some process then waits for ever, so
+// the verdict turns on which quiet states are asked.
+std::string with_watched_duties(std::string text, Dice& dice) {
+  const Program program = build_program({{{"random.ring", text}}, {}});
+  std::vector<std::string> tests;
+  for (const Array& array : program.arrays) {
+    if (array.name.starts_with('(') || array.is_lock || array.shape.size() > 1) continue;
+    const std::string index = array.shape.empty() ? "" : fmt::format("[{}]", dice.between(0, array.size - 1));
+    tests.push_back(fmt::format("{}.{}{} {} {}", program.hosts[array.host], array.name, index,
+                                dice.one_of({"==", "!="}), array.initial + dice.one_of({0, 0, 1, 1, 2})));
+  }
+  if (tests.empty()) return text;
+  // The quiet states in which it holds are a few, and seldom the first or the last.
+  const std::string rare =
+      fill("($1) && ($2) && ($3)", {dice.among(tests), dice.among(tests), dice.among(tests)});
+  const bool has_probe = dice.chance(60);
+  if (has_probe)
+    text += fill("process probe_ on $1 { await (false); }\nexempt probe_ when !($2);\n",
+                 {program.hosts[0], rare});
+  std::set<std::string> duties;
+  for (const Thread& thread : program.threads) {
+    if (!thread.is_service) duties.insert("process " + thread.name);
+  }
+  for (const Stream& stream : program.streams) duties.insert("stream " + stream.name);
+  for (const ProgressGoal& goal : program.goals)
+    duties.insert("goal " + (goal.name.empty() ? program.threads[goal.threads[0]].name : goal.name));
+  for (const std::string& duty : duties)
+    text += fill("exempt $1 when $2;\n", {duty, has_probe ? dice.among(tests) : "!(" + rare + ")"});
+  return text;
+}
+
 }  // namespace
 
 std::string random_exemptions(uint64_t seed) {
   Dice dice(seed);
+  if (seed % 2 == 1) {
+    const uint64_t other = seed / 8;
+    return with_watched_duties(seed % 8 == 1   ? random_last_writes(other).files[0].text
+                               : seed % 8 == 3 ? random_event_loop(other)
+                                               : random_pending(seed / 2),
+                               dice);
+  }
   return generator::with_permit(lane_with_shutdown(dice), 5);
 }
 

@@ -13,9 +13,10 @@ constexpr int kMostTries = 4;
 }  // namespace
 
 void Puller::with_fewest_races(const uint64_t* state, int64_t flags, Callback<void> come_to_rest) {
-  // A `final` or a timer may read any word.
+  // A `final`, an `exempt` or a timer may read any word.
   const bool is_done = (flags & kDone) != 0;
-  if (scout_ == nullptr || (is_done && !table_.program.finals.empty()) || tape_.has_timers())
+  if (scout_ == nullptr || (is_done && !table_.program.finals.empty()) || tape_.has_timers() ||
+      watches_duties(table_.program))
     return come_to_rest();
   const size_t own_steps = tape_.steps.size();
   const int64_t budget = tape_.budget;

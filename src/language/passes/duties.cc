@@ -11,11 +11,13 @@
 //   ask for any delivery or end while one is owed, since those run out, and for each goal after that. And a
 //   reduction may pass over a quiet state if it asks of a later one.
 // - A word. The duty is *watched*: a later state may be exempt, so it has a search of its own in each quiet
-//   state, for which a process or a stream gets a goal. No step is pulled, which takes away all that rests on
-//   pulled steps, and each thread may pause. The eager steps that are left change no word and keep a quiet
-//   state quiet. So each quiet state has an image that the search asks, with the same words, in which what
-//   was out of reach still is. As for a `final`, those words are never dead.
-//   Under `cpu = arm` an image can have more old values, so no step of a thread is eager there.
+//   state, for which a process or a stream gets a goal. The search must then ask of an *image* of each quiet
+//   state: one with the same words, in which what was out of reach still is. It does that for a `final`
+//   already. So each thread may pause, as a service does there, and the eager steps that are left change no
+//   word and keep a quiet state quiet. Pulled steps give every quiet successor, with each race in each order,
+//   and those words are never dead. All that waits for a later state to show a hang is off: sure steps and
+//   what rests on them, due deliveries, deferred polls and finite runs. Under `cpu = arm` an image can have
+//   more old values, so there no step of a thread is eager or pulled.
 //
 // An end that a run can put off also lets a stuck state lead to one that is not, whose fair runs are all cut.
 // merge/hang_graph.h has that rule. Beside one, each goal is asked for in each state, whatever else is owed.
