@@ -33,7 +33,19 @@ The hard part was a goal whose work really ends.
 | Conditions on words, crashes and constants alone | Chosen. Finite work is a process or a stream. The rare goal that runs out sets a word. |
 
 Being stuck used to be stable: whatever followed a stuck state was stuck too, and nearly every reduction rests on that. An exemption on words breaks it.
-Such a variant therefore has no pulled steps, and each thread may pause, as for a `final`. Crashes and constants keep every reduction but `due-deliveries` on a stream.
+Such a variant must have each quiet state asked, as a `final` needs too. Crashes and constants keep every reduction but `due-deliveries` on a stream.
+
+| states, with an operator that may stop the ring | `credit-ring`, 4 slots, 12 messages | `cursor-rewind`, 3 slots, 6 messages |
+|---|---|---|
+| no `exempt` | 597 | 13,201 |
+| our first design: no pulled steps | 2,445,927 | 2,817,753 |
+| pulled steps, but none that waits for a later state | 1,818 | 204,552 |
+
+The first design landed, since it was plainly sound. The second was wrong at first, in a way that no argument of ours had seen: whether a state is done was taken from the stored state, though a word that is placed on the way to rest can now change it.
+Random variants showed that on 19 of their first 230 seeds. The most telling have a process that can never end and is exempt in all but a few states, so the verdict says whether those very states were asked.
+
+Attacks found four more gaps, each now with a test. Ours: a proof over finite runs waited for a deadlock that was exempt, and [an optional end led to an `abort`](bugs/070-optional-end-leads-to-an-abort.md). A reader's (a model): a `progress` in an empty range of arms, or in a routine that nothing calls, made no goal.
+We also gave up eager steps under `cpu = arm` for such variants, by argument alone: no variant has shown that they lose a hang.
 
 ## What it cost
 

@@ -1,6 +1,6 @@
 # An end that need never come led to an `abort` that hid a hang
 
-State: partly fixed; the rest: open
+State: fixed
 
 Found by the author of [stated intent](../stated-intent.md) (a model), by attacking its argument. 0.6.0 has it too.
 
@@ -8,7 +8,7 @@ Found by the author of [stated intent](../stated-intent.md) (a model), by attack
 
 **Cause.** While an end or a message is owed, any one is a way out, and the rest is judged behind it. That assumes that a stuck state stays stuck. Behind the operator's end, every fair run is cut, so no state there is.
 
-**Fix.** Beside an avoidable end, each goal is asked for in each state (`optional-end-leads-to-no-abort-that-rescues-a-goal.ring`). So is a stream or process whose `exempt` reads a word, which covers a real shutdown.
+**Fix.** In a state whose faults allow an avoidable end, each goal, stream and process is asked for by itself. A hopeful search and a proof over finite runs count on no cut, and skip that. `optional-end-leads-to-no-abort-that-rescues.ring` has nine such hangs.
 
-**Left.** A stream or process with no such line. To ask for each by itself would make every state walk to the end of each process, which is the whole run, and a proof for any length could not do it.
-Not tried: ask only in states whose tally permits an `abort`, and only where runs are not finite. `test_a_process_that_need_never_end_leads_to_no_abort_that_rescues_a_stream` is expected to fail.
+**The wrong guess.** We first fixed only goals, and feared that a way to a process's end, which is the whole run, would cost a hundredfold. A reader (a model) asked us to try. The chain's memory of long ways bears it:
+a failover of 200 messages with a spinning consumer has 144,194 states, and took 3.3 s in 0.6.0, 3.9 s if it may give up after two faults, and 6.1 s if after one. Those are single runs on a busy machine.

@@ -14,7 +14,7 @@ An entry that leaves part of its bug is "partly fixed", and is counted under the
 
 | bugs | all | fixed | open | tried and failed | no fix possible |
 |---|---|---|---|---|---|
-| of 0.5.0 or later | 230 | 177 | 47 (29) | 3 | 3 (2) |
+| of 0.5.0 or later | 230 | 178 | 46 (28) | 3 | 3 (2) |
 | earlier entries | 392 | 350 | 37 (26) | 2 (2) | 3 (3) |
 
 The two rows overlap: what 0.5.0 left of an [earlier entry](#earlier-entries) is in both.
@@ -301,7 +301,7 @@ A row that names a numbered bug is that bug, and is counted once.
 | [new](050-new-last-resort-forgets-a-lack-of-room.md) | The last resort forgot that room had run out | fixed | yes |
 | [new](050-new-look-for-progress-ignores-max-time.md) | The look for progress without a crash took minutes, and ignored `--max-time` | fixed | yes |
 | [new](050-new-small-worker-passes-progress-after-a-crash.md) | On a small worker, progress that takes a crash passed | fixed | yes |
-| [new](070-optional-end-leads-to-an-abort.md) | An end that need never come led to an `abort` that hid a hang | partly fixed; the rest: open |  |
+| [new](070-optional-end-leads-to-an-abort.md) | An end that need never come led to an `abort` that hid a hang | fixed | not its last fix |
 
 # Earlier entries
 

@@ -181,6 +181,7 @@ Kernel::Kernel(const ActionTable& table, std::string_view object)
       resume(module.find("resume")),
       forget(module.find("forget")),
       progress(module.find("progress")),
+      can_be_cut(module.find("can_be_cut")),
       owes_goal(module.find("owes_goal")),
       check_finals(module.find("check_finals")) {
   for (size_t index = 0; index < table.actions.size(); ++index) {

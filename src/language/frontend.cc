@@ -80,6 +80,7 @@ Program analysed(const Variant& variant) {
   }
   place_remainders(program);
   find_avoidable_ends(program);
+  ask_for_each_duty(program);
   find_strays(program);
   if (has_late_loads) {
     let_stores_pass_loads(program);

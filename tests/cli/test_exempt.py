@@ -21,6 +21,8 @@ HIDDEN_HANGS = {
     "an argument keeps a standby from its stream": """fabric { crashes = 1; } host a crashes { } host b { }
         stream out: 1; fn stand_by(active: bool) { await (suspects(a)); if (active) { deliver(out, 1); } }
         process primary on a { deliver(out, 1); } service standby on b { stand_by(false); }""",
+    "an empty range leaves an arm out": LIVE + """fn serve() { progress; }
+        service lane on h { loop { choose { when (i in 0..-1: !work) { serve(); } when (stop) { } } } }""",
     "the consumer is a process": LIVE + DEAD % "process" + OPERATOR % "service" + EXEMPT,
     "the operator is a process": LIVE + DEAD % "service" + OPERATOR % "process" + EXEMPT,
     "a process waits for the shutdown":
@@ -88,3 +90,14 @@ def test_a_length_of_any_goes_only_with_constants(check, tmp_path):
     check(text + "exempt lane[1] when DIES;", "-DMESSAGES=any", "-DDIES=true", status=0)
     (tmp_path / "a.ring").write_text(text + "exempt lane[1] when h.asked[0];")
     assert "cannot be 'any'" in run("check", tmp_path / "a.ring", "-DMESSAGES=any", status=2).stderr
+
+
+def test_a_goal_in_a_routine_that_nothing_calls_is_refused(tmp_path):
+    (tmp_path / "a.ring").write_text(LIVE + "fn serve() { progress(lane); }")
+    assert "nothing calls the routine" in run("check", tmp_path / "a.ring", status=2).stderr
+
+
+@pytest.mark.parametrize("body, is_owed", [("", False), ("work = true;", True)])
+def test_a_safe_tells_if_a_duty_is_exempt_in_every_state(check, body, is_owed):
+    result = check(LIVE + "process p on h { %s } exempt p when !h.work;" % body, status=0)
+    assert any("process p is owed" in caveat for caveat in result["caveats"]) != is_owed

@@ -29,13 +29,3 @@ def test_a_dead_adapter_can_place_one_write_and_lose_the_next(expect_both_broken
         process p on a { write(q, b.x, 1, signaled = false); write(q, b.y, true); done = poll(q) == OK; }
         process r on b { if (failed(q)) { saw = true; x = 2; } }
         final !(a.done && b.saw && b.x == 1 && %s);""", caught="b.y", missed="!b.y")
-
-
-@known_bug("070-optional-end-leads-to-an-abort")
-def test_a_process_that_need_never_end_leads_to_no_abort_that_rescues_a_stream(expect_both_broken):
-    expect_both_broken("""fabric { loss = 1; } may_abort loss > 0; stream s: 1;
-        host a { mem stop: bool; } host b { } qp q: a <-> b;
-        service lane on a { flush(q); if (poll(q) == OK) { deliver(s, 1); } }
-        service watchdog on a { await (stop && failed(q)); abort; }
-        %s operator on a { loop { choose { when (true) { stop = true; return; } when (true) { } } } }""",
-                       caught="service", missed="process")

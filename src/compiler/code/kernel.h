@@ -38,6 +38,7 @@ struct Kernel {
   // all.
   static constexpr int64_t kNothingOwed = -1;
   NativeFunction progress;
+  NativeFunction can_be_cut;    // Whether the faults so far allow some end that a run can put off.
   NativeFunction owes_goal;     // Whether the goal `argument` is neither met nor exempt.
   NativeFunction check_finals;  // Gives a Status.
 };

@@ -53,13 +53,35 @@ Value is_done(const Codegen& codegen) {
   return done;
 }
 
+Value is_met(const Codegen& codegen, const ProgressGoal& goal) {
+  return goal.stream != kNone ? is_delivered(codegen, goal.stream)
+         : goal.is_end        ? has_ended(codegen, goal.threads[0])
+                              : 0;
+}
+
+// A run that a word has called off has not finished.
+Value meets_watched_duties(const Codegen& codegen) {
+  Value meets = 1;
+  for (const ProgressGoal& goal : codegen.program.goals) {
+    if (goal.is_watched) meets = meets && is_met(codegen, goal);
+  }
+  return meets;
+}
+
+Value can_be_cut(const Codegen& codegen) {
+  Value can = has_avoidable(codegen.program, Code::kCut) ? 1 : 0;
+  for (const Thread& thread : codegen.program.threads) {
+    if (std::ranges::none_of(thread.code, &Instruction::is_avoidable)) continue;
+    for (const uint32_t tally : thread.may_abort)
+      can = can || codegen.layout.tally.get(codegen.code) == tally;
+  }
+  return can;
+}
+
 void write_owes_goal(const Codegen& codegen) {
   for (uint32_t id = 0; const ProgressGoal& goal : codegen.program.goals) {
-    codegen.code.when(goal.exemption != kNone ? codegen.code.argument() == id : 0, [&] {
-      const Value is_met = goal.stream != kNone ? is_delivered(codegen, goal.stream)
-                           : goal.is_end        ? has_ended(codegen, goal.threads[0])
-                                                : 0;
-      codegen.code.leave(!is_met && !is_exempt(codegen, goal.exemption));
+    codegen.code.when(codegen.code.argument() == id, [&] {
+      codegen.code.leave(!is_met(codegen, goal) && !is_exempt(codegen, goal.exemption));
     });
     ++id;
   }
@@ -107,7 +129,7 @@ class ScanWriter {
     }
     // Under `progress` too, so that a form in which this is in doubt is split before it is judged.
     const Value done = is_done(codegen_) && !program_.has_progress;
-    code_.reach_if(done && !has_crashed(codegen_), Points::kDone);
+    code_.reach_if(done && !has_crashed(codegen_) && meets_watched_duties(codegen_), Points::kDone);
     code_.leave(flags | select(done, kDone, 0) | select(is_busy(), 0, kMayBeQuiet));
   }
 
@@ -228,6 +250,7 @@ void define_checks(const Codegen& codegen, std::vector<DirectionCode>& direction
     codegen.code.leave(select(codegen.program.has_progress ? is_done(checks) : 0, Kernel::kNothingOwed,
                               progress_made(codegen)));
   });
+  codegen.code.define("can_be_cut", [&] { codegen.code.leave(can_be_cut(checks)); });
   codegen.code.define("owes_goal", [&] { write_owes_goal(checks); });
   checks.writing = Codegen::Writing::kFinals;
   codegen.code.define("check_finals",

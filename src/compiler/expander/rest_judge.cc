@@ -386,10 +386,13 @@ bool RestJudge::take_phase(uint64_t stop_work) {
 
 void RestJudge::take_next_goal() {
   const Program& program = plan_.program;
+  const Kernel& kernel = *stepper_.kernel;
   for (uint32_t id = goal_ == kAnyGoal ? 0 : goal_ + 1; id < program.goals.size(); ++id) {
     const ProgressGoal& goal = program.goals[id];
-    if ((owes_nothing_ || goal.is_watched || plan_.cuts != Cuts::kWaysOut) &&
-        (goal.exemption == kNone || stepper_.run(stepper_.kernel->owes_goal, state_.data(), id) != 0))
+    const bool is_due = owes_nothing_ || goal.is_watched ||
+                        (plan_.cuts == Cuts::kJudged && stepper_.run(kernel.can_be_cut, state_.data()) != 0);
+    const bool is_always_owed = goal.exemption == kNone && goal.stream == kNone && !goal.is_end;
+    if (is_due && (is_always_owed || stepper_.run(kernel.owes_goal, state_.data(), id) != 0))
       return begin_walk(id);
   }
 }
@@ -406,7 +409,8 @@ void RestJudge::begin(const Kernel& kernel, const uint64_t* state, bool done, co
   phase_ = Phase::kJudged;
   violation_.reset();
   named_words_ = nullptr;
-  if (done) {
+  // The events on the way to a rest can change what is exempt.
+  if (watches_duties(plan_.program) ? (stepper_.scan(state) & kDone) != 0 : done) {
     if (const int64_t finals = stepper_.run(kernel.check_finals, state); finals != kTaken && is_quiet()) {
       violation_ = violation_of(finals);
     }

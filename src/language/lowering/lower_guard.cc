@@ -2,6 +2,7 @@
 // changed. A routine that a guard calls is held to both.
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
+#include "language/lowering/uncalled.h"
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
@@ -46,6 +47,13 @@ void Lowering::choose(const Statement& statement) {
     const Unrolled values = unrolled(condition);
     for (int64_t i = 0; i < values.count; ++i) {
       with_constant(condition.name, values.first + i, [&] { add_arm(condition.children[0], arm.body); });
+    }
+    if (values.count > 0 || builder_.program.old.infers_intent) continue;
+    // No constant lifts a goal, so an arm that is left out keeps its `progress`, where no run comes.
+    for (const std::string& goal : goals_named_in(arm.body, *scope_)) {
+      out_.place(out_.label(condition.where));
+      mark_progress(goal, statement);
+      out_.jump(after);
     }
   }
   if (thread_.code[choice].arms.empty()) {

@@ -3,6 +3,8 @@
 #include <functional>
 #include <set>
 
+#include "language/syntax/diagnostics.h"
+
 namespace ringcheck::language {
 namespace {
 
@@ -31,10 +33,18 @@ void add_called_names(const Block& block, std::vector<std::string>& names) {
   });
 }
 
+bool is_progress(const Statement& statement, const Scope& scope) {
+  return statement.kind == Statement::kProgress ||
+         (statement.kind == Statement::kCall && statement.operands[0].name.text == "progress" &&
+          (statement.is_fair || scope.find("progress", Symbol::kRoutine) == nullptr));
+}
+
 // A library's spare routines are there for other variants, but a cover says that something must happen.
 void mark_as_unreached(ProgramBuilder& builder, const Statement& statement, bool is_of_library) {
   if (statement.kind == Statement::kConst || statement.kind == Statement::kRoutine) return;
   if (!is_of_library) builder.statement_mark(statement.where);
+  if (!is_of_library && !builder.program.old.infers_intent && is_progress(statement, builder.globals))
+    refuse(statement.where, "nothing calls the routine of this 'progress', so no run could serve its goal");
   if (statement.kind != Statement::kCall) return;
   const Node& call = statement.operands[0];
   if (call.name.text == "cover" && !call.children.empty() && call.children[0].kind == Node::kString)
@@ -42,6 +52,32 @@ void mark_as_unreached(ProgramBuilder& builder, const Statement& statement, bool
 }
 
 }  // namespace
+
+std::set<std::string> goals_named_in(const Block& block, const Scope& scope) {
+  std::set<std::string> goals;
+  std::set<const Routine*> seen;
+  for (std::vector<const Block*> left = {&block}; !left.empty();) {
+    const Block& body = *left.back();
+    left.pop_back();
+    for_each_statement(body, [&](const Statement& statement) {
+      if (!is_progress(statement, scope)) return;
+      if (statement.kind == Statement::kProgress) {
+        goals.emplace();
+      } else if (const std::vector<Node>& names = statement.operands[0].children;
+                 names.size() == 1 && names[0].is_bare_name()) {
+        goals.insert(names[0].name.text);
+      }
+    });
+    std::vector<std::string> called;
+    add_called_names(body, called);
+    for (const std::string& name : called) {
+      if (const Symbol* symbol = scope.find(name, Symbol::kRoutine);
+          symbol && seen.insert(symbol->routine).second)
+        left.push_back(&symbol->routine->body);
+    }
+  }
+  return goals;
+}
 
 void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
   std::multimap<std::string, const Routine*> uncalled;

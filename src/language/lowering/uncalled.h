@@ -9,4 +9,8 @@ namespace ringcheck::language {
 
 void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations);
 
+// The goals that a block would serve if it were lowered, also by way of the routines that it calls. Those
+// with an index are left out, and a thread's own has no name.
+std::set<std::string> goals_named_in(const Block& block, const Scope& scope);
+
 }  // namespace ringcheck::language

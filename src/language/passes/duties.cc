@@ -20,8 +20,9 @@
 //   more old values, so there no step of a thread is eager or pulled.
 //
 // An end that a run can put off also lets a stuck state lead to one that is not, whose fair runs are all cut.
-// merge/hang_graph.h has that rule. Beside one, each goal is asked for in each state, whatever else is owed.
-// Ends and messages that are not watched are still asked for together: journal/bugs has what that can hide.
+// merge/hang_graph.h has that rule. So each duty gets a goal there, and is asked for by itself in each state
+// whose tally allows such an end. A search that counts on no cut need not do that: if it is hopeful, the
+// later state leaves it undecided, and if all runs are finite, the hang is a deadlock.
 #include <map>
 #include <set>
 
@@ -29,6 +30,7 @@
 #include "language/limits.h"
 #include "language/lowering/lowering.h"
 #include "language/passes/passes.h"
+#include "language/signals.h"
 #include "language/syntax/diagnostics.h"
 #include "language/traverse.h"
 
@@ -158,6 +160,28 @@ std::vector<uint32_t> deliverers_of(const Program& program, uint32_t stream) {
   return threads;
 }
 
+class FirstMemory final : public Environment {
+ public:
+  explicit FirstMemory(const Program& program) : program_(program) {}
+  int64_t variable(uint32_t /*variable*/, uint32_t /*element*/) const override { return 0; }
+  int64_t word(uint32_t address) const override {
+    return std::prev(std::ranges::upper_bound(program_.arrays, address, {}, &Array::first))->initial;
+  }
+
+ private:
+  const Program& program_;
+};
+
+// A condition that is the wrong way round may hold in every state. So if it holds in the first, the result
+// tells whether the duty is ever owed.
+void cover_debt(Program& program, const Duty& duty) {
+  const auto [holds, where, unused] = duty.exemption;
+  if (duty.is_lifted || evaluate(program, holds, FirstMemory(program)).value == 0) return;
+  program.exprs.push_back({.op = Op::kNot, .a = holds, .range = {0, 1}, .where = where});
+  program.covers.push_back({static_cast<ExprId>(program.exprs.size() - 1), where, program.points.count});
+  program.points.goals.push_back({program.points.count++, duty.in_words() + " is owed"});
+}
+
 // Gives its index in Program::goals, or kNone if it needs none.
 uint32_t settle(Program& program, Duty& duty) {
   if (duty.is_lifted && duty.kind == "stream") {
@@ -172,6 +196,7 @@ uint32_t settle(Program& program, Duty& duty) {
     goal.exemption = program.exemptions.size();
     goal.is_watched = reads_a_word(program, duty.exemption.holds);
     program.exemptions.push_back(duty.exemption);
+    cover_debt(program, duty);
   }
   if (duty.kind == "stream") {
     program.streams[duty.index].exemption = goal.exemption;
@@ -213,6 +238,28 @@ void find_duties(ProgramBuilder& builder, const std::vector<Declaration>& declar
         threads.push_back(id);
       }
     }
+  }
+}
+
+void ask_for_each_duty(Program& program) {
+  if (program.old.infers_intent || !has_avoidable_end(program)) return;
+  std::vector<ProgressGoal> goals;
+  for (uint32_t id = 0; id < program.threads.size(); ++id) {
+    if (const Thread& thread = program.threads[id]; !thread.is_service && !thread.is_clock)
+      goals.push_back({.name = thread.name, .threads = {id}, .exemption = thread.exemption, .is_end = true});
+  }
+  for (uint32_t id = 0; id < program.streams.size(); ++id) {
+    const Stream& stream = program.streams[id];
+    if (stream.messages == 0 && stream.sequence == kNone) continue;
+    goals.push_back({.name = stream.name,
+                     .threads = deliverers_of(program, id),
+                     .exemption = stream.exemption,
+                     .stream = id});
+  }
+  if (goals.size() < 2 && !has_clock(program)) return;  // Then any end or delivery is that one.
+  for (ProgressGoal& goal : goals) {
+    if (goal.exemption == kNone || !reads_a_word(program, program.exemptions[goal.exemption].holds))
+      add_goal(program, std::move(goal));
   }
 }
 

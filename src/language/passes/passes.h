@@ -54,6 +54,9 @@ void find_hand_wraps(Program& program);
 // Sets Instruction::is_avoidable. The flow must be simplified.
 void find_avoidable_ends(Program& program);
 
+// Beside an avoidable end, gives a goal to each process and stream that has none.
+void ask_for_each_duty(Program& program);
+
 // For fabric 6: puts a kLeave ahead of each end of a service that could hide a hang of its goal.
 void add_leaves(Program& program);
 

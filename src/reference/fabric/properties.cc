@@ -82,6 +82,16 @@ bool has_crashed(const Program& program, const State& state) {
   });
 }
 
+bool is_met(const Fabric& fabric, const State& state, const ProgressGoal& goal) {
+  const Program& program = fabric.program();
+  if (goal.stream != kNone)
+    return state.streams[goal.stream].delivered == program.streams[goal.stream].messages;
+  const auto has_ended = [&](uint32_t thread) {
+    return fabric.instruction(state, thread).code == Code::kEnd;
+  };
+  return (goal.is_end || program.old.infers_intent) && std::ranges::all_of(goal.threads, has_ended);
+}
+
 void observe_wait(const Program& program, EndId end, Wait wait, Observer& observer) {
   if (wait == Wait::kForStaleRoom || wait == Wait::kForPlacementRoom || wait == Wait::kForNoticeRoom) {
     observer.reached(program.points.full(end / 2, wait == Wait::kForStaleRoom ? Points::kStaleRequests
@@ -105,11 +115,7 @@ bool Fabric::is_exempt(const State& state, uint32_t exemption) const {
 
 bool Fabric::owes_goal(const State& state, uint32_t goal) const {
   const ProgressGoal& owed = program_.goals[goal];
-  if (is_exempt(state, owed.exemption)) return false;
-  if (owed.stream != kNone)
-    return state.streams[owed.stream].delivered < program_.streams[owed.stream].messages;
-  const auto lives = [&](uint32_t thread) { return instruction(state, thread).code != Code::kEnd; };
-  return !(owed.is_end || program_.old.infers_intent) || std::ranges::any_of(owed.threads, lives);
+  return !is_exempt(state, owed.exemption) && !is_met(*this, state, owed);
 }
 
 bool Fabric::owes_nothing(const State& state) const {
@@ -156,7 +162,10 @@ void Fabric::observe_accept(const State& state, EndId requester, Observer& obser
 }
 
 void Fabric::observe(const State& state, Observer& observer) const {
-  if (done(state) && !has_crashed(program_, state)) {
+  const auto is_called_off = [&](const ProgressGoal& goal) {
+    return goal.is_watched && !is_met(*this, state, goal);
+  };
+  if (done(state) && !has_crashed(program_, state) && std::ranges::none_of(program_.goals, is_called_off)) {
     observer.reached(Points::kDone);
   }
   for (const Property& cover : program_.covers) {

@@ -44,6 +44,16 @@ inline std::vector<uint32_t> open_old_goals(const Fabric& fabric, const State& s
   return open;
 }
 
+// Whether some end that a run can put off is no violation, with the faults that have fired.
+inline bool can_be_cut(const Program& program, const State& state) {
+  return std::ranges::any_of(program.threads, [&](const Thread& thread) {
+    const bool may_abort = std::ranges::count(thread.may_abort, state.tally) != 0;
+    return std::ranges::any_of(thread.code, [&](const Instruction& at) {
+      return at.is_avoidable && (at.code == Code::kCut || may_abort);
+    });
+  });
+}
+
 // kAnyGoal comes first, if it is among them.
 inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state) {
   const Program& program = fabric.program();
@@ -51,7 +61,7 @@ inline std::vector<uint32_t> open_goals(const Fabric& fabric, const State& state
   const bool owes_nothing = fabric.owes_nothing(state);
   std::vector<uint32_t> open;
   if (!owes_nothing) open.push_back(kAnyGoal);
-  const bool asks_all = owes_nothing || (!program.goals.empty() && has_avoidable_end(program));
+  const bool asks_all = owes_nothing || (!program.goals.empty() && can_be_cut(program, state));
   for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
     if ((asks_all || program.goals[goal].is_watched) && fabric.owes_goal(state, goal)) open.push_back(goal);
   }

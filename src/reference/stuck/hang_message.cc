@@ -185,11 +185,13 @@ std::string HangMessage::how_to_exempt(const State& rest) const {
     return "";
   }
   const ProgressGoal& goal = program.goals[goal_];
-  if (goal.exemption != kNone) {
+  if (goal.is_watched) {
     return fmt::format(
         ". The `exempt` at {} does not hold yet, and one that is still to come rescues nothing",
         file_and_line(program.variant, program.exemptions[goal.exemption].where));
   }
+  if (goal.is_end || goal.exemption != kNone) return "";
+  if (goal.stream != kNone) return for_crashes(program, rest, "stream " + goal.name, goal.threads);
   const std::string duty = "goal " + (goal.name.empty() ? program.threads[goal.threads[0]].name : goal.name);
   if (std::string how = for_crashes(program, rest, duty, goal.threads); !how.empty()) return how;
   const auto can_serve = [&](uint32_t thread) {
