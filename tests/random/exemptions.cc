@@ -114,8 +114,10 @@ std::string with_watched_duties(std::string text, Dice& dice) {
     if (!thread.is_service) duties.insert("process " + thread.name);
   }
   for (const Stream& stream : program.streams) duties.insert("stream " + stream.name);
-  for (const ProgressGoal& goal : program.goals)
-    duties.insert("goal " + (goal.name.empty() ? program.threads[goal.threads[0]].name : goal.name));
+  for (const ProgressGoal& goal : program.goals) {
+    if (goal.stream == kNone && !goal.is_end)
+      duties.insert("goal " + (goal.name.empty() ? program.threads[goal.threads[0]].name : goal.name));
+  }
   for (const std::string& duty : duties)
     text += fill("exempt $1 when $2;\n", {duty, has_probe ? dice.among(tests) : "!(" + rare + ")"});
   return text;
