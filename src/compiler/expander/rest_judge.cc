@@ -12,7 +12,7 @@ namespace {
 
 constexpr int kWalkSteps = 128;
 constexpr int kLongWalkSteps = 16384;
-constexpr int kLongWalkBytes = 1 << 20;
+constexpr int kLongWalkWords = 1 << 17;  // That its steps may copy.
 // A chain from each busy state that is wider costs more than the search with every step that it could save.
 constexpr size_t kMostBusyChainWords = 128;
 constexpr int kNever = kLongWalkSteps + 1;  // Or any greater number of steps.
@@ -64,12 +64,12 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
                          std::ranges::count(plan.usage.may_pause, false) != 0),
       short_search_(stepper_, actions_, plan, WaySearch::AtCuts::kJudge),
+      moves_(plan, table),
       long_walk_steps_(
-          std::clamp(kLongWalkBytes / static_cast<int>(layout.words * sizeof(uint64_t) + sizeof(Waymark)),
-                     kWalkSteps, kLongWalkSteps)),
-      steps_left_(layout.words, kWaymarkBytes),
+          std::clamp(kLongWalkWords / static_cast<int>(layout.words + 3), kWalkSteps, kLongWalkSteps)),
+      steps_left_(sizeof(Fingerprint) / sizeof(uint64_t), kWaymarkBytes),
       named_bits_((plan.program.words + 63) / 64),
-      scouted_(layout.words, kWaymarkBytes, named_bits_.size()),
+      scouted_(sizeof(Fingerprint) / sizeof(uint64_t), kWaymarkBytes, named_bits_.size()),
       visible_bounds_(points_of_visible_bounds(plan)),
       rest_(layout.words),
       here_(layout.words),
@@ -140,10 +140,17 @@ bool RestJudge::must_be_cut() {
 
 int64_t RestJudge::take_first_choice(uint32_t action) {
   const uint64_t& word = stepper_.caller().noted(kWordNote) = kNone;
-  const int64_t status = stepper_.take(action, actions_[action].choice, here_.data(), next_.data());
+  const int64_t status = stepper_.take_keeping(action, actions_[action].choice, here_.data(), next_.data());
+  last_action_ = action;
   if (named_words_ != nullptr && is_enabled(status) && word < plan_.program.words)
     named_words_->push_back(word);
-  return status;
+  return status == kTaken && forgets_after(action) ? stepper_.forget(next_.data()) : status;
+}
+
+// Forgetting costs more than most steps, and a walk needs it only to tell where it has been. A form's steps
+// go by what has been blanked.
+bool RestJudge::forgets_after(uint32_t action) const {
+  return actions_[action].kind == ActionKind::kThread || !plan_.program.sequences.empty();
 }
 
 // From `here_` to `next_`.
@@ -189,30 +196,23 @@ uint32_t RestJudge::for_goal(uint32_t thread_or_team) const {
 // same rests again and again.
 std::optional<int> RestJudge::steps_to_progress() {
   const bool scouts = named_words_ != nullptr;
-  if (steps_walked_ < kShortWalkSteps && !scouts) {
+  if ((steps_walked_ < kShortWalkSteps && !scouts) || (steps_walked_ != 0 && !forgets_after(last_action_))) {
     return std::nullopt;
   }
-  const uint32_t turn = for_goal(next_thread_);
-  const Waymark here{StateHash(here_).rank + turn, turn, steps_walked_, scouts ? named_words_->size() : 0};
-  const AnswerCache::Question question{here_, turn, here.hash};
-  if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(question)) {
-    if (scouts) add_named_words(scouted_.extra_of(question));
+  const StateHash hash(here_);
+  const Waymark here{
+      {hash.rank, hash.rest}, for_goal(next_thread_), steps_walked_, scouts ? named_words_->size() : 0};
+  if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(here.question())) {
+    if (scouts) add_named_words(scouted_.extra_of(here.question()));
     return *known;
   }
   // A walk that comes back to a point goes round for ever (Brent).
   if (!passed_.empty()) {
-    const size_t earlier = std::bit_floor(passed_.size()) - 1;
-    if (passed_[earlier].turn == turn && std::ranges::equal(passed_state(earlier), here_)) {
-      return kNever;
-    }
+    const Waymark& earlier = passed_[std::bit_floor(passed_.size()) - 1];
+    if (earlier.turn == here.turn && earlier.state == here.state) return kNever;
   }
   passed_.push_back(here);
-  passed_states_.insert(passed_states_.end(), here_.begin(), here_.end());
   return std::nullopt;
-}
-
-std::span<const uint64_t> RestJudge::passed_state(size_t index) const {
-  return std::span(passed_states_).subspan(index * here_.size(), here_.size());
 }
 
 void RestJudge::add_named_words(std::span<const uint64_t> bits) {
@@ -232,9 +232,8 @@ void RestJudge::remember_scouted_walk(int steps) {
       const uint32_t word = (*named_words_)[named - 1];
       named_bits_[word / 64] |= uint64_t{1} << word % 64;
     }
-    const AnswerCache::Question question{passed_state(index), mark.turn, mark.hash};
-    scouted_.keep(question, static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
-    std::ranges::copy(named_bits_, scouted_.extra_of(question).begin());
+    scouted_.keep(mark.question(), static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
+    std::ranges::copy(named_bits_, scouted_.extra_of(mark.question()).begin());
   }
 }
 
@@ -243,8 +242,7 @@ Way RestJudge::remember_walk(int steps) {
   if (named_words_ != nullptr) remember_scouted_walk(steps);
   for (size_t index = 0; named_words_ == nullptr && index < passed_.size(); ++index) {
     const Waymark& mark = passed_[index];
-    steps_left_.keep({passed_state(index), mark.turn, mark.hash},
-                     static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
+    steps_left_.keep(mark.question(), static_cast<uint16_t>(std::min(steps - mark.steps, kNever)));
   }
   has_long_way_ = steps <= long_walk_steps_;
   return steps <= most_steps() ? Way::kProgress : Way::kUndecided;
@@ -269,6 +267,7 @@ Way RestJudge::walk(uint64_t stop_work) {
         way != Way::kUnfinished && (way != Way::kCut || status != kTaken)) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
+    if (moves_.has_made(stepper_, last_action_)) return remember_walk(steps_walked_ + 1);
     here_.swap(next_);
   }
   return Way::kUndecided;
@@ -433,7 +432,7 @@ void RestJudge::begin_walk(uint32_t goal, Phase phase) {
   here_ = rest_;
   steps_walked_ = 0;
   passed_.clear();
-  passed_states_.clear();
+  moves_.forget(stepper_);
   next_thread_ = 0;
   has_long_way_ = false;
   phase_ = phase;

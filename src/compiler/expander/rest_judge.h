@@ -13,6 +13,7 @@
 #include <map>
 #include <optional>
 
+#include "compiler/expander/finite_moves.h"
 #include "compiler/expander/way_chain.h"
 #include "compiler/model.h"
 
@@ -64,9 +65,13 @@ class RestJudge {
     std::vector<std::vector<uint32_t>> actions;  // By position.
   };
 
-  // A point of the walk in hand, whose state is in `passed_states_`.
+  using Fingerprint = std::array<uint64_t, 2>;
+
+  // A point of the walk in hand.
   struct Waymark {
-    uint64_t hash = 0;
+    AnswerCache::Question question() const { return {state, turn, state[0] + turn}; }
+
+    Fingerprint state{};
     uint32_t turn = 0;
     int steps = 0;     // From the start of the walk.
     size_t named = 0;  // The size of `named_words_` there.
@@ -75,13 +80,13 @@ class RestJudge {
   template <typename Visit>
   bool any_candidate(Tier first, Tier last, const Visit& visit) const;
   int64_t take_first_choice(uint32_t action);
+  bool forgets_after(uint32_t action) const;
   bool is_quiet();
   bool must_be_cut();
   int64_t take_walking_step();
   int most_steps() const;
   Way walk(uint64_t stop_work);
   std::optional<int> steps_to_progress();
-  std::span<const uint64_t> passed_state(size_t index) const;
   void add_named_words(std::span<const uint64_t> bits);
   void remember_scouted_walk(int steps);
   Way remember_walk(int steps);
@@ -117,6 +122,7 @@ class RestJudge {
   uint64_t late_from_ = UINT64_MAX;
   std::vector<Column> eager_deliveries_;
   WaySearch short_search_;
+  FiniteMoves moves_;
   int long_walk_steps_;
   AnswerCache steps_left_;            // How many steps the walk from a point takes to progress.
   std::vector<uint64_t> named_bits_;  // One for each word of memory.
@@ -145,8 +151,8 @@ class RestJudge {
   bool has_second_try_ = false;  // Of the long walk and the chain.
   uint32_t next_thread_ = 0;
   std::vector<uint32_t>* named_words_ = nullptr;  // During walks_out().
+  uint32_t last_action_ = 0;                      // That the walk tried.
   std::vector<Waymark> passed_;
-  std::vector<uint64_t> passed_states_;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;
   std::vector<uint64_t> next_;

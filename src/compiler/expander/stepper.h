@@ -81,10 +81,14 @@ class Stepper {
   }
 
   int64_t take(uint32_t action, uint32_t choice, const uint64_t* from, uint64_t* to) {
-    count_calls(1);
-    const int64_t status =
-        kernel->actions[action](to, coverage().data(), choice, const_cast<uint64_t*>(from));
+    const int64_t status = take_keeping(action, choice, from, to);
     return status == kTaken ? forget(to) : status;
+  }
+
+  // It leaves the dead values.
+  int64_t take_keeping(uint32_t action, uint32_t choice, const uint64_t* from, uint64_t* to) {
+    count_calls(1);
+    return kernel->actions[action](to, coverage().data(), choice, const_cast<uint64_t*>(from));
   }
 
   // Gives kTaken, or kTooNarrow if it has left the state half changed.
