@@ -1,22 +1,26 @@
 #include "compiler/pull/script.h"
 
-#include <boost/container_hash/hash.hpp>
+#include <bit>
 #include <utility>
 
 namespace ringcheck::compiler {
 
-size_t Script::Hash::operator()(const Operation& operation) const {
-  const Call& call = operation.call;
-  return boost::hash_value(
-      std::tuple(call.kind, call.question, call.offset, call.a, call.b, call.note, operation.outcome));
-}
-
+// Most operations come again soon or never, so a table that forgets shares nearly as many, and stays in the
+// cache.
 void Script::append(const Operation& operation) {
-  const auto [known, is_new] = known_.try_emplace(operation, operations_.size());
-  if (is_new) {
+  constexpr int kKnownBits = 15;
+  const Call& call = operation.call;
+  const uint64_t where = (uint64_t{call.offset} << 32U | call.a) * kOdd;
+  const uint64_t what =
+      (uint64_t{call.b} << 32U ^ call.note << 8U ^ static_cast<uint8_t>(call.kind)) * (kOdd >> 8U | 1U);
+  known_.resize(size_t{1} << kKnownBits);
+  uint32_t& known =
+      known_[(std::rotl(where, 21) ^ std::rotl(what, 42) ^ operation.outcome) * kOdd >> (64 - kKnownBits)];
+  if (operations_[known] != operation) {
+    known = operations_.size();
     operations_.push_back(operation);
   }
-  numbers_.back() = known->second;
+  numbers_.back() = known;
   numbers_.push_back(0);
 }
 
@@ -31,7 +35,12 @@ void Script::add_root(uint32_t root, const Operation& first) {
   roots_[root] = begin_branch(first);
 }
 
-void Script::add_fork(Place from, const Operation& first) {
+bool Script::add_fork(Place from, const Operation& first) {
+  constexpr int kOfferedBits = 16;
+  offered_.resize(size_t{1} << kOfferedBits);
+  const uint64_t hash = hash_of(from, first.outcome);
+  const auto tag = static_cast<uint16_t>(hash >> 32U);
+  if (std::exchange(offered_[hash >> (64 - kOfferedBits)], tag) != tag) return false;
   if (2 * ++fork_count_ >= forks_.size()) {
     --shift_;
     for (const Fork fork : std::exchange(forks_, std::vector<Fork>(2 * forks_.size()))) {
@@ -41,6 +50,7 @@ void Script::add_fork(Place from, const Operation& first) {
     }
   }
   insert({from, begin_branch(first)});
+  return true;
 }
 
 void Script::insert(Fork fork) {

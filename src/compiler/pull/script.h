@@ -3,7 +3,6 @@
 // time.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -83,13 +82,14 @@ class Script {
 
   // These two begin a branch, which append() then adds to.
   void add_root(uint32_t root, const Operation& first);
-  void add_fork(Place from, const Operation& first);
+  // It does so only for a fork that it has lately been offered before, since most never come again.
+  bool add_fork(Place from, const Operation& first);
   void append(const Operation& operation);
 
   size_t bytes() const {
     return numbers_.capacity() * sizeof(uint32_t) + forks_.capacity() * sizeof(Fork) +
-           operations_.capacity() * sizeof(Operation) +
-           known_.bucket_count() * (sizeof(decltype(known_)::value_type) + 1);
+           operations_.capacity() * sizeof(Operation) + known_.size() * sizeof(uint32_t) +
+           offered_.size() * sizeof(uint16_t);
   }
 
  private:
@@ -98,20 +98,19 @@ class Script {
     Place to = 0;
   };
 
-  struct Hash {
-    size_t operator()(const Operation& operation) const;
-  };
+  static constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
 
-  size_t slot_of(Place from, uint64_t outcome) const {
-    constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
-    return ((outcome ^ outcome >> 32U) + from * (kOdd >> 32U)) * kOdd >> shift_;
+  static uint64_t hash_of(Place from, uint64_t outcome) {
+    return ((outcome ^ outcome >> 32U) + from * (kOdd >> 32U)) * kOdd;
   }
+  size_t slot_of(Place from, uint64_t outcome) const { return hash_of(from, outcome) >> shift_; }
   Place begin_branch(const Operation& first);
   void insert(Fork fork);
 
   std::vector<uint32_t> numbers_ = {0, 0};  // By place: an index into `operations_`.
-  std::vector<Operation> operations_{1};    // Each only once.
-  boost::unordered_flat_map<Operation, uint32_t, Hash> known_;
+  std::vector<Operation> operations_{1};    // Most only once.
+  std::vector<uint32_t> known_;             // The last of those with each hash.
+  std::vector<uint16_t> offered_;           // Part of the hash of each such fork.
   std::vector<Place> roots_;
   std::vector<Fork> forks_{2};
   size_t fork_count_ = 0;

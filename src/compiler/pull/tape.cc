@@ -155,8 +155,7 @@ void Tape::write(const Call& call, uint64_t outcome) {
   ensure(recorded.call == call, "a pull goes by the outcomes of its operations alone");
   const Script::Place place = recorded.outcome == outcome ? next_ : script_.fork(next_, outcome);
   if (place == 0) {
-    script_.add_fork(next_, {call, outcome});
-    recording_ = Recording::kAppending;
+    recording_ = script_.add_fork(next_, {call, outcome}) ? Recording::kAppending : Recording::kOff;
   }
   next_ = place + 1;
 }
