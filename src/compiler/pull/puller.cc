@@ -150,7 +150,7 @@ inline void Puller::take_steps(const uint64_t* state) {
 void Puller::meet_failing_events(const uint64_t* state, int64_t flags) {
   passes_wakings_ = true;
   with_fewest_races(state, flags, [&] {
-    tape_.pull(root_of_rests(), 1, [&] { finish_events(0, 0, State::kFirst); });
+    tape_.pull(root_of_rests(), kMeetFailing, [&] { finish_events(0, 0, State::kFirst); });
     tape_.rests.truncate(0);
   });
   passes_wakings_ = false;
@@ -206,11 +206,12 @@ int64_t Puller::expand(const uint64_t* state) {
   const bool seeks_rests = (tape_.flags & Tape::kNeverQuiet) == 0 && !goes_on_ && !is_delivery_due_;
   // The way to a rest takes every event, unless one of them lets a thread go on.
   const auto waits = [&](const PullTable::OfThread* thread) { return thread->position_in(state).eager; };
+  const bool has_waiter = std::ranges::any_of(table_.waiters, waits);
   if ((is_delivery_due_ || !headway_) && failing_events_.may_be_in(backlog_) &&
-      (!seeks_rests || std::ranges::any_of(table_.waiters, waits))) {
+      (!seeks_rests || has_waiter)) {
     meet_failing_events(state, flags);
   }
-  if (seeks_rests) {
+  if (seeks_rests && !(has_waiter && must_wake())) {
     with_fewest_races(state, flags, [&] { find_rests(budget); });
   }
   if (tape_.budget < 0) [[unlikely]] {

@@ -47,6 +47,9 @@ class Puller final : private Histories::Listener {
   uint32_t root_of_rests() const { return root_of_waiter(table_.threads.size()); }
   uint32_t root_of_event(EventId id) const { return root_of_rests() + 1 + id; }
 
+  // The root of rests is given the bit_of_end() each heeded end, or else one of these.
+  static constexpr uint64_t kMeetFailing = 1;
+  static constexpr uint64_t kMustWake = 3;
   static uint64_t bit_of_end(EndId end) { return end < 63 ? uint64_t{2} << end : 0; }
 
   // Only these go by the state and its backlog themselves (puller.cc).
@@ -131,6 +134,7 @@ class Puller final : private Histories::Listener {
   bool is_inevitable(EventId id) const;
 
   // Rest (rest_states.cc).
+  bool must_wake();  // No part of a pull.
   EventSpan plain_placings(EndId end);
   void branch_at_vanishing(EndId end, State state);
   void branch_at_errors(State state);
@@ -167,6 +171,7 @@ class Puller final : private Histories::Listener {
   // Of one pull.
   bool keeps_wakings_ = false;
   bool passes_wakings_ = false;  // An event that lets a thread go on counts as having no history.
+  bool spares_failing_ = false;  // It takes no event of a queue pair that can fail.
   bool is_doubtful_ = false;     // A history may have left its action without a step.
   bool was_retried_ = false;     // After a history.
   uint64_t endings_ = 0;         // How many histories have ended, in any way.

@@ -10,8 +10,10 @@ namespace ringcheck::compiler {
 // history is left where it is.
 void Puller::finish_events(size_t part, EventId from, State state) {
   for (; part < table_.used_parts.size(); ++part, from = 0) {
+    const uint32_t own = table_.used_parts[part];
+    if (spares_failing_ && own < table_.directions.size() && can_fail(own)) continue;
     EventId blocked = kNone;
-    const EventSpan span = events_.of_part(table_.used_parts[part]);
+    const EventSpan span = events_.of_part(own);
     for (EventId id = std::max(span.first, from); id < span.end; ++id) {
       if (events_.is_pending(id) && (events_[id].follows.contains(blocked) || events_.has(id, kVisible))) {
         blocked = id;
@@ -31,10 +33,31 @@ void Puller::finish_events(size_t part, EventId from, State state) {
     }
   }
   ++endings_;
+  if (spares_failing_) return tape_.raise(Tape::kMayRest);
   if ((tape_.scan(state) & kMayBeQuiet) != 0 && !tape_.may_time_out()) {
     tape_.add_rest(state);
     take_timers(state);
   }
+}
+
+// The events that no error can cut off have happened in every rest. An error takes nothing away that a thread
+// waits for. So if those events let a thread go on after each of their histories, there is no rest, and the
+// ways in which a time-out can cut a long queue need not be tried.
+bool Puller::must_wake() {
+  constexpr uint32_t kFewEvents = 8;
+  if (backlog_.size() <= kFewEvents) return false;
+  const size_t own_steps = tape_.steps.size();
+  const int64_t budget = tape_.budget;
+  spares_failing_ = true;
+  tape_.pull(root_of_rests(), kMustWake, [&] {
+    const bool may_fail = std::ranges::any_of(table_.used_ends, [&](EndId end) { return can_fail(end); });
+    may_fail ? finish_events(0, 0, State::kFirst) : tape_.raise(Tape::kMayRest);
+  });
+  spares_failing_ = false;
+  const uint32_t flags = std::exchange(tape_.flags, tape_.flags & ~Tape::kMayRest);
+  const bool has_failed = tape_.steps.size() != own_steps;
+  tape_.steps.truncate(own_steps);
+  return std::exchange(tape_.budget, budget) >= 0 && !has_failed && (flags & Tape::kMayRest) == 0;
 }
 
 // The pending placings of the direction that are sure to happen, and in whose order nothing else has a say.

@@ -7,6 +7,8 @@
 // taken, without the puller. Nothing that a step gave is ever kept. For one thread at a time.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "compiler/expander/stepper.h"
 #include "compiler/pull/backlog.h"
 #include "compiler/pull/callback.h"
@@ -30,6 +32,7 @@ class Tape {
     kHeeds = 4,       // It has one in every rest after a time-out of the end that is in the bits above.
     kOldest = 8,      // It has no step that loads an older value.
     kLeftRace = 16,   // Some order of an unheeded word's writes was left out.
+    kMayRest = 32,    // See Puller::must_wake().
   };
   static constexpr uint32_t kEndShift = 8;
 
