@@ -184,15 +184,6 @@ Plan::Plan(const Program& checked, Reductions asked)
   buffered_posts = find_buffered_posts(*this, keeps_every_step);
 }
 
-// Old values, clocks and goals each bear on what a hang is, and a thread's flow has no crashes.
-bool Plan::seeks_only_deadlocks() const {
-  if (!reductions.applies(Reduction::kFiniteRuns) || cuts != Cuts::kWaysOut || program.cpu == Cpu::kArm ||
-      program.crashes != 0 || program.has_progress || has_clock(program) || !program.sequences.empty())
-    return false;
-  std::call_once(finding_finite_, [&] { has_finite_runs_ = runs_are_finite(*this); });
-  return has_finite_runs_;
-}
-
 const DeadValues& Plan::dead() const {
   std::call_once(finding_dead_, [this] { dead_ = DeadValues(*this); });
   return dead_;

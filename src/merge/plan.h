@@ -67,9 +67,6 @@ struct Plan {
 
   // Worked out when first asked for, since it takes far longer than the rest. Thread-safe.
   const DeadValues& dead() const;
-  // Likewise. Whether this is a proof, and every hang leads to a deadlock. See
-  // compiler/expander/finite_moves.h.
-  bool seeks_only_deadlocks() const;
 
   const Program& program;
   Liveness liveness;
@@ -88,8 +85,6 @@ struct Plan {
  private:
   mutable std::once_flag finding_dead_;
   mutable DeadValues dead_;
-  mutable std::once_flag finding_finite_;
-  mutable bool has_finite_runs_ = false;
 };
 
 }  // namespace ringcheck

@@ -1,5 +1,5 @@
-// Remembers small answers about states, in a fixed amount of memory. It keeps whole states, so it may forget
-// an answer, but never gives one for another state. For one thread at a time.
+// Remembers small answers about states, in a fixed amount of memory. It may forget an answer, but never
+// gives one for other words than it was kept with. For one thread at a time.
 #pragma once
 
 #include <algorithm>

@@ -50,7 +50,7 @@ std::vector<uint32_t> points_of_visible_bounds(const Plan& plan) {
 
 }  // namespace
 
-RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
+RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table, const PullTable* pulls)
     : plan_(plan),
       layout_(layout),
       stepper_(table, layout.words, plan.program.points.count),
@@ -64,7 +64,7 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
                          std::ranges::count(plan.usage.may_pause, false) != 0),
       short_search_(stepper_, actions_, plan, WaySearch::AtCuts::kJudge),
-      moves_(plan, table),
+      short_walks_(pulls),
       long_walk_steps_(
           std::clamp(kLongWalkWords / static_cast<int>(layout.words + 3), kWalkSteps, kLongWalkSteps)),
       steps_left_(sizeof(Fingerprint) / sizeof(uint64_t), kWaymarkBytes),
@@ -202,7 +202,9 @@ std::optional<int> RestJudge::steps_to_progress() {
   const StateHash hash(here_);
   const Waymark here{
       {hash.rank, hash.rest}, for_goal(next_thread_), steps_walked_, scouts ? named_words_->size() : 0};
-  if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(here.question())) {
+  // What is remembered is a whole walk. If that failed, this one may still end sooner.
+  if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(here.question());
+      known && (!short_walks_.may_end() || steps_walked_ + *known <= most_steps())) {
     if (scouts) add_named_words(scouted_.extra_of(here.question()));
     return *known;
   }
@@ -267,7 +269,8 @@ Way RestJudge::walk(uint64_t stop_work) {
         way != Way::kUnfinished && (way != Way::kCut || status != kTaken)) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
-    if (moves_.has_made(stepper_, last_action_)) return remember_walk(steps_walked_ + 1);
+    if (forgets_after(last_action_) && short_walks_.ends(last_action_, rest_.data(), next_.data()))
+      return Way::kProgress;
     here_.swap(next_);
   }
   return Way::kUndecided;
@@ -432,7 +435,7 @@ void RestJudge::begin_walk(uint32_t goal, Phase phase) {
   here_ = rest_;
   steps_walked_ = 0;
   passed_.clear();
-  moves_.forget(stepper_);
+  short_walks_.begin();
   next_thread_ = 0;
   has_long_way_ = false;
   phase_ = phase;

@@ -13,7 +13,7 @@
 #include <map>
 #include <optional>
 
-#include "compiler/expander/finite_moves.h"
+#include "compiler/expander/short_walks.h"
 #include "compiler/expander/way_chain.h"
 #include "compiler/model.h"
 
@@ -21,7 +21,9 @@ namespace ringcheck::compiler {
 
 class RestJudge {
  public:
-  RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table);
+  // With `pulls`, it is part of a search, which may leave a hang to a later state. See short_walks.h.
+  RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table,
+            const PullTable* pulls = nullptr);
 
   // As in Expander.
   void begin_levels(bool undecided);
@@ -122,7 +124,7 @@ class RestJudge {
   uint64_t late_from_ = UINT64_MAX;
   std::vector<Column> eager_deliveries_;
   WaySearch short_search_;
-  FiniteMoves moves_;
+  ShortWalks short_walks_;
   int long_walk_steps_;
   AnswerCache steps_left_;            // How many steps the walk from a point takes to progress.
   std::vector<uint64_t> named_bits_;  // One for each word of memory.

@@ -93,21 +93,35 @@ Headway::Headway(const PullTable& table) {
   }
 }
 
+inline std::strong_ordering Headway::compare(const OfPosition& from, const uint64_t* state,
+                                             const OfPosition& to, const uint64_t* next) {
+  for (size_t term = 0; term < from.rank.size(); ++term) {
+    if (const auto order = from.rank[term].read(state) <=> to.rank[term].read(next); std::is_neq(order))
+      return order;
+  }
+  return std::strong_ordering::equal;
+}
+
 bool Headway::raises_rank(uint32_t thread, const uint64_t* state, const uint64_t* next) const {
   const OfThread& facts = threads_[thread];
   const OfPosition& from = facts.positions[facts.position.read(state)];
   const OfPosition& to = facts.positions[facts.position.read(next)];
   // Each loop has an anchor, and what takes a thread on to one could lower its rank again.
-  if (!from.is_anchor || !to.is_anchor) {
-    return !from.is_anchor;
+  return !from.is_anchor || (to.is_anchor && std::is_lt(compare(from, state, to, next)));
+}
+
+bool Headway::raises_ranks(const uint64_t* state, const uint64_t* later) const {
+  bool has_risen = false;
+  for (const OfThread& facts : threads_) {
+    const OfPosition& from = facts.positions[facts.position.read(state)];
+    const OfPosition& to = facts.positions[facts.position.read(later)];
+    if (!from.is_anchor) continue;
+    const std::strong_ordering order =
+        to.is_anchor ? compare(from, state, to, later) : std::strong_ordering::greater;
+    if (std::is_gt(order)) return false;
+    has_risen = has_risen || std::is_lt(order);
   }
-  for (size_t term = 0; term < from.rank.size(); ++term) {
-    if (const int64_t before = from.rank[term].read(state), after = to.rank[term].read(next);
-        before != after) {
-      return before < after;
-    }
-  }
-  return false;
+  return has_risen;
 }
 
 }  // namespace ringcheck::compiler

@@ -5,6 +5,7 @@
 // thread's own state alone. Any such order would be sound; this one follows the thread's loops. Immutable.
 #pragma once
 
+#include <compare>
 #include <vector>
 
 #include "compiler/pull/pull_table.h"
@@ -19,6 +20,8 @@ class Headway {
   bool is_made(uint32_t thread, const uint64_t* state, const uint64_t* next) const {
     return for_good_.differ_in(state, next) || raises_rank(thread, state, next);
   }
+  // Whether some thread's rank has risen, and each that was at an anchor is at one of no lower rank.
+  bool raises_ranks(const uint64_t* state, const uint64_t* later) const;
   bool delivers(const uint64_t* state, const uint64_t* next) const {
     return delivered_.differ_in(state, next);
   }
@@ -35,6 +38,8 @@ class Headway {
   };
 
   static OfThread describe(const PullTable& table, uint32_t thread, const std::vector<bool>& can_be_outrun);
+  static std::strong_ordering compare(const OfPosition& from, const uint64_t* state, const OfPosition& to,
+                                      const uint64_t* next);
   bool raises_rank(uint32_t thread, const uint64_t* state, const uint64_t* next) const;
 
   BitSet delivered_;

@@ -1,0 +1,40 @@
+// A proof's walk need not go on to a delivery. It can end once it has made headway.
+//
+// That is the argument of sure steps (docs/design/pulling.md), with a walk for the step. Suppose that the
+// rest of a stored state is stuck. A walk takes no fault, so the state in which the fabric next comes to rest
+// is stuck too. The proof follows the walk's run, and meets that hang in a later stored state, or behind
+// further steps that make headway. Now let the walk have raised some thread's rank, and have left each thread
+// that stood at an anchor at one of no lower rank. No run can do that for ever, so some rest that is stuck
+// has no such walk. Its walk fails, and it is judged in full.
+//
+// A proof does not follow a poll that it defers, so a walk that has taken a polling arm goes on to its end.
+// Beside an avoidable end a hang can have steps that leave it, so there each walk does. For one thread at a
+// time.
+#pragma once
+
+#include <optional>
+
+#include "compiler/pull/headway.h"
+
+namespace ringcheck::compiler {
+
+class ShortWalks {
+ public:
+  explicit ShortWalks(const PullTable* table);  // With none, no walk ends so.
+
+  void begin() { may_end_ = headway_.has_value(); }
+  // Whether the walk in hand can still end so.
+  bool may_end() const { return may_end_; }
+  // After each step of a thread. Both states must have had their dead values blanked.
+  bool ends(uint32_t action, const uint64_t* rest, const uint64_t* here) {
+    may_end_ = may_end_ && is_polling_arm_[action] == 0;
+    return may_end_ && headway_->raises_ranks(rest, here);
+  }
+
+ private:
+  std::optional<Headway> headway_;
+  std::vector<uint8_t> is_polling_arm_;  // By action.
+  bool may_end_ = false;
+};
+
+}  // namespace ringcheck::compiler
