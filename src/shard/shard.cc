@@ -41,7 +41,11 @@ void add_points(std::span<const uint8_t> flags, std::vector<uint8_t>& reached) {
 
 double collision_probability(uint64_t states) {
   const auto count = static_cast<double>(states);
-  return std::min(1.0, std::ldexp(count * std::max(0.0, count - 1) / 2, -kFingerprintBits));
+  // The walks that judge a state look up fingerprints of 128 bits, among at most 2^17 that they remember.
+  // This allows for 2^24 look-ups a state, which would take a second, and counts them as so many pairs of
+  // states.
+  constexpr double kPairsOfWalks = 1 << (24 + 17 + kFingerprintBits - 128);
+  return std::min(1.0, std::ldexp(std::max(0.0, count - 1) * (count / 2 + kPairsOfWalks), -kFingerprintBits));
 }
 
 std::strong_ordering StateFinding::operator<=>(const StateFinding& other) const {

@@ -39,7 +39,8 @@ namespace ringcheck {
 
 inline constexpr int kFingerprintBits = 96;
 
-// A bound on the chance that two of so many states share a fingerprint, which would hide one of them.
+// A bound on the chance that two of so many states share a fingerprint, which would hide one of them, or
+// that two points of their walks do, which could hide a hang.
 double collision_probability(uint64_t states);
 
 // Where a partition's records go: the number (under kMaxMembers) of the next member on their way, or one of:

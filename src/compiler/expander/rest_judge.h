@@ -6,8 +6,8 @@
 // have millions of them, so only the least counts, and a state that cannot be the least is not put to the
 // chain: n suspects cost about ln n chains. Suspects and those states get a short search, whose hangs always
 // count. So what a level gives depends on its states alone, however they are shared out. Walks from
-// neighbouring states soon meet, so it remembers how each went on, which changes no answer. For one thread at
-// a time.
+// neighbouring states soon meet, so it remembers by fingerprints how each went on, which changes no answer.
+// For one thread at a time.
 #pragma once
 
 #include <map>

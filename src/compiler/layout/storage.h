@@ -9,7 +9,7 @@
 // A queue's *width* is the number of entries that have bits, and may be less than its capacity. Every guard
 // and test goes by the capacity, so a width is never taken for a full queue. An entry past it is not added:
 // the one place that adds entries first reaches Points::kTooNarrow, and then abandons the step. So a search
-// that has not reached that point has taken the same steps as with any greater width, and one that has must
+// that has not reached that point has left out no step for a width, and one that has must
 // be repeated.
 #pragma once
 
