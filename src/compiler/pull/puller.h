@@ -92,6 +92,7 @@ class Puller final : private Histories::Listener {
   void pull_each_choice(const Move& move, bool tried, State state);
   void pull_for_shared_poll(const Move& move, Pc test, State state);
   void defer_polls(const Move& move, EndId end, State state);
+  void fail_in_turn(const Move& move, EndId end, EventId id, State state);
   void poll_to_error(const Move& move, EndId end, State state);
   void finish_accepted(EndId end, EventId id, State state, Histories::Then then);
   void pull_for_drained(const Move& move, EndId end, State state);

@@ -144,6 +144,12 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
   list_failures(end);
   is_doubtful_ = false;
   was_retried_ = false;
+  // An atomic that runs late would be taken here before its update is wanted, and so in each order.
+  const Direction& direction = table_.plan.directions[end];
+  if (direction.late_errors && !direction.defers_atomics && !histories_.list.empty()) {
+    histories_.list.clear();
+    fail_in_turn(move, end, events_.lanes(end).failures.first, state);
+  }
   histories_.choose(0, state, [&](State failed, uint32_t) {
     poll_to_error(move, end, failed);
     return false;
@@ -151,6 +157,24 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
   if (!is_doubtful_ && was_retried_) {
     tape_.raise(Tape::kHeeds, end);
   }
+}
+
+// Each request can time out once those before it are acknowledged. Their polls commute with every event, so
+// each is taken once, with its acknowledgement, and not again behind each later time-out.
+void Puller::fail_in_turn(const Move& move, EndId end, EventId id, State state) {
+  const EventSpan failures = events_.lanes(end).failures;
+  while (id < failures.end && !histories_.is_free(id)) ++id;
+  if (id == failures.end) return;
+  const Queue& completions = table_.layout.directions[end].completions;
+  histories_.take_all(events_[id].needs[0], state, [&](State polled) {
+    for (uint32_t left = tape_.read_size(completions, polled); left != 0; --left) {
+      const Tape::Taken poll = tape_.take(move.step, polled);
+      if (poll.status != kTaken || tape_.read_size(completions, poll.next) != left - 1) break;
+      polled = poll.next;
+    }
+    histories_.take(id, polled, [&](State failed) { poll_to_error(move, end, failed); });
+    fail_in_turn(move, end, id + 1, polled);
+  });
 }
 
 void Puller::poll_to_error(const Move& move, EndId end, State state) {
