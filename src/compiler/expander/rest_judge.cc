@@ -50,7 +50,7 @@ std::vector<uint32_t> points_of_visible_bounds(const Plan& plan) {
 
 }  // namespace
 
-RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table, const PullTable* pulls)
+RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table)
     : plan_(plan),
       layout_(layout),
       stepper_(table, layout.words, plan.program.points.count),
@@ -64,7 +64,6 @@ RestJudge::RestJudge(const Plan& plan, const Layout& layout, const ActionTable& 
       heeds_busy_states_(plan.reductions.applies(Reduction::kEagerSteps) &&
                          std::ranges::count(plan.usage.may_pause, false) != 0),
       short_search_(stepper_, actions_, plan, WaySearch::AtCuts::kJudge),
-      short_walks_(pulls),
       long_walk_steps_(
           std::clamp(kLongWalkWords / static_cast<int>(layout.words + 3), kWalkSteps, kLongWalkSteps)),
       steps_left_(sizeof(Fingerprint) / sizeof(uint64_t), kWaymarkBytes),
@@ -204,7 +203,7 @@ std::optional<int> RestJudge::steps_to_progress() {
       {hash.rank, hash.rest}, for_goal(next_thread_), steps_walked_, scouts ? named_words_->size() : 0};
   // What is remembered is a whole walk. If that failed, this one may still end sooner.
   if (const std::optional<uint16_t> known = (scouts ? scouted_ : steps_left_).find(here.question());
-      known && (!short_walks_.may_end() || steps_walked_ + *known <= most_steps())) {
+      known && (!may_end_early_ || steps_walked_ + *known <= most_steps())) {
     if (scouts) add_named_words(scouted_.extra_of(here.question()));
     return *known;
   }
@@ -269,8 +268,10 @@ Way RestJudge::walk(uint64_t stop_work) {
         way != Way::kUnfinished && (way != Way::kCut || status != kTaken)) {
       return way == Way::kProgress ? remember_walk(steps_walked_ + 1) : way;
     }
-    if (forgets_after(last_action_) && short_walks_.ends(last_action_, rest_.data(), next_.data()))
-      return Way::kProgress;
+    if (may_end_early_ && forgets_after(last_action_)) {
+      may_end_early_ = early_end_->survives(last_action_);
+      if (may_end_early_ && early_end_->is_reached(rest_.data(), next_.data())) return Way::kProgress;
+    }
     here_.swap(next_);
   }
   return Way::kUndecided;
@@ -435,7 +436,7 @@ void RestJudge::begin_walk(uint32_t goal, Phase phase) {
   here_ = rest_;
   steps_walked_ = 0;
   passed_.clear();
-  short_walks_.begin();
+  may_end_early_ = early_end_ != nullptr;
   next_thread_ = 0;
   has_long_way_ = false;
   phase_ = phase;

@@ -13,17 +13,28 @@
 #include <map>
 #include <optional>
 
-#include "compiler/expander/short_walks.h"
 #include "compiler/expander/way_chain.h"
 #include "compiler/model.h"
 
 namespace ringcheck::compiler {
 
+// Where a walk may end before any progress.
+class WalkEnd {
+ public:
+  virtual ~WalkEnd() = default;
+
+  // Whether it still may after that action of a thread.
+  virtual bool survives(uint32_t action) const = 0;
+  // Both states have had their dead values blanked.
+  virtual bool is_reached(const uint64_t* rest, const uint64_t* here) const = 0;
+};
+
 class RestJudge {
  public:
-  // With `pulls`, it is part of a search, which may leave a hang to a later state. See short_walks.h.
-  RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table,
-            const PullTable* pulls = nullptr);
+  RestJudge(const Plan& plan, const Layout& layout, const ActionTable& table);
+
+  // For a search that may leave a hang to a later state. `end` must last while this is used.
+  void end_walks_at(const WalkEnd& end) { early_end_ = &end; }
 
   // As in Expander.
   void begin_levels(bool undecided);
@@ -124,7 +135,7 @@ class RestJudge {
   uint64_t late_from_ = UINT64_MAX;
   std::vector<Column> eager_deliveries_;
   WaySearch short_search_;
-  ShortWalks short_walks_;
+  const WalkEnd* early_end_ = nullptr;
   int long_walk_steps_;
   AnswerCache steps_left_;            // How many steps the walk from a point takes to progress.
   std::vector<uint64_t> named_bits_;  // One for each word of memory.
@@ -153,7 +164,8 @@ class RestJudge {
   bool has_second_try_ = false;  // Of the long walk and the chain.
   uint32_t next_thread_ = 0;
   std::vector<uint32_t>* named_words_ = nullptr;  // During walks_out().
-  uint32_t last_action_ = 0;                      // That the walk tried.
+  bool may_end_early_ = false;
+  uint32_t last_action_ = 0;  // That the walk tried.
   std::vector<Waymark> passed_;
   std::vector<uint64_t> rest_;
   std::vector<uint64_t> here_;

@@ -37,7 +37,7 @@ class SlicedExpander : public Expander {
       : model_(model),
         actions_(model.table.actions),
         stepper_(model.table, model.state_words(), model.program.points.count),
-        judge_(model.plan, model.layout, model.table, &model.pulls) {
+        judge_(model.plan, model.layout, model.table) {
     // Neither a proof nor a search that was asked for small steps is followed by one for a shorter hang.
     const Reductions asked = model.options.reductions;
     if (asked.is_for_proof() || asked == kSmallSteps) judge_.ignore_busy_states();

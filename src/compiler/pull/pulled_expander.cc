@@ -5,6 +5,7 @@
 #include "compiler/pull/early_credits.h"
 #include "compiler/pull/outrun_values.h"
 #include "compiler/pull/puller.h"
+#include "compiler/pull/short_walks.h"
 #include "compiler/pull/subsumed_steps.h"
 
 namespace ringcheck::compiler {
@@ -21,6 +22,7 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
         outrun_(model.pulls),
         next_(words_) {
     if (model.plan.reductions.applies(Reduction::kSubsumedSteps)) subsumed_.emplace(model.pulls, stepper_);
+    if (ShortWalks::apply_to(model.plan)) judge_.end_walks_at(short_walks_.emplace(model.pulls));
     if (model.pulls.credits && !is_marked) credits_.emplace(model.pulls, stepper_);
   }
 
@@ -146,6 +148,7 @@ class PulledExpander final : public RecordByRecord<SlicedExpander> {
   size_t words_;
   std::unique_ptr<Puller> puller_;
   bool pulling_ = false;
+  std::optional<ShortWalks> short_walks_;
   OutrunValues outrun_;
   std::optional<SubsumedSteps> subsumed_;
   std::optional<EarlyCredits> credits_;

@@ -19,7 +19,7 @@ class Speller {
   explicit Speller(const NativeModel& model)
       : model_(model),
         stepper_(model.table, model.state_words(), model.program.points.count),
-        scout_(model.plan, model.layout, model.table, &model.pulls),
+        scout_(model.plan, model.layout, model.table),
         puller_(model.pulls, stepper_, true, &scout_),
         outrun_(model.pulls),
         state_(model.initial_state().begin(), model.initial_state().end()),

@@ -12,29 +12,27 @@
 // time.
 #pragma once
 
-#include <optional>
-
+#include "compiler/expander/rest_judge.h"
 #include "compiler/pull/headway.h"
 
 namespace ringcheck::compiler {
 
-class ShortWalks {
+class ShortWalks final : public WalkEnd {
  public:
-  explicit ShortWalks(const PullTable* table);  // With none, no walk ends so.
+  static bool apply_to(const Plan& plan) {
+    return plan.reductions.applies(Reduction::kSureSteps) && plan.cuts != Cuts::kJudged;
+  }
 
-  void begin() { may_end_ = headway_.has_value(); }
-  // Whether the walk in hand can still end so.
-  bool may_end() const { return may_end_; }
-  // After each step of a thread. Both states must have had their dead values blanked.
-  bool ends(uint32_t action, const uint64_t* rest, const uint64_t* here) {
-    may_end_ = may_end_ && is_polling_arm_[action] == 0;
-    return may_end_ && headway_->raises_ranks(rest, here);
+  explicit ShortWalks(const PullTable& table);
+
+  bool survives(uint32_t action) const override { return is_polling_arm_[action] == 0; }
+  bool is_reached(const uint64_t* rest, const uint64_t* here) const override {
+    return headway_.raises_ranks(rest, here);
   }
 
  private:
-  std::optional<Headway> headway_;
+  Headway headway_;
   std::vector<uint8_t> is_polling_arm_;  // By action.
-  bool may_end_ = false;
 };
 
 }  // namespace ringcheck::compiler
