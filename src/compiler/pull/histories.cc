@@ -347,6 +347,8 @@ bool Histories::run(EventId id, SmallStep small, State& state) {
     listener_.thread_woke(taken.next);
   } else {
     mark_done(id, state = taken.next);
+    if (events_[id].kind == ActionKind::kAcknowledge || events_[id].kind == ActionKind::kReturn)
+      state = listener_.acknowledged(events_[id].actor, state);
   }
   return true;
 }

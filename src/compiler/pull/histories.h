@@ -27,6 +27,8 @@ class Histories {
     virtual void thread_woke(State state) = 0;
     // Orders of racing writes multiply, so a history that has reversed a few ends as a step of its own.
     virtual void history_was_cut(State state) = 0;
+    // Gives the state from which the history goes on, after any steps that commute with all events.
+    virtual State acknowledged(EndId end, State state) = 0;
 
    protected:
     ~Listener() = default;

@@ -67,6 +67,7 @@ class Puller final : private Histories::Listener {
 
   void event_failed(int64_t status, State state) override { record(status, state); }
   void thread_woke(State state) override;
+  State acknowledged(EndId end, State state) override;
   void history_was_cut(State state) override {
     is_doubtful_ = true;
     go_on(kTaken, state, kNone, 0);
@@ -92,6 +93,7 @@ class Puller final : private Histories::Listener {
   void pull_each_choice(const Move& move, bool tried, State state);
   void pull_for_shared_poll(const Move& move, Pc test, State state);
   void defer_polls(const Move& move, EndId end, State state);
+  State poll_successes(const Move& move, EndId end, State state);
   void fail_in_turn(const Move& move, EndId end, EventId id, State state);
   void poll_to_error(const Move& move, EndId end, State state);
   void finish_accepted(EndId end, EventId id, State state, Histories::Then then);
@@ -176,6 +178,7 @@ class Puller final : private Histories::Listener {
   bool is_doubtful_ = false;     // A history may have left its action without a step.
   bool was_retried_ = false;     // After a history.
   uint64_t endings_ = 0;         // How many histories have ended, in any way.
+  std::pair<const Move*, EndId> polling_arm_{nullptr, kNone};  // That polls after each acknowledgement.
   std::vector<Tape::Note> views_;
   std::vector<EventId> clashes_;
 };

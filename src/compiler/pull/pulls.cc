@@ -144,9 +144,12 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
   list_failures(end);
   is_doubtful_ = false;
   was_retried_ = false;
-  // An atomic that runs late would be taken here before its update is wanted, and so in each order.
   const Direction& direction = table_.plan.directions[end];
-  if (direction.late_errors && !direction.defers_atomics && !histories_.list.empty()) {
+  if (!histories_.list.empty() && !direction.late_errors) {
+    polling_arm_ = {&move, end};
+    state = acknowledged(end, state);
+  } else if (!histories_.list.empty() && !direction.defers_atomics) {
+    // An atomic that runs late would be taken there before its update is wanted, and so in each order.
     histories_.list.clear();
     fail_in_turn(move, end, events_.lanes(end).failures.first, state);
   }
@@ -154,24 +157,35 @@ void Puller::defer_polls(const Move& move, EndId end, State state) {
     poll_to_error(move, end, failed);
     return false;
   });
+  polling_arm_ = {nullptr, kNone};
   if (!is_doubtful_ && was_retried_) {
     tape_.raise(Tape::kHeeds, end);
   }
 }
 
-// Each request can time out once those before it are acknowledged. Their polls commute with every event, so
-// each is taken once, with its acknowledgement, and not again behind each later time-out.
+// Deferred polls commute with every event. So each is taken once, after its acknowledgement, and not again
+// behind each later time-out.
+Puller::State Puller::poll_successes(const Move& move, EndId end, State state) {
+  const Queue& completions = table_.layout.directions[end].completions;
+  for (uint32_t left = tape_.read_size(completions, state); left != 0; --left) {
+    const Tape::Taken poll = tape_.take(move.step, state);
+    if (poll.status != kTaken || tape_.read_size(completions, poll.next) != left - 1) break;
+    state = poll.next;
+  }
+  return state;
+}
+
+Puller::State Puller::acknowledged(EndId end, State state) {
+  return end == polling_arm_.second ? poll_successes(*polling_arm_.first, end, state) : state;
+}
+
+// Each request can time out once those before it are acknowledged.
 void Puller::fail_in_turn(const Move& move, EndId end, EventId id, State state) {
   const EventSpan failures = events_.lanes(end).failures;
   while (id < failures.end && !histories_.is_free(id)) ++id;
   if (id == failures.end) return;
-  const Queue& completions = table_.layout.directions[end].completions;
-  histories_.take_all(events_[id].needs[0], state, [&](State polled) {
-    for (uint32_t left = tape_.read_size(completions, polled); left != 0; --left) {
-      const Tape::Taken poll = tape_.take(move.step, polled);
-      if (poll.status != kTaken || tape_.read_size(completions, poll.next) != left - 1) break;
-      polled = poll.next;
-    }
+  histories_.take_all(events_[id].needs[0], state, [&](State oldest) {
+    const State polled = poll_successes(move, end, oldest);
     histories_.take(id, polled, [&](State failed) { poll_to_error(move, end, failed); });
     fail_in_turn(move, end, id + 1, polled);
   });
