@@ -198,13 +198,21 @@ void Events::list_clashes_of_piece(const Event& event, std::vector<EventId>& lis
   }
 }
 
+// Whether `other` is an atomic that runs as it is accepted, or its update, and needs `id`. To try each of
+// those first would be in vain, and cost by the cube of a queue's length.
+bool Events::runs_behind(EventId other, EventId id) const {
+  const EventId own = at(other).is_update ? at(other).atomic : other;
+  return own != kNone && at(own).kind == ActionKind::kAtomic &&
+         (at(own).follows.contains(id) || at(own).needs[2].contains(id));
+}
+
 void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
   const Event& event = at(id);
   const bool is_unseen = !has(id, kUnordered);
   for (EventId other = is_unseen ? kNone : tape_.first_on_word(id); other != kNone;
        other = next_on_word(other)) {
     if (!is_pending(other) || (!event.writes && !at(other).writes) || other == event.update ||
-        at(other).follows.contains(id)) {
+        at(other).follows.contains(id) || runs_behind(other, id)) {
       continue;
     }
     // A replay writes what its original did, and the two leave the same in either order.

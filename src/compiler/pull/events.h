@@ -54,6 +54,7 @@ class Events {
   bool places_known_value(EventId id) const;
   bool place_the_same(EventId one, EventId other) const;
   bool updates_at_once(EventId own) const;
+  bool runs_behind(EventId other, EventId id) const;
   void list_held_up(const Event& atomic, std::vector<EventId>& list) const;
   void list_shut_out(EventId accept, std::vector<EventId>& list) const;
   void list_clashes_of_piece(const Event& event, std::vector<EventId>& list) const;
