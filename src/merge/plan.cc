@@ -155,6 +155,7 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
 
 Plan::Plan(const Program& checked, Reductions asked)
     : program(checked),
+      effort(asked.effort),
       liveness(checked),
       stale(checked),
       usage(find_usage(checked)),
