@@ -155,7 +155,6 @@ Cuts choose_cuts(const Plan& plan, Reductions asked) {
 
 Plan::Plan(const Program& checked, Reductions asked)
     : program(checked),
-      effort(asked.effort),
       liveness(checked),
       stale(checked),
       usage(find_usage(checked)),

@@ -69,7 +69,6 @@ struct Plan {
   const DeadValues& dead() const;
 
   const Program& program;
-  uint32_t effort;  // As in Reductions.
   Liveness liveness;
   StaleWords stale;
   Usage usage;

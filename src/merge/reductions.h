@@ -68,7 +68,6 @@ struct Reductions {
   uint8_t waived = 0;
   uint64_t unmarked = 0;  // The bit_of_array() each on which no load leaves a mark.
   QueueWidths widths;     // Who sets any must heed Points::kTooNarrow.
-  uint32_t effort = 1;    // Times the usual budgets of the analysis of dead values.
 
   // Arrays may share a bit, since any choice of them is sound.
   static constexpr uint64_t bit_of_array(uint32_t array) { return uint64_t{1} << array % 64; }
@@ -76,7 +75,7 @@ struct Reductions {
   // Whether it needs no least depth, and so can only show `safe`.
   bool is_for_proof() const { return (waived & Preserved::kLeastDepth) != 0; }
   Reductions without(Reduction reduction) const {
-    return {switched_off | bit_of(reduction), waived, unmarked, widths, effort};
+    return {switched_off | bit_of(reduction), waived, unmarked, widths};
   }
   bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
   bool operator==(const Reductions&) const = default;

@@ -212,8 +212,8 @@ void add_thread(const Plan& plan, const std::vector<Followed>& followed,
   std::ranges::copy_if(sources, std::back_inserter(small), [](const ValueSource& source) {
     return source.words == 1 && has_few_values(source.values, kMostValues);
   });
-  dead.threads.push_back(find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed,
-                                        small, thread, plan.effort));
+  dead.threads.push_back(
+      find_prospects(plan.program, plan.liveness, plan.usage, plan.can_fail, followed, small, thread));
   for (const ValueSource& source : sources) {
     auto passed = can_be_left_behind(plan, source) ? find_passed_values(plan, thread, source) : std::nullopt;
     if (passed && replaces_classes(*passed, dead.threads.back().classes)) {

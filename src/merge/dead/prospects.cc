@@ -61,7 +61,7 @@ class Analysis {
  public:
   Analysis(const Program& program, const Liveness& liveness, const Usage& usage,
            const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
-           std::span<const ValueSource> sources, uint32_t thread, uint32_t effort)
+           std::span<const ValueSource> sources, uint32_t thread)
       : program_(program),
         liveness_(liveness),
         can_fail_(can_fail),
@@ -69,9 +69,8 @@ class Analysis {
         id_(thread),
         thread_(program.threads[thread]),
         sources_(sources),
-        effort_(effort),
         flow_(program, liveness, thread, wanted_values(thread_, arrays),
-              welcome_values(program, thread_, sources), nullptr, effort) {
+              welcome_values(program, thread_, sources)) {
     number_facts();
     solve();
     if (std::ranges::any_of(thread_.code,
@@ -102,8 +101,8 @@ class Analysis {
       return !facts_[point][first_of_variable_[variable]];
     };
     for (const ValueSource& source : sources_) {
-      if (auto classes = find_value_classes(program_, liveness_, id_, flow_, is_dead, source, effort_,
-                                            found.passed_budget)) {
+      if (auto classes =
+              find_value_classes(program_, liveness_, id_, flow_, is_dead, source, found.passed_budget)) {
         found.classes.push_back(std::move(*classes));
       }
     }
@@ -492,7 +491,6 @@ class Analysis {
   uint32_t id_;
   const Thread& thread_;
   std::span<const ValueSource> sources_;
-  uint32_t effort_;
   ThreadFlow flow_;
   std::map<uint32_t, Awaited> awaited_;  // By point.
 
@@ -523,8 +521,8 @@ Prospects no_prospects(const Program& program, const Thread& thread) {
 
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
                          const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
-                         std::span<const ValueSource> sources, uint32_t thread, uint32_t effort) {
-  return Analysis(program, liveness, usage, can_fail, arrays, sources, thread, effort).result();
+                         std::span<const ValueSource> sources, uint32_t thread) {
+  return Analysis(program, liveness, usage, can_fail, arrays, sources, thread).result();
 }
 
 }  // namespace ringcheck

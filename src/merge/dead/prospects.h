@@ -56,7 +56,7 @@ struct Prospects {
 // `arrays` says which of them to follow word by word, and `sources` what only this thread reads.
 Prospects find_prospects(const Program& program, const Liveness& liveness, const Usage& usage,
                          const std::vector<bool>& can_fail, const std::vector<Followed>& arrays,
-                         std::span<const ValueSource> sources, uint32_t thread, uint32_t effort);
+                         std::span<const ValueSource> sources, uint32_t thread);
 
 // Those of a thread that may yet do anything, where no array is followed.
 Prospects no_prospects(const Program& program, const Thread& thread);

@@ -13,7 +13,7 @@
 namespace ringcheck {
 namespace {
 
-// At the least effort, these keep the analysis of a variant to some tens of milliseconds.
+// These keep the analysis of a variant to some tens of milliseconds.
 constexpr size_t kEdgesOfAllThreads = 160'000;
 constexpr size_t kLeastEdges = 4'000;
 constexpr uint64_t kValuationsAnEdge = 16;
@@ -50,13 +50,13 @@ std::vector<bool> find_statuses(const Program& program, const Thread& thread) {
 
 ThreadFlow::ThreadFlow(const Program& program, const Liveness& liveness, uint32_t thread,
                        std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome,
-                       const std::vector<bool>* can_fail, uint32_t effort)
+                       const std::vector<bool>* can_fail)
     : program_(program),
       liveness_(liveness),
       id_(thread),
       thread_(program.threads[thread]),
       can_fail_(can_fail) {
-  const size_t budget = effort * std::max(kLeastEdges, kEdgesOfAllThreads / program.threads.size());
+  const size_t budget = std::max(kLeastEdges, kEdgesOfAllThreads / program.threads.size());
   std::vector<Variables> tries = {Variables(thread_.variables.size())};
   for (const std::vector<ExprId>& exprs : wanted) {
     tries.push_back(tries.back());

@@ -33,10 +33,10 @@ class ThreadFlow {
 
   // The variables that `wanted` expressions depend on are the last that it gives up, those of the first list
   // last of all. It prefers those of `welcome` to all others. With `can_fail`, a `poll` of any other end
-  // gives `OK`. `effort` is as in Reductions.
+  // gives `OK`.
   ThreadFlow(const Program& program, const Liveness& liveness, uint32_t thread,
              std::span<const std::vector<ExprId>> wanted, std::span<const ExprId> welcome,
-             const std::vector<bool>* can_fail = nullptr, uint32_t effort = 1);
+             const std::vector<bool>* can_fail = nullptr);
 
   bool passed_budget() const { return passed_budget_; }         // So it has given up some variables.
   const std::vector<Point>& points() const { return points_; }  // The thread starts at the first.

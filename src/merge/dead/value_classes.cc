@@ -53,8 +53,8 @@ class Classifier {
         span_(source.values.high - source.values.low + 1),
         at_point_(flow.points().size(), number(Partition(span_))) {}
 
-  std::optional<ValueClasses> classify(uint32_t effort, bool& passed_budget) {
-    if (!divide_where_taken(effort) || !spread_back()) {
+  std::optional<ValueClasses> classify(bool& passed_budget) {
+    if (!divide_where_taken() || !spread_back()) {
       passed_budget = true;
       return std::nullopt;
     }
@@ -128,7 +128,7 @@ class Classifier {
   }
 
   // This and the next give false if they give up.
-  bool divide_where_taken(uint32_t effort) {
+  bool divide_where_taken() {
     std::map<Pc, std::vector<ExprId>> reads;
     std::map<std::pair<Pc, Known>, std::vector<uint32_t>> points;
     for (uint32_t point = 0; point < at_point_.size(); ++point) {
@@ -148,7 +148,7 @@ class Classifier {
       }
       points[{pc, std::move(known)}].push_back(point);
     }
-    if (points.size() * span_ > effort * (source_.end == kNone ? kMostRunsOfWord : kMostRunsOfNotices)) {
+    if (points.size() * span_ > (source_.end == kNone ? kMostRunsOfWord : kMostRunsOfNotices)) {
       return false;
     }
     for (const auto& [where, alike] : points) {
@@ -224,9 +224,8 @@ std::vector<ExprId> compared_with(const Program& program, const Thread& thread,
 
 std::optional<ValueClasses> find_value_classes(const Program& program, const Liveness& liveness,
                                                uint32_t thread, const ThreadFlow& flow, const IsDead& is_dead,
-                                               const ValueSource& source, uint32_t effort,
-                                               bool& passed_budget) {
-  return Classifier(program, liveness, thread, flow, is_dead, source).classify(effort, passed_budget);
+                                               const ValueSource& source, bool& passed_budget) {
+  return Classifier(program, liveness, thread, flow, is_dead, source).classify(passed_budget);
 }
 
 }  // namespace ringcheck

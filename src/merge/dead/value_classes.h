@@ -41,7 +41,6 @@ using IsDead = std::function<bool(uint32_t point, uint32_t variable)>;
 // `passed_budget`.
 std::optional<ValueClasses> find_value_classes(const Program& program, const Liveness& liveness,
                                                uint32_t thread, const ThreadFlow& flow, const IsDead& is_dead,
-                                               const ValueSource& source, uint32_t effort,
-                                               bool& passed_budget);
+                                               const ValueSource& source, bool& passed_budget);
 
 }  // namespace ringcheck
