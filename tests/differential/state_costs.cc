@@ -11,6 +11,7 @@
 #include "compiler/compile.h"
 #include "compiler/marks/weighing.h"
 #include "job/pilot.h"
+#include "job/widths.h"
 #include "language/frontend.h"
 #include "merge/plan.h"
 
@@ -104,12 +105,17 @@ class Sampler {
   Hashes seen_;
 };
 
+// As a job's plan would make it after its opening.
 std::shared_ptr<const Model> proof_of(const Program& written) {
-  const Program program = with_bounds(written, fly_pilot(written, {}).needed);
-  CompileOptions proof{for_proof(kHopeful)};
-  if (Plan(program, proof.reductions).reductions.applies(Reduction::kMarks))
-    weigh_marks(program, proof.reductions).apply_to(proof);
-  return compile(program, proof);
+  Search proof{.raised = fly_pilot(written, {}).needed, .compile = {for_proof(kHopeful)}};
+  proof.program = std::make_shared<const Program>(with_bounds(written, proof.raised));
+  if (Plan(*proof.program, proof.compile.reductions).reductions.applies(Reduction::kMarks))
+    weigh_marks(*proof.program, proof.compile.reductions).apply_to(proof.compile);
+  Widths widths;
+  widths.shape(proof);
+  widths.must_repeat(proof, {.cause = Cause::kStateLimit}, Errands());
+  widths.shape(proof);
+  return compile(*proof.program, proof.compile);
 }
 
 }  // namespace
