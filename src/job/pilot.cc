@@ -23,6 +23,7 @@ constexpr uint64_t kStepsPerPlace = 30;
 constexpr uint32_t kMostPilotRuns = 300;
 constexpr uint64_t kLeastPatience = 64;
 constexpr uint32_t kLeastPilotRoom = 192;
+constexpr uint32_t kDoubtfulPilotRoom = 1536;
 constexpr uint32_t kFirstOldValues = 64;  // The code grows with them.
 constexpr uint32_t kPilotRoomGrowth = 4;
 // A search costs far more than the pilot if one of so many of its steps led to a new state.
@@ -136,11 +137,15 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
   uint32_t ample = std::max(5 * written.words / 2, kLeastPilotRoom);
   for (const auto& [name, family] : families) ample = std::max(ample, kPilotRoomGrowth * family[0].value);
   Bounds room = raised;
-  for (const auto& [name, family] : families) {
-    for (const DefaultBound& bound : family)
-      room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
+  // Many long queues can be too wide for a state together.
+  for (bool fits = false; !fits; ample /= 2) {
+    for (const auto& [name, family] : families) {
+      for (const DefaultBound& bound : family)
+        room[bound.name] = std::min(ample, most_of(bound.name, bound.value));
+    }
+    if (written.cpu == Cpu::kArm && families.contains("stores")) room["stores"] = old_values;
+    fits = ample < kDoubtfulPilotRoom || can_be_searched(written, room);
   }
-  if (written.cpu == Cpu::kArm && families.contains("stores")) room["stores"] = old_values;
   // A proof with marks, and the search by levels, need room for credits.
   const std::shared_ptr<const Model> model =
       compile(with_bounds(written, room), {careful(for_proof(kHasty)).without(Reduction::kEarlyCredits)});
