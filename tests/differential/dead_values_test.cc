@@ -36,6 +36,17 @@ TEST(DeadValues, AFailureLeavesNothingBehind) {
   }
 }
 
+TEST(DeadValues, ALongRingKeepsItsRules) {
+  const auto dead_in = [](int slots, const auto& count) {
+    const Program program = build_program(
+        load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring", {{"SLOTS", std::to_string(slots)}}));
+    return count(Plan(program, Reductions()).dead());
+  };
+  EXPECT_EQ(dead_in(2000, [](const DeadValues& dead) { return dead.slots.size(); }), 1U);
+  const auto private_arrays = [](const DeadValues& dead) { return std::ranges::count(dead.arrays, true); };
+  EXPECT_EQ(dead_in(512, private_arrays), 1);
+}
+
 TEST(DeadValues, NarrowVariablesAreFollowedThoughAWantedOneIsTooWide) {
   const Program program = build_program(load_variant(
       RINGCHECK_SOURCE_DIR "/bench/coupled-night/faa-revoke.ring", {{"SLOTS", "6"}, {"MESSAGES", "2000"}}));

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "compiler/compile.h"
+#include "compiler/native_model.h"
 #include "differential/comparison.h"
 #include "language/frontend.h"
 #include "random/races.h"
@@ -114,6 +114,20 @@ TEST(Marks, NoSizeOfAPipelinedRingLosesThemByLuck) {
                                                         {"fabric.unplaced", "162"}}));
     EXPECT_GT(states_of_proof(program, {}), 0U) << slots;
   }
+}
+
+// A worker takes the choice from the job's plan.
+TEST(Marks, AChoiceThatIsHandedInIsCutDownToWhatIsSound) {
+  const Program program = build_program({{{"a.ring", R"(
+      fabric { } host h { mem x: 0..1; mem y: 0..1 device; }
+      service reader on h { await (x == 1); await (y == 1); }
+      process writer on h { x = 1; })"}}});
+  const compiler::NativeModel model(program, {for_proof({})}, {});
+  const std::vector<uint8_t> all(program.arrays.size(), 1);
+  const compiler::Trust cut = compiler::Trust{{all}, all, all}.within(model);
+  EXPECT_EQ(cut.loads.at(0), (std::vector<uint8_t>{1, 0}));
+  EXPECT_EQ(cut.early.at(1), 0);
+  EXPECT_EQ((compiler::Trust{{all, all}, all, all}.within(model).loads.at(0)), (std::vector<uint8_t>{0, 0}));
 }
 
 TEST(Marks, ProofsMeetEveryOutcomeOfARace) {

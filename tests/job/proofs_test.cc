@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "hunt/hunt.h"
+#include "job/filling_runs.h"
 #include "job/plan.h"
 #include "job/threads.h"
 #include "language/frontend.h"
@@ -100,6 +101,22 @@ TEST(Pilot, ItFindsTheRoomThatARingNeeds) {
   EXPECT_THAT(piloted.needed.at("unplaced.credits"), is_enough_for(40));
   EXPECT_THAT(piloted.needed.at("unplaced.link[0]"), is_enough_for(80));
   EXPECT_FALSE(piloted.met_violation);
+}
+
+TEST(Pilot, ItFollowsAQueueForAsLongAsThatGrows) {
+  const Program ring = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring",
+                                                  {{"SLOTS", "180"}, {"MESSAGES", "200"}, {"DEPTH", "8"}}));
+  const Bounds needed = fly_pilot(ring, {}).needed;
+  EXPECT_GT(needed.at("unplaced.credit"), 180);
+  EXPECT_GT(needed.at("unplaced.link[0]"), 360);
+}
+
+TEST(Pilot, ALongQueueIsNotTakenForAnEndlessOne) {
+  const Program burst = build_program({{{"t.ring", R"(fabric { } host a { } host b { mem x[1500]: bool; }
+    qp q: a <-> b { placement = any; }
+    process writer on a { for (i in 0..1499) { write(q, b.x[i], true); poll(q); } }
+    process reader on b { await (x[0]); })"}}});
+  EXPECT_FALSE(is_endless(burst, "unplaced.q"));
 }
 
 TEST(Pilot, ItRaisesNothingBesideAnEndlessBound) {

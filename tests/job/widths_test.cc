@@ -29,8 +29,7 @@ struct Burst {
   int void_searches = 0;
 };
 
-Burst check_burst(const std::map<std::string, std::string>& defines) {
-  const Variant variant{.files = {{"burst.ring", std::string(kBurst)}}, .defines = defines};
+Burst check_widths(const Variant& variant) {
   JobPlan plan(std::make_shared<const Program>(build_program(variant)),
                {.second_search = false, .hunts = false});
   for (int void_searches = 0;;) {
@@ -42,6 +41,18 @@ Burst check_burst(const std::map<std::string, std::string>& defines) {
       return {std::move(*verdict), model->state_words(), void_searches};
     plan = plan.after(std::get<NextSearch>(step));
   }
+}
+
+Burst check_burst(const std::map<std::string, std::string>& defines) {
+  return check_widths({.files = {{"burst.ring", std::string(kBurst)}}, .defines = defines});
+}
+
+TEST(Widths, AProofWithMarksIsNarrowAndIsNotRepeated) {
+  const Burst ring = check_widths(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring",
+                                               {{"SLOTS", "48"}, {"MESSAGES", "60"}, {"DEPTH", "8"}}));
+  EXPECT_TRUE(ring.verdict.is(Verdict::kSafe));
+  EXPECT_EQ(ring.void_searches, 0);
+  EXPECT_LT(ring.verdict.reductions.widths.of(0) - 1U, ring.verdict.raised.at("unplaced.link[0]") / 2);
 }
 
 TEST(Widths, AStatedDepthThatIsNotUsedTakesFewBits) {
