@@ -1,3 +1,39 @@
+// Eager steps of threads and pulled steps leave out quiet states, on which fairness depends. A search that
+// must keep each fair run has only eager steps of the fabric and posts as fences, which move steps between
+// one quiet state and the next, and dead values, since a fair set stays so as it grows. A variant with an
+// avoidable assumption is always searched so. With only avoidable aborts there are three quicker ways.
+//
+// A *hopeful* search has every reduction, and asks for a way out that needs no such `abort`. That is the
+// usual question of a variant whose threads wait there for ever. If it finds no way and meets no `abort`,
+// that is a hang. If it meets one, it is undecided.
+//
+// A proof takes such an `abort` as a way out if runs are *finite*: without a fault or a delivery, no thread
+// can move for ever. A fair set then has no move, so it is a deadlock that can reach no `abort`, and the
+// usual question finds it, if later.
+//
+// A *hasty* search has pulled and eager steps, but each thread may pause, and no poll is deferred. Its
+// violations stand, and it misses no hang:
+//
+// - Those steps only reorder a run, and each loop keeps a step of its own. So if a run can go on for ever
+//   from a state, one of eager steps can too.
+// - An eager step leaves a quiet state quiet, and a fair run takes each. So for each hang, the search asks of
+//   a quiet state on a run that stays in it.
+// - That state has the same steps, except that under `cpu = arm` it may have more old values. So a way out
+//   counts only if it loads none. If each does, the state is undecided.
+// - Its states and moves are real, so a fair set among them is a hang. If there is none and no thread can
+//   move for ever, every run ends.
+// - A reordered run serves the same goals. So a set that can reach an `abort` without old values, and serves
+//   none of the goals that it gives up, hides no hang.
+// - Each quiet state of a fair run has a quiet *image* in the reordered run: that state, after the eager
+//   steps that are due. Neither run loads old values or keeps a late load waiting for ever, so such steps are
+//   taken out of the graph. A set with no quiet state thus hides no fair run.
+// - Where threads pause, the eager steps are fences, the wait of `settle`, loads of a thread's own words,
+//   `deliver`, and a `poll` whose completions no other thread takes or tests. None changes a word, a notice
+//   or an error, so a thread that cannot move in a quiet state cannot move in its image. A set in which it
+//   never moves, though it can in each quiet state, thus hides no fair run.
+// - That last point fails for a thread that needs room on an end that another polls, uses a declared timer,
+//   or can get an old answer to a test under `cpu = arm`, since an eager step can change what it finds. If a
+//   thread can move for ever in any set that is left, the state is undecided.
 #include "merge/hang_graph.h"
 
 #include <algorithm>

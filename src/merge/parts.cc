@@ -217,6 +217,10 @@ void expose(Parts& parts, const std::map<uint32_t, std::vector<Poster>>& posters
 
 }  // namespace
 
+// From a quiet state no team can help another, and one that stands still hinders none. Their fair runs can
+// take turns at their quiet states, so that holds beside avoidable ends too. A team without work has no way
+// out but a violation. If it is too large to search, the others decide, since the variant is broken either
+// way.
 std::vector<Team> find_teams(const Plan& plan, uint32_t goal) {
   const Program& program = plan.program;
   const auto all_steps = [&](const auto& test) {

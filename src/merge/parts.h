@@ -27,7 +27,6 @@ Parts independent_parts(const Program& program);
 
 // Threads that no others can affect in a run without faults from a quiet state, except by making them wait
 // for the fabric. So such a state is stuck if it is so for each team, while the others stand still.
-// docs/design/stuck.md has the argument.
 struct Team {
   std::vector<bool> has_thread;
   uint32_t goal = kAnyGoal;  // Towards which it is searched.

@@ -140,7 +140,7 @@ export function methodText({ method, parts, verdict, states }) {
 }
 
 // Pairs for facts().
-export function grounds({ bounds, assumptions, states, collision_probability: chance, digest, build,
+export function grounds({ bounds, assumptions, claims, states, collision_probability: chance, digest, build,
                           fabric_version: version }) {
   if (chance === undefined) return [];
   const settings = (object) => html("div", {}, html("code", {}, assignments(object)));
@@ -148,6 +148,7 @@ export function grounds({ bounds, assumptions, states, collision_probability: ch
   return [
     ["Fabric", bounds && settings(bounds.fabric)],
     ["Queue pairs", pairs.length > 0 && facts(pairs)],
+    ["Claimed", claims?.length > 0 && prose(claims.join(" "))],
     ["Assumes", bounds && prose(sentence(assumptions.join("; ")))],
     ["Collision", states === 0 ? "It searched no states, so no two shared a fingerprint."
       : `The chance that two states shared a fingerprint is ${chance > 0 ? chance.toExponential(0) : 0}.`],

@@ -1,5 +1,11 @@
 // How a search notes a state at which a hang may show late, and what follows from that. In a search with
 // every step, each eager delivery on the way to the state is one more step. Thread-safe.
+//
+// A post that joins the step before it passes a quiet state, and it takes further steps to reach the next if
+// a property reads the word, or the queue pair is not pulled. And under `cpu = arm`, the reductions leave a
+// thread more old values than some runs have, so a state is stuck only once a load has ended them. The search
+// notes such a state if it finds no way out without old values. That casts no doubt if its level and its
+// eager deliveries, rounded down to 1, 2, 4, 8 or 16, add up to the violation's depth.
 #pragma once
 
 #include <algorithm>
