@@ -1,0 +1,46 @@
+# Sharing workers on a night of wide jobs
+
+## The problems
+
+The [baseline](the-real-night.md) of 0.6.0 on 128 workers showed two.
+
+**Groups were thrown away with no fault.** A proof by stretches was given 51 workers and then told to shrink, but each member was in a stretch of over three minutes.
+A rule ended a group whose leavers took over two minutes while another job lacked workers. It tested the lack at one instant, and a small job outgrew its trial every few seconds.
+The group formed again on all its holders, from nothing. With no stretch closed it had no forecast, so it was told to shrink at once, and the loop began again.
+Nothing counted this: `recoveries` stayed 0. It showed only when I listed each job's states over time.
+
+**Jobs without a forecast starved.** A search by levels has none until its sweep line moves, which for a wide job is late. It was ranked by the square root of a level's cost, beside proofs whose forecasts were linear and a hundred times larger. Two of the largest jobs had three workers for 20 minutes.
+
+## What changed
+
+- The lack must last two minutes. Leavers that linger are nobody's spares, so other groups give way, and the lack ends.
+- A proof with no forecast counts by its work so far.
+- Work ahead is at least the estimate from smaller sizes, times the members' measured time for a state.
+- Jobs with neither count on average as half as large as the others, at least.
+
+## Options, in the model
+
+`night_model` runs the real scheduler on modelled searches. I added `real-128`: 19 wide jobs whose levels form a hill, a fifth of them by stretches. `estimated-128` is the same with estimates that are up to three times off.
+Cells are seconds and changes of groups, as means of six seeds. **The model has no long stretches**, so it does not show the first gain. A test does.
+
+| policy | `real-128` | `estimated-128` | `rehearsal`, no forecasts | `rings-128` |
+|---|---|---|---|---|
+| 0.6.0 | 1,242, 134 | 1,241, 135 | 463, 123 | 1,320, 101 |
+| estimates alone | 1,242, 134 | 1,161, 34 | 463, 123 | 1,320, 101 |
+| and widening levels as a sign: twice a level's work times the depth | 1,240, 116 | 1,200, 48 | 485, 119 | 1,320, 114 |
+| and each unknown job as large as the mean of all | 1,281, 147 | 1,186, 56 | 479, 155 | 1,315, 153 |
+| and unknown jobs scaled together, to the others' mean | 1,211, 115 | 1,186, 56 | 463, 123 | 1,315, 158 |
+| the same, to half of it. Chosen. | 1,224, 132 | 1,208, 53 | 463, 123 | 1,317, 126 |
+
+Estimates are what keeps groups still: a quarter to two fifths of the changes. They cost the mean job its early verdict, 450 s in place of 270, since all large jobs now end together.
+Larger steps of growth, longer gaps between moves, and more slack before shrinking each changed the time by under 4% either way, but for one night that longer gaps slowed by a fifth. I left them.
+
+## Wrong guesses
+
+- **That starving a large job costs the night much.** In the model it costs 2%: no worker idles meanwhile, and the job takes the fleet later. The loss is only that of a larger group. It matters more to the job's owner.
+- **That the shape of the first levels tells the size.** In twelve searches of eight protocols, the states grew as the third to twelfth power of the depth, and that power hardly moved between 0.05% and 10% of the work. It says that a job is young, and not how young.
+- **That a proof by cells could simply keep its workers.** Then no other job was admitted beside it. It gives up what another job needs, and no more.
+
+## Not done
+
+The baseline lost no worker, so the nine that 1,000 workers lost are not explained. Four had waited 10 s for a disk. A job now waits for a disk as for a silent member, which no run on real machines has tested.
