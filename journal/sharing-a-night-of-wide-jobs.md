@@ -9,7 +9,7 @@ A rule ended a group whose leavers took over two minutes while another job lacke
 The group formed again on all its holders, from nothing. With no stretch closed it had no forecast, so it was told to shrink at once, and the loop began again.
 Nothing counted this: `recoveries` stayed 0. It showed only when I listed each job's states over time.
 
-**Jobs without a forecast starved.** A search by levels has none until its sweep line moves, which for a wide job is late. It was ranked by the square root of a level's cost, beside proofs whose forecasts were linear and a hundred times larger. Two of the largest jobs had three workers for 20 minutes.
+**Jobs without a forecast starved.** A search by levels has none until its sweep line moves, which for a wide job is late. It was ranked by the square root of a level's cost, beside proofs whose forecasts were linear and a hundred times larger. Two large jobs had three workers for 20 minutes.
 
 ## What changed
 

@@ -1,6 +1,64 @@
 # The real night
 
-## The question for 128 machines
+## Why the old night went
 
-Is the eighth of this night as hard for 0.6.0 as a night of unseen wide jobs, which is to say over 10 µs of a worker for each state, and where does its time go?
-One machine cannot tell: the losses are in groups of dozens, and the eighth is 16 hours of one core.
+The full night was nine tenths long, narrow jobs on three protocols that the search had been tuned on, and took 3.8 µs of a worker for each state. Users' jobs are wide.
+A night of 300 wide jobs on ten unseen protocols was run once with 0.6.0, on 1,000 workers: 125 virtual machines of 8 cores, with 3,400 MiB and 3 GiB of disk for a worker, and no fault.
+
+| | |
+|---|---|
+| Time | Stopped at 782 s, with 26 jobs left and 5.19e10 states: 15.1 µs each |
+| The limit | 10 s. A state with three successors needs about 0.19 µs to make, hash and store them, by a count of cycles that is partly an estimate. The expander alone would have needed about 160 s. |
+| Jobs ended | half at 29 s, and 90% at 653 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | typically 1.65 s, and the slowest 1% 3.4 s |
+| By activity | searching 48%, waiting 23%, moving 16%, host 4%, saving 3%, forming 2.5%, blocked 2%, tracing 0.4% |
+| The kernel | user 48%, idle 27%, system 14%, taken by the host 10%, waiting for the disk 0.4% |
+| Bytes for a state | 182 sent, 123 written |
+| Why the last were last | Nine never had over 4 workers, while smaller jobs had 255. Their states cost 24 to 254 µs. Three had a trace and sought a shorter one. Four were larger than planned. Groups changed 500 times, and nine healthy workers were taken for lost. |
+
+`bench/night real` has that night's mix, on the project's own frozen protocols.
+
+## How its jobs were sized
+
+Each protocol has one size, mostly its slots, to which its window and its two or three laps are tied. I ran 0.6.0 at growing sizes for up to two minutes of one core, which reached about 1e7 states, and fitted a shifted power through the last three counts.
+Past the sizes that were run I multiplied by 1.2 to 3, because the analysis of dead values passes its budget there, and without it three protocols had 2.4 to 6 times the states.
+Each class's sizes are spread evenly on a log scale. Large jobs went to the protocol with the least work so far, so that by these estimates none has over 12% of the time.
+
+Every job under 1e6 states was run, and gave its expected verdict. So did a small twin of each larger one, with the same bug, faults, laps and parity, but for the four long jobs and two of `mpsc-tickets`.
+The eighth has every eighth job by size, and seven large ones that I picked to have an eighth of the estimated work.
+
+**The estimates were poor in both directions.** Of the eighth's 14 larger jobs that ended, ten were within two times. `srd-reorder` with 10 slots had an eighth of its plan, and `shared-inbox` three times its own.
+`fetch-add-tail` falls off a cliff that its small sizes do not show: with 52 slots and deep queues it passed 1.2e8 states, against 4.8e6. I had guessed 3 to 35 µs for a state, and four jobs took 150 to 1,100.
+So **on 0.6.0 the eighth misses the aim that no protocol has over 15% of the time**: `fetch-add-tail` had 47% and `gpu-inbox` 25%, most of it lost work. I left the night as it was frozen, since users meet those cliffs too. The whole night has not run.
+
+## The eighth on 0.6.0
+
+The question for 128 machines: is the eighth as hard as that night, which is to say over 10 µs a state, and where does its time go? One machine cannot tell, since the losses are in groups of dozens, and the eighth is days of one core.
+
+This is one run, on 16 virtual machines of 8 AMD EPYC cores, with workers as above and the coordinators on a seventeenth. Traffic goes through tunnels on the same cores.
+0.6.0 keeps no account in its results, so the activities are from the workers' logs.
+
+| | |
+|---|---|
+| Time | **Stopped at 1,682 s**, with 5 of 38 jobs left and 4.26e9 states: **50.6 µs** each |
+| The limit | 6.3 s |
+| Jobs ended | half at 10 s. 87% had by 1,534 s. |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 1,679: half within 1.20 s, and 99% within 7.7 s |
+| By activity | searching 86%, waiting 4.3%, forming 2.9%, moving 2.1%, host 1.4%, idle 1.1%, saving 1.0%, small jobs 0.8%, blocked 0.2% |
+| The kernel | user 84%, system 6.6%, idle 6.3%, taken by the host 3.2%, waiting for the disk under 0.1% |
+| Bytes for a state | 210 sent, 162 written |
+| Answers | None of 1,717 was wrong, and all 765 traces replayed. 19 counts, of the large and the stopped jobs, were held against nothing. |
+
+The machines were busy, and **over half of their work was thrown away**: the scheduler [ended a healthy group](sharing-a-night-of-wide-jobs.md) 18 times. Without that loss a state would still have taken about 23 µs.
+
+| the last jobs | workers at most | µs a state | why |
+|---|---|---|---|
+| `fetch-add-tail`, 92 slots | 70 | 150 | It began again five times. |
+| `gpu-inbox`, depth 256 | 51 | 500 | It began again seven times. |
+| `fetch-add-tail`, depth 256 | 14 | 90 | It has over 25 times its planned states. |
+| `replica-chain`, depth 256 | 4 | 355 | It showed no size, and so got no workers. |
+| `duplex-credits` with a bug, depth 256 | 20 | 1,100 | It had its trace within seconds, and sought a shorter one. |
+
+The large jobs that ended took 5 to 35 µs a state. So this night differs from the first: dear states and lost work lead, and waiting is small, since a dear state hides a level's barrier.

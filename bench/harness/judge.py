@@ -1,5 +1,6 @@
 """Holds the results of a night against what each job must give."""
 
+import functools
 import os
 import subprocess
 import tempfile
@@ -33,6 +34,7 @@ class Judgement:
     counts_held_against: Counter[str]
 
 
+@functools.cache
 def replays(trace: str) -> bool:
     with tempfile.NamedTemporaryFile(suffix=".trace") as file:
         file.write(trace.encode())
