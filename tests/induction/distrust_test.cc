@@ -36,7 +36,11 @@ class Part : public testing::TestWithParam<int> {
 TEST_P(Part, NoLitmusViolationIsProved) {
   const std::vector<Expectation> all = all_expectations();
   share(all.size(), [&](uint64_t number) {
-    if (!all[number].safe) try_to_prove(load_variant(all[number].file, all[number].defines), true, trials_);
+    // A proof must cover the searches that a job would add.
+    Defines defines = all[number].defines;
+    std::erase_if(defines,
+                  [](const auto& define) { return define.first.starts_with("fabric.late_receives"); });
+    if (!all[number].safe) try_to_prove(load_variant(all[number].file, defines), true, trials_);
   });
   EXPECT_GE(trials_.rejected, 50);
 }

@@ -28,17 +28,27 @@ class StatementWriter {
           "{1}; mem slot[3]: {1}; }}\n",
           host, type);
     }
+    has_region_ = dice_.one_in(4);
+    text += has_region_ ? any_of({"region r on b { x, sum }\n", "region r on b { x, y, pair, sum }\n"}) : "";
+    has_pool_ = dice_.one_in(4);
+    text += has_pool_ ? any_of({"receives pool on b: 1;\n", "receives pool on b: 3 = 0;\n",
+                                "receives pool on b: 3 = 1;\n"})
+                      : "";
+    shares_completions_ = dice_.one_in(5);
+    text += shares_completions_ ? any_of({"completions c on a: 2;\n", "completions c on a: 8;\n"}) : "";
     for (const char* pair : {"q", "p"}) {
       text += fmt::format("qp {}: a <-> b {{ depth = {};", pair, any_of({"2", "4", "8", "8"}));
       for (const char* setting :
            {"path = 1;", "reliable = true;", "frees = ack;", "placement = any;", "atomics = ordered;",
-            "landing = ordered;", "notices = 1;", "signaled = false;"}) {
+            "landing = ordered;", "notices = 1;", "rnr = fail;", "signaled = false;"}) {
         text += dice_.one_in(6) ? std::string(" ") + setting : "";
       }
-      text += " }\n";
+      text += has_pool_ && !dice_.one_in(3) ? " receives = pool;" : "";
+      text += shares_completions_ ? " completions = c; }\n" : " }\n";
     }
     for (uint64_t thread = 0, threads = 2 + dice_.below(2); thread < threads; ++thread) {
       peer_ = thread == 0 || (thread == 2 && dice_.one_in(2)) ? "b" : "a";
+      revokes_ = has_region_ && thread == 1;
       text += fmt::format("{} t{} on {} {{\n  var v: 0..9; var n: 0..20; var id: 0..20;\n",
                           thread > 0 && dice_.one_in(2) ? "service" : "process", thread,
                           peer_ == "a" ? "b" : "a");
@@ -55,6 +65,10 @@ class StatementWriter {
   std::string single() { return any_of({"x", "y", "z"}); }
   std::string value() { return any_of({"1", "2", "3", "v % 3", "n % 3"}); }
 
+  std::string completions_of(const std::string& pair) const {
+    return shares_completions_ && peer_ == "b" ? "c" : pair;
+  }
+
   std::string block(uint64_t statements, int depth) {
     std::string text;
     while (statements-- > 0) text += "  " + statement(depth) + "\n";
@@ -65,7 +79,8 @@ class StatementWriter {
     const std::string name = any_of(
         {"has_completion", "has_completion", "has_notice", "has_notice", "has_room", "failed", "drained"});
     const std::string load = word();
-    return any_of({"", "", "", "!"}) + any_of({name + "(" + pair + ")", load});
+    return any_of({"", "", "", "!"}) +
+           any_of({name + "(" + (name == "has_completion" ? completions_of(pair) : pair) + ")", load});
   }
 
   std::string post(const std::string& pair) {
@@ -95,6 +110,14 @@ class StatementWriter {
     const std::string pair = any_of({"q", "q", "q", "p"});
     const std::string target = word();
     const std::string condition = test(pair);
+    const std::string polled = completions_of(pair);
+    if (has_pool_ && peer_ == "a" && dice_.one_in(5)) return "post_recv(pool);";
+    if (revokes_ && dice_.one_in(4))
+      return "revoke(r);" + any_of({"", " send(q, 1);", " v = sum;", " v = x;"});
+    if (has_region_ && peer_ == "b" && dice_.one_in(4)) {
+      return any_of({"write(q, b.x, 1", "fetch_add(q, b.sum, 1, sink", "read(q, b.x, z"}) +
+             any_of({");", ", key = n % 2);"});
+    }
     switch (dice_.below(depth == 0 ? 21 : 17)) {
       case 0:
         return fmt::format("{} = {};", target, value());
@@ -105,15 +128,15 @@ class StatementWriter {
         return any_of({"mfence;", "v = cpu_fetch_add(sum, 1);", "v = cpu_compare_swap(x, 0, 1);",
                        "v = any(0, 2);", "n += 1;", "n += 1;"});
       case 4:
-        return post(pair) + fmt::format(" v = poll({}{});", pair, any_of({"", ", id"})) +
+        return post(pair) + fmt::format(" v = poll({}{});", polled, any_of({"", ", id"})) +
                any_of({"", " n = id;"});
       case 5:
-        return fmt::format("if (has_completion({0})) {{ v = poll({0}{1}); n = id; }}", pair,
+        return fmt::format("if (has_completion({0})) {{ v = poll({0}{1}); n = id; }}", polled,
                            any_of({"", ", id"}));
       case 6:
         return fmt::format("if (has_notice({0})) {{ n = recv({0}); }}", pair);
       case 7:
-        return any_of({"n = recv(", "v = poll(", "settle(", "close("}) + pair + ");";
+        return any_of({"n = recv(" + pair, "v = poll(" + polled, "settle(" + pair, "close(" + pair}) + ");";
       case 8:
         return fmt::format("{0}({1}); {2}({1});", any_of({"close", "settle"}), pair, "settle");
       case 9:
@@ -138,6 +161,10 @@ class StatementWriter {
 
   walking::Dice& dice_;
   std::string peer_;
+  bool has_region_ = false;
+  bool has_pool_ = false;
+  bool shares_completions_ = false;
+  bool revokes_ = false;
 };
 
 Variant first_valid_variant(const auto& draw) {

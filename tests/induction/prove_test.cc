@@ -62,8 +62,8 @@ TEST_P(RealRing, NoPlantedBugIsProved) {
     defines["MESSAGES"] = "any";
     const Program program = build_program(load_variant(in_source(GetParam().file), defines));
     // With a fault, the solver alone takes seconds for each.
-    EXPECT_EQ(prove(program, {.heeds_random_runs = program.loss + program.link_failures > 0}).obstacle,
-              Obstacle::kAlarm)
+    EXPECT_THAT(prove(program, {.heeds_random_runs = program.loss + program.link_failures > 0}).obstacle,
+                testing::AnyOf(Obstacle::kRun, Obstacle::kAlarm))
         << testing::PrintToString(defines);
   }
 }

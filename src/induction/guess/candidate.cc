@@ -56,11 +56,16 @@ void Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, R
 }
 
 void Candidate::generalise(int64_t scale) {
+  std::map<std::pair<Control, const Shape*>, uint64_t> points;
   for_each_hull([&](const Control& control, const Shape& shape, const Hull& hull) {
     hull.raise_ceilings(ceilings_[{phase_of(control), &shape}]);
+    points[{phase_of(control), &shape}] += hull.points();
   });
-  Families families(templates_.state, scale);
-  for (const auto& [of, ceilings] : ceilings_) families.learn(*of.second, ceilings);
+  std::vector<Families::Evidence> evidence;
+  for (const auto& [of, ceilings] : ceilings_) {
+    if (points[of] > 0) evidence.push_back({of.second, &ceilings, points[of]});
+  }
+  Families families(templates_.state, scale, evidence);
   families.assign(templates_.state);
   for (std::vector<Shape>& shapes : templates_.views) {
     for (Shape& shape : shapes) families.assign(shape);

@@ -1,26 +1,46 @@
 #include "induction/guess/families.h"
 
 namespace ringcheck::induction {
+namespace {
 
-void Families::learn(const Shape& shape, const std::vector<int32_t>& ceilings) {
-  const size_t size = ceilings.empty() ? 0 : shape.features.size();
-  // How much the difference varies. It is negative if that is not known.
-  const auto spread = [&](size_t a, size_t b) {
-    return int64_t{ceilings[a * size + b]} + ceilings[b * size + a];
-  };
-  for (size_t one = std::max<size_t>(shape.first_own, 1); one < size; ++one) {
-    if (one == shape.length || spread(one, 0) <= scale_ + 2) continue;
-    if (spread(one, 0) > 2 * scale_ + 2) wide_.insert(member(shape, one));
-    for (size_t other = 1; other < one; ++other) {
-      const int64_t least =
-          other < shape.first_own ? spread(one, 0) : std::min(spread(one, 0), spread(other, 0));
-      if (other == shape.length || spread(one, other) < 0 || least <= scale_ + 2 ||
-          20 * spread(one, other) >= 9 * least)
+// In a phase with fewer points than this share of the best, two counters may keep pace by chance.
+constexpr uint64_t kRarePhase = 4;
+
+}  // namespace
+
+int64_t Families::Evidence::spread(size_t one, size_t other) const {
+  const size_t size = shape->features.size();
+  return int64_t{(*ceilings)[one * size + other]} + (*ceilings)[other * size + one];
+}
+
+Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence>& evidence)
+    : state_(state), scale_(scale) {
+  for (const Evidence& phase : evidence) {
+    for (size_t feature = phase.shape->first_own; feature < phase.shape->features.size(); ++feature) {
+      if (phase.spread(feature, 0) <= scale + 2) continue;
+      const size_t number = member(*phase.shape, feature);
+      most_points_[number] = std::max(most_points_[number], phase.points);
+      if (phase.spread(feature, 0) > 2 * scale + 2) wide_.insert(number);
+    }
+  }
+  for (const Evidence& phase : evidence) join_those_that_keep_pace(phase);
+}
+
+void Families::join_those_that_keep_pace(const Evidence& phase) {
+  const Shape& shape = *phase.shape;
+  for (size_t one = shape.first_own; one < shape.features.size(); ++one) {
+    for (size_t other = 1; other < one && one != shape.length; ++other) {
+      // A view knows the spread only of its own features.
+      const size_t own = other < shape.first_own ? one : other;
+      const int64_t least = std::min(phase.spread(one, 0), phase.spread(own, 0));
+      const int64_t spread = phase.spread(one, other);
+      if (other == shape.length || least <= scale_ + 2 || spread < 0 || 10 * spread >= 3 * least) continue;
+      const size_t first = member(shape, one);
+      const size_t second = member(shape, other);
+      if (phase.points * kRarePhase < std::min(most_points_[first], most_points_[member(shape, own)]))
         continue;
-      const size_t root = root_of(member(shape, one));
-      const size_t other_root = root_of(member(shape, other));
-      parents_[root] = other_root;
-      wide_.insert({member(shape, one), member(shape, other)});
+      parents_[root_of(first)] = root_of(second);
+      wide_.insert({first, second});
     }
   }
 }

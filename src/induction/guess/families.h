@@ -14,14 +14,23 @@ namespace ringcheck::induction {
 
 class Families {
  public:
-  Families(const Shape& state, int64_t scale) : state_(state), scale_(scale) {}
+  // What runs have shown of a shape in one phase.
+  struct Evidence {
+    const Shape* shape = nullptr;
+    const std::vector<int32_t>* ceilings = nullptr;  // See Hull::raise_ceilings().
+    uint64_t points = 0;
 
-  // From the ceilings of a phase. See Hull::raise_ceilings().
-  void learn(const Shape& shape, const std::vector<int32_t>& ceilings);
-  // Sets Shape::families, once all is learnt.
+    // How much the difference varies. It is negative if that is not known.
+    int64_t spread(size_t one, size_t other) const;
+  };
+
+  Families(const Shape& state, int64_t scale, const std::vector<Evidence>& evidence);
+
+  // Sets Shape::families.
   void assign(Shape& shape);
 
  private:
+  void join_those_that_keep_pace(const Evidence& phase);
   size_t member(const Shape& shape, size_t feature);
   size_t root_of(size_t member) const;
 
@@ -29,6 +38,7 @@ class Families {
   int64_t scale_;
   std::map<std::pair<const Shape*, size_t>, size_t> members_;
   std::vector<size_t> parents_;
+  std::map<size_t, uint64_t> most_points_;  // Of any phase in which the member varies much.
   std::set<size_t> wide_;
 };
 

@@ -54,6 +54,7 @@ void Hull::add(Point point) {
     bounds_.resize(size * size, INT32_MIN);
     in_stretch_.resize(shape_->slots == 0 ? 0 : std::min(shape_->first_own, kMostEnds));
   }
+  ++points_;
   add_to_equations(point);
   add_to_bounds(point);
   if (shape_->slots != 0) add_to_gaps(point);

@@ -33,6 +33,7 @@ class Hull {
   Hull(const Shape& shape, const std::vector<int64_t>& thresholds)
       : shape_(&shape), thresholds_(&thresholds) {}
 
+  uint64_t points() const { return points_; }
   bool is_empty() const { return origin_.empty(); }
   // Throws Unproved if a value is far beyond any length.
   void add(Point point);
@@ -63,6 +64,7 @@ class Hull {
 
   const Shape* shape_;
   const std::vector<int64_t>* thresholds_;
+  uint64_t points_ = 0;
   std::vector<int64_t> origin_;  // The first point.
   std::vector<Equation> equations_;
   bool has_lost_equations_ = false;

@@ -136,7 +136,7 @@ class RandomRuns {
     effort_.spend(kEffortOfSample);
     for (const Hazard* hazard : met.hazards) {
       if (runner_.enables(hazard->guard))
-        throw Unproved(Obstacle::kAlarm, "a run of induction's counters meets " + hazard->what);
+        throw Unproved(Obstacle::kRun, "a run of induction's counters meets " + hazard->what);
     }
     sample_(control_, runner_, dice_);
     if (met.snapshots.size() < kSnapshotsOfAControl) {

@@ -1,5 +1,6 @@
 #include "induction/guess/templates.h"
 
+#include <ranges>
 #include <set>
 
 #include "induction/logic/substitution.h"
@@ -64,6 +65,49 @@ std::vector<Term> tested_remainders(const System& system) {
   return remainders;
 }
 
+// Of the tests that a thread may wait at.
+std::vector<Term> test_splits(const System& system, bool of_length) {
+  std::vector<Term> splits;
+  const auto note = [&](const TermNode* node) {
+    if (node->kind != TermNode::kAtMost && node->kind != TermNode::kZero) return;
+    const Term sum(node->parts[0].node);
+    std::vector<TermNode::Part> parts = sum.summands();
+    const bool is_of_length =
+        std::erase_if(parts, [&](const auto& part) { return part.node == system.length.node(); }) != 0 ||
+        std::abs(sum.offset()) > kLargestSize;
+    if (parts.size() != 1 || !is_of_threads(system, parts[0].node) || is_of_length != of_length) return;
+    add_once(splits, as_number(node->kind == TermNode::kAtMost && parts[0].factor > 0 ? !Formula(node)
+                                                                                      : Formula(node)));
+  };
+  for (const SystemThread& thread : system.threads) {
+    for (const Wait& wait : thread.waits) {
+      for (const Guard& guard : wait.arms | std::views::join) {
+        for (const Premise& premise : guard) for_each_node(premise.holds.node(), note);
+      }
+    }
+  }
+  return splits;
+}
+
+// The difference of two variables of a thread that a move raises alike, as a cursor and a count of what is in
+// use.
+std::vector<Term> kept_differences(const System& system) {
+  std::vector<Term> differences;
+  std::vector<Term> unequal;
+  for (const Move& move : system.moves) {
+    for (const auto& [one, one_value] : move.updates) {
+      for (const auto& [other, other_value] : move.updates) {
+        const bool are_own = is_of_threads(system, one.node()) && is_of_threads(system, other.node());
+        if (!are_own || one->number >= other->number) continue;
+        const Term lead = (one_value - one) - (other_value - other);
+        if (lead.constant()) add_once(lead == Term(0) ? differences : unequal, one - other);
+      }
+    }
+  }
+  std::erase_if(differences, [&](Term difference) { return std::ranges::count(unequal, difference) != 0; });
+  return differences;
+}
+
 Shape state_shape(const System& system, size_t& plain) {
   Shape shape{.features = {0}};
   for (const bool of_threads : {true, false}) {
@@ -77,6 +121,7 @@ Shape state_shape(const System& system, size_t& plain) {
   for (const Hints::Feature& feature : system.hints.features) {
     if (feature.view == kNone) add_once(shape.features, feature.term);
   }
+  for (const Term difference : kept_differences(system)) add_once(shape.features, difference);
   plain = shape.features.size();
   for (const Term remainder : tested_remainders(system)) add_once(shape.features, remainder);
   shape.is_exact.resize(plain);
@@ -197,7 +242,7 @@ int64_t scale_of(const System& system) {
   return std::max(scale != 0 || sizes.empty() ? scale : *sizes.rbegin(), kLeastScale);
 }
 
-Templates templates_for(const System& system, const std::vector<bool>& is_rare) {
+std::vector<Templates> templates_for(const System& system, const std::vector<bool>& is_rare) {
   Templates templates{.splits = control_splits(system), .thresholds = thresholds_of(system)};
   for (size_t index = 0; index < is_rare.size(); ++index) {
     const Hints::Count& count = system.hints.counts[index];
@@ -211,7 +256,13 @@ Templates templates_for(const System& system, const std::vector<bool>& is_rare) 
   templates.state = state_shape(system, plain);
   const ViewShapes shapes(system, templates.state, plain);
   for (uint32_t view = 0; view < system.views.size(); ++view) templates.views.push_back(shapes.of(view));
-  return templates;
+  std::vector<Templates> ladder = {templates};
+  for (const bool of_length : {true, false}) {
+    const std::vector<Term> tests = test_splits(system, of_length);
+    templates.splits.insert(templates.splits.end(), tests.begin(), tests.end());
+    if (!tests.empty()) ladder.push_back(templates);
+  }
+  return ladder;
 }
 
 }  // namespace ringcheck::induction

@@ -20,7 +20,8 @@ std::vector<Term> control_splits(const System& system);
 // About the size of the largest ring.
 int64_t scale_of(const System& system);
 
-// `is_rare` is by Hints::counts.
-Templates templates_for(const System& system, const std::vector<bool>& is_rare);
+// Those to try, in order. The later ones also split states by the threads' own tests: first by those that
+// compare a variable with the length, and then with a constant. `is_rare` is by Hints::counts.
+std::vector<Templates> templates_for(const System& system, const std::vector<bool>& is_rare);
 
 }  // namespace ringcheck::induction

@@ -9,6 +9,7 @@ namespace ringcheck::induction {
 
 enum class Obstacle : uint8_t {
   kRefused,  // The variant uses something that the translation does not model.
+  kRun,      // A random run of the counters meets a hazard, so no invariant can rule that out.
   kAlarm,    // The invariant does not rule out a violation or a hang. That may be a false alarm.
   kEffort,   // The attempt needs more than it may spend.
 };

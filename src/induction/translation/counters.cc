@@ -11,8 +11,10 @@ Counters::Counters(const Values& values, const Survey& survey, const Results& re
       sites(values, survey),
       logs(values, survey, sites, trackings, system),
       errors(program, survey, logs, system),
-      memory(values, survey, sites, logs, errors, system),
-      replies(values, sites, logs, errors, memory, system) {
+      regions(values, survey, sites, logs, errors, system),
+      receives(values, sites, logs, errors, system),
+      memory(values, survey, sites, logs, errors, regions, system),
+      replies(values, sites, logs, errors, regions, memory, system) {
   for (const Stream& stream : program.streams)
     delivered.push_back(system.add_counter("delivered." + stream.name));
   for (const Action* action : survey.actions()) {

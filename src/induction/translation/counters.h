@@ -1,6 +1,7 @@
 // The parts of a translation that the rules build on.
 #pragma once
 
+#include "induction/translation/receives.h"
 #include "induction/translation/replies.h"
 
 namespace ringcheck::induction {
@@ -17,6 +18,8 @@ struct Counters {
   Sites sites;
   Logs logs;
   Errors errors;
+  Regions regions;
+  Receives receives;
   Memory memory;
   Replies replies;
 

@@ -23,14 +23,16 @@ Errors::Errors(const Program& program, const Survey& survey, const Logs& logs, S
     End& end = ends_[id];
     end.health = system.add_control("health." + name);
     end.struck = pair.reliable ? 0 : paths[pair.path];
+    end.hidden = system.hidden.emplace_back(symbol("hidden." + name));
     if (logs[id].sites.empty()) continue;
+    if (pair.rnr_fails) end.refusable = system.add_control("refusable." + name);
+    if (survey.can_be_denied(id)) end.deniable = system.add_control("deniable." + name);
     end.limit = system.add_counter("limit." + name);
     end.flushed = system.add_counter("flushed." + name);
     std::vector<Term> counts;
     for (const uint32_t site : logs[id].sites) counts.push_back(logs[id].posted.at(logs.entries(site).count));
     system.bound_by(end.flushed, counts);
     system.hints.features.push_back({released(id)});
-    end.hidden = system.hidden.emplace_back(symbol("hidden." + name));
     if (survey.takers(Code::kBeginSettle, peer_of(id)).any() || survey.takers(Code::kDrained, id).any()) {
       end.sealed = system.add_control("sealed." + name);
       // These will have been placed by then.
@@ -57,9 +59,19 @@ Command Errors::release(EndId end, Term position) const {
       .set(health(end), kErrorPolled);
 }
 
-// The first and the third row of the table of time-outs.
+Command Errors::allow_denial(EndId end, Formula condition) const {
+  return Command().set(ends_[end].deniable, ite(condition, 1, ends_[end].deniable));
+}
+
+Command Errors::allow_refusal(EndId end, Formula condition) const {
+  const Term refusable = ends_[end].refusable;
+  return refusable.constant() ? Command() : Command().set(refusable, ite(condition, 1, refusable));
+}
+
+// By the first or the third row of the table of time-outs, by a denial or by a refusal.
 Formula Errors::times_out_freely(EndId end) const {
-  return in_error(peer_of(end)) || equal(ends_[end].struck, 1);
+  return in_error(peer_of(end)) || equal(ends_[end].struck, 1) || may_be_denied(end) ||
+         may_be_denied(peer_of(end)) || may_be_refused(end) || may_be_refused(peer_of(end));
 }
 
 Formula Errors::can_be_struck(EndId end) const {
@@ -71,6 +83,8 @@ Formula Errors::can_be_struck(EndId end) const {
 std::vector<Command> Errors::find(EndId end) const {
   if (!can_fail(end)) return {};
   std::vector<Command> ways = {Command().assume(in_error(end))};
+  ways.push_back(
+      Command().assume(equal(health(end), kHealthy) && may_be_denied(peer_of(end))).then(enter_error(end)));
   if (logs_[end].sites.empty()) return ways;
   const Formula waits = equal(health(end), kHealthy) && held(end) > 0;
   ways.push_back(Command().assume(waits && times_out_freely(end)).then(enter_error(end)));
@@ -87,7 +101,8 @@ std::vector<Command> Errors::close(EndId end) const {
 }
 
 Formula Errors::hidden_error_has_cause(EndId end) const {
-  return implies(is_hidden(end), held(end) > 0 && (times_out_freely(end) || can_be_struck(end)));
+  return implies(is_hidden(end) && !may_be_denied(peer_of(end)),
+                 held(end) > 0 && (times_out_freely(end) || can_be_struck(end)));
 }
 
 // A later post sends nothing. And the end accepts nothing more, but had accepted all that is placed or

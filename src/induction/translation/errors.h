@@ -8,7 +8,8 @@
 //
 // A fault is charged when its error is found, and not if the peer or the path is known to have failed. So no
 // more are charged than the run has had. The budgets are added up, and if paths can fail, every fault is
-// taken to strike a whole path. Both only add runs.
+// taken to strike a whole path. Both only add runs. Once a key may be denied or a notice refused, both ends
+// can fail at no cost.
 #pragma once
 
 #include <vector>
@@ -24,7 +25,10 @@ class Errors {
   Errors(const Program& program, const Survey& survey, const Logs& logs, System& system);
 
   bool can_fail(EndId end) const { return !ends_[end].health.constant(); }
-  bool is_closed_somewhere(EndId end) const { return survey_.takers(Code::kClose, end).any(); }
+  // Its error may come from a `close` or from a key that it denies, and so need no request of its own.
+  bool can_stop_itself(EndId end) const {
+    return survey_.takers(Code::kClose, end).any() || survey_.can_be_denied(peer_of(end));
+  }
   Term health(EndId end) const { return ends_[end].health; }
   Formula in_error(EndId end) const { return health(end) >= kInError; }
 
@@ -42,6 +46,14 @@ class Errors {
   Term held(EndId end) const { return logs_.count(logs_[end].posted) - released(end); }
   // Polls the error completion of the request at this position.
   Command release(EndId end, Term position) const;
+
+  // From here on, if the condition holds, a request of the end may be denied.
+  Command allow_denial(EndId end, Formula condition) const;
+  Formula may_be_denied(EndId end) const { return equal(ends_[end].deniable, 1); }
+
+  // Likewise, a notice of the end may be refused, under `rnr = fail`.
+  Command allow_refusal(EndId end, Formula condition) const;
+  Formula may_be_refused(EndId end) const { return equal(ends_[end].refusable, 1); }
 
   // The ways in which a thread can find that the end is in error.
   std::vector<Command> find(EndId end) const;
@@ -63,6 +75,8 @@ class Errors {
     Term limit;    // How many of its requests can be accepted. It counts once either end is in error.
     Term flushed;  // How many requests past `polled` have had an error completion polled, or lie before one.
     Term sealed;
+    Term deniable;
+    Term refusable;
     Term hidden;
   };
 

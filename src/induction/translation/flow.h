@@ -35,6 +35,11 @@ struct Action {
   bool takes_id = false;  // A poll, whose thread may read the id.
 };
 
+// The ends at which a `poll` or `has_completion` looks.
+inline std::vector<EndId> polled_ends(const Action& action) {
+  return action.at->pick.completion_queue == kNone ? std::vector{action.picked} : action.at->pick.ids;
+}
+
 // The symbols in which a step's rule leaves what the step gives.
 struct Results {
   Term value = symbol("result");

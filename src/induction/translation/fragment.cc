@@ -30,15 +30,13 @@ const char* lack_of(Code code) {
     case Code::kDrained: case Code::kClose: case Code::kBeginSettle: case Code::kFinishSettle:
     case Code::kDeliver: case Code::kFence: case Code::kAwaitStores: case Code::kLoadFence:
     case Code::kStoreFence: case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: case Code::kAny:
-    case Code::kChoose:
+    case Code::kChoose: case Code::kPostRecv: case Code::kBeginRevoke: case Code::kFinishRevoke:
     case Code::kAbort:  // It is an alarm, whatever may permit it.
       return nullptr;
     case Code::kProgress: case Code::kLeave: return "`progress`";
     case Code::kDate: case Code::kOutdated: case Code::kRenew: case Code::kAcquire: return "`cpu = arm`";
-    case Code::kPostRecv: return "pools of receives";
     case Code::kQuiet: return "`quiet()`";
     case Code::kReset: return "`reset`";
-    case Code::kBeginRevoke: case Code::kFinishRevoke: return "`revoke`";
     case Code::kCut: return "`assume`";
     case Code::kPersist: return "`persist`";
     case Code::kStartTimer: case Code::kStopTimer: case Code::kExpired: return "timers";
@@ -51,10 +49,10 @@ const char* lack_of(Code code) {
 void admit(const Post& post) {
   const auto& [verb, remote, local, words, values, notice, signaled, fence, id, key, region, strict, notation,
                covers, persists] = post;
-  modelled(verb, remote, local, words, values, notice, signaled, id, strict, covers);
+  modelled(remote, local, words, values, notice, signaled, id, key, strict, covers);
   unbounded(fence);
   immaterial(notation, persists);
-  refuse_if(region != kNone || key != kNone, "regions");
+  refuse_if(verb == Verb::kSend && region != kNone, "a `send` that revokes");
 }
 
 void admit(const Program& program, const Instruction& at) {
@@ -67,8 +65,8 @@ void admit(const Program& program, const Instruction& at) {
   if (const char* lack = lack_of(code)) refuse(lack + (" at " + file_and_line(program.variant, where)));
   admit(post);
   const auto& [ids, pick_index, completion_queue] = pick;
-  modelled(pick_index);
-  refuse_if(completion_queue != kNone || which_variable != kNone, "shared completion queues");
+  modelled(pick_index, completion_queue);
+  refuse_if(which_variable != kNone && code != Code::kPoll, "timers");
   for (const EndId end : code == Code::kHasRoom ? ids : std::vector<EndId>()) {
     refuse_if(!program.queue_pair_of(end).states_depth, "`has_room` where `depth` is not stated");
   }
@@ -98,15 +96,12 @@ void admit(const QueuePair& pair) {
                ordered_landing, signaled, reuses, completions, receives, rnr_fails, transport, lends, strays,
                flush_bits] = pair;
   modelled(path, reliable, depth, states_depth, notices, states_notices, overflows, frees_on_ack,
-           ordered_atomics, ordered_landing);
+           ordered_atomics, ordered_landing, completions, receives, own_receives, rnr_fails);
   unbounded(unplaced, states_unplaced, stale_requests, states_stale);
-  immaterial(name, path_number, own_receives, copies, signaled, reuses, lends, strays, flush_bits);
+  immaterial(name, path_number, copies, signaled, reuses, lends, strays, flush_bits);
   refuse_if(hosts[0] == hosts[1], "a loopback");
   refuse_if(added_posts != 0 || late_receives, "a bound that a job has raised");
   refuse_if(early_notice, "`notice = early`");
-  refuse_if(completions != 0, "shared completion queues");
-  refuse_if(receives != 0, "pools of receives");
-  refuse_if(rnr_fails, "`rnr = fail`");
   switch (placement) {
     case Placement::kWord:  // It has fewer runs than the next.
     case Placement::kMessage:
@@ -128,11 +123,10 @@ void admit(const QueuePair& pair) {
 void admit(const Array& array) {
   const auto& [name, host, first, size, shape, type, initial, region, device, is_lock, doorbell_of,
                persistent, is_crash_mark] = array;
-  modelled(size, type, initial);
+  modelled(size, type, initial, region);
   immaterial(name, host, first, shape, is_lock);
-  refuse_if(region != kNone, "regions");
   refuse_if(device, "device memory");
-  refuse_if(doorbell_of != kNone, "pools of receives");
+  refuse_if(doorbell_of != kNone, "a bound that a job has raised");
   refuse_if(persistent || is_crash_mark, "crashes");
 }
 
@@ -152,7 +146,7 @@ void refuse_what_is_not_modelled(const Program& program) {
                words, paths, queue_pairs, completion_queues, pools, doorbells, regions, timers, armed_queues,
                streams, sequences, notations, threads, exprs, invariants, finals, covers, exemptions,
                exempted, points] = program;
-  modelled(loss, link_failures, paths, sequences, exprs, invariants, finals);
+  modelled(loss, link_failures, paths, regions, sequences, exprs, invariants, finals);
   unbounded(stores, states_stores);
   immaterial(old, params, dead_adapters_flush, tally, permits, survived, exempted, hosts, words, notations,
              covers, points);
@@ -168,12 +162,16 @@ void refuse_what_is_not_modelled(const Program& program) {
   refuse_if(crashes != 0, "crashes");
   refuse_if(ownership, "`ownership`");
   refuse_if(!exemptions.empty(), "`exempt`");
-  refuse_if(has_progress || !goals.empty(), "`progress`");
+  refuse_if(has_progress, "`progress`");
+  refuse_if(!goals.empty(), "duties beside a permitted `abort` or an `assume`");
   for (const QueuePair& pair : queue_pairs) admit(pair);
-  refuse_if(!completion_queues.empty(), "shared completion queues");
-  refuse_if(!pools.empty(), "pools of receives");
+  for (const auto* queues : {&completion_queues, &pools}) {
+    for (const auto& [name, host, size, ends, posted, waits_for_stores] : *queues) {
+      modelled(size, ends, posted, waits_for_stores);
+      immaterial(name, host);
+    }
+  }
   refuse_if(!doorbells.empty(), "receives that a notice can outrun");
-  refuse_if(!regions.empty(), "regions");
   refuse_if(!timers.empty(), "timers");
   refuse_if(!armed_queues.empty(), "events");
   for (const Array& array : arrays) admit(array);

@@ -6,7 +6,9 @@ namespace ringcheck::induction {
 
 bool can_fail(const Program& program, const Survey& survey, EndId end) {
   return (program.loss + program.link_failures > 0 && !program.queue_pair_of(end).reliable) ||
-         survey.takers(Code::kClose, end).any() || survey.takers(Code::kClose, peer_of(end)).any();
+         survey.takers(Code::kClose, end).any() || survey.takers(Code::kClose, peer_of(end)).any() ||
+         survey.can_be_denied(end) || survey.can_be_denied(peer_of(end)) ||
+         program.queue_pair_of(end).rnr_fails;
 }
 
 Logs::Logs(const Values& values, const Survey& survey, const Sites& sites,
@@ -96,7 +98,8 @@ void Logs::add_fields(uint32_t number) {
   if (site.notice) own.payload = field("payload", site.notice->modulus);
   if (site.kind == SiteKey::kAdd)
     own.addend = site.least_addend == site.most_addend ? site.most_addend : field("addend");
-  if (site.kind == SiteKey::kStore) return;
+  if (!site.is_request()) return;
+  if (site.region != kNone && survey_.can_be_denied(site.log)) own.key = field("key");
   if (survey_.takes_ids(site.log)) own.id = field("id");
   if (!logs_[sites_.store_log(site.thread)].sites.empty()) own.stores = field("stores");
 }
@@ -125,8 +128,8 @@ uint32_t Logs::add_sum(RunningSum sum, const std::string& name, bool is_placed, 
   const uint32_t index = sums_.size();
   const auto signals = [&](uint32_t other) { return sites_.all()[other].is_ever[1]; };
   // Error completions take no `OK`, but they need the sums of their entries.
-  const bool has_polls = site.kind != SiteKey::kStore &&
-                         (std::ranges::any_of(log.sites, signals) || survey_.takes_ids(site.log));
+  const bool has_polls =
+      site.is_request() && (std::ranges::any_of(log.sites, signals) || survey_.takes_ids(site.log));
   log.posted[index] = system_.add_counter("posted." + name);
   if (is_placed) log.placed[index] = system_.add_counter("placed." + name);
   if (is_polled && has_polls) log.polled[index] = system_.add_counter("polled." + name);
@@ -176,7 +179,7 @@ void Logs::add_views(uint32_t number) {
   const Site& site = sites_.all()[number];
   const Log& log = logs_[site.log];
   Entries& own = entries_[number];
-  std::vector<Term> operands = {own.slot, own.source_slot, own.payload, own.addend, own.stores};
+  std::vector<Term> operands = {own.slot, own.source_slot, own.payload, own.addend, own.key, own.stores};
   operands.insert(operands.end(), own.values.begin(), own.values.end());
   own.waiting = add_view(number, log.placed, own.count, operands, false);
   if (!own.slot.constant()) system_.views[own.waiting].slot_field = log.placed.size();

@@ -48,6 +48,7 @@ struct Entries {
   Term payload;
   Term addend;
   Term id;
+  Term key;
   Term stores;  // How many stores its thread had buffered before it.
 
   uint32_t count = kNone;  // Sums.

@@ -10,12 +10,13 @@ constexpr int64_t kFewInAWord = 5;
 }  // namespace
 
 Memory::Memory(const Values& values, const Survey& survey, const Sites& sites, const Logs& logs,
-               const Errors& errors, System& system)
+               const Errors& errors, const Regions& regions, System& system)
     : values_(values),
       survey_(survey),
       sites_(sites),
       logs_(logs),
       errors_(errors),
+      regions_(regions),
       system_(system),
       contents_(survey.layout().locations().size()) {
   for (uint32_t location = 0; location < contents_.size(); ++location) {
@@ -125,7 +126,7 @@ Formula Memory::can_show_early(uint32_t number) const {
   if (site.kind != SiteKey::kWrite) return false;
   const Term position = logs_.position(site.log);
   const Term placed = logs_.count(logs_[site.log].placed);
-  const Formula can_show = !errors_.is_sealed(site.log) && is_sent(number);
+  const Formula can_show = !errors_.is_sealed(site.log) && is_sent(number) && regions_.admits(number);
   if (values_.program().queue_pair_of(site.log).placement == Placement::kAny)
     return can_show && position >= placed;
   return site.words.size() > 1 && can_show && equal(position, placed) &&
@@ -139,7 +140,7 @@ Formula Memory::is_sent(uint32_t site) const {
 
 uint32_t Memory::store_site(uint32_t thread, uint32_t location) const {
   for (const uint32_t site : logs_[sites_.store_log(thread)].sites) {
-    if (sites_.all()[site].words[0] == location) return site;
+    if (sites_.all()[site].words == std::vector{location}) return site;
   }
   return kNone;
 }

@@ -10,14 +10,14 @@
 
 #include <vector>
 
-#include "induction/translation/errors.h"
+#include "induction/translation/regions.h"
 
 namespace ringcheck::induction {
 
 class Memory {
  public:
   Memory(const Values& values, const Survey& survey, const Sites& sites, const Logs& logs,
-         const Errors& errors, System& system);
+         const Errors& errors, const Regions& regions, System& system);
 
   const Type& type_of(uint32_t location) const;
   // What the location holds once it is given the value, with an alarm if that does not fit.
@@ -58,6 +58,7 @@ class Memory {
   const Sites& sites_;
   const Logs& logs_;
   const Errors& errors_;
+  const Regions& regions_;
   const System& system_;
   std::vector<Contents> contents_;
   std::map<uint32_t, Term> newest_;  // By the site of a store to a single word that its thread also reads.

@@ -48,7 +48,9 @@ Alternatives store_rule(const Counters& counters, const Action& action) {
 
 // Only the thread itself can fill its buffer again.
 Alternatives fence_rule(const Counters& counters, const Action& action) {
-  const Formula is_empty = has_empty_buffer(counters, action.thread);
+  // The program has such a wait before a `post_recv`, but a search with late receives has none.
+  const bool is_sure = action.at->code == Code::kFence || counters.program.pools.empty();
+  const Formula is_empty = is_sure ? has_empty_buffer(counters, action.thread) : true;
   return {{Command().assume(is_empty), is_empty.is(true) ? Mover::kBoth : Mover::kLater}};
 }
 

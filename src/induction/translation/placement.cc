@@ -12,7 +12,8 @@ void show_word(const Counters& counters, uint32_t site, size_t word, Command& co
 // "Nothing passes an update." Under `atomics = ordered`, nothing passes an atomic at all.
 Formula request_can_be_placed(const Counters& counters, uint32_t site) {
   const EndId end = counters.sites.all()[site].log;
-  return counters.memory.is_sent(site) && counters.errors.may_be_accepted(end, counters.logs.position(end)) &&
+  return counters.memory.is_sent(site) && counters.regions.admits(site) &&
+         counters.errors.may_be_accepted(end, counters.logs.position(end)) &&
          counters.replies.has_no_update(end) &&
          (!counters.program.queue_pair_of(end).ordered_atomics || counters.replies.have_all_run(end));
 }
@@ -20,7 +21,7 @@ Formula request_can_be_placed(const Counters& counters, uint32_t site) {
 Command place_entry(const Counters& counters, uint32_t number) {
   const Site& site = counters.sites.all()[number];
   const Point& placed = counters.logs[site.log].placed;
-  Formula is_next = site.kind == SiteKey::kStore ? Formula(true) : request_can_be_placed(counters, number);
+  Formula is_next = site.is_request() ? request_can_be_placed(counters, number) : true;
   for (const auto& [sum, before] : counters.logs.before_entry(placed))
     is_next = is_next && equal(before, placed.at(sum));
   Command command = Command().pick(counters.logs.entries(number).waiting, is_next);

@@ -3,21 +3,6 @@
 namespace ringcheck::induction {
 namespace {
 
-// "A notice without a receive waits, and so do the packets behind it." A job may raise the number of
-// receives.
-Formula may_stall(const Counters& counters, EndId end) {
-  const Log& log = counters.logs[end];
-  return counters.logs.notices(log.posted) - counters.logs.count(log.received) >
-         counters.program.notice_places(peer_of(end));
-}
-
-Formula is_stalled(const Counters& counters, EndId end) {
-  const Log& log = counters.logs[end];
-  const Term placed = counters.logs.notices(log.placed);
-  return placed < counters.logs.notices(log.posted) &&
-         placed - counters.logs.count(log.received) >= counters.program.notice_places(peer_of(end));
-}
-
 Formula is_all_placed(const Log& log) {
   Formula is = true;
   for (const auto& [sum, placed] : log.placed) is = is && equal(placed, log.posted.at(sum));
@@ -28,11 +13,17 @@ Formula is_all_placed(const Log& log) {
 Formula surely_has_completion(const Counters& counters, EndId end) {
   const Errors& errors = counters.errors;
   const Formula has_failed_request =
-      errors.is_hidden(end) ||
-      (equal(errors.health(end), Errors::kInError) && !errors.is_closed_somewhere(end)) ||
+      (errors.is_hidden(end) && !errors.may_be_denied(peer_of(end))) ||
+      (equal(errors.health(end), Errors::kInError) && !errors.can_stop_itself(end)) ||
       (equal(errors.health(end), Errors::kErrorPolled) && errors.held(end) > 0);
   return has_failed_request ||
-         (awaits_signaled(counters, end) && (errors.in_error(end) || !is_stalled(counters, end)));
+         (awaits_signaled(counters, end) && (errors.is_down(end) || !counters.receives.is_stalled(end)));
+}
+
+Formula may_lack_completions(const Counters& counters, const Action& action) {
+  Formula may_lack = true;
+  for (const EndId end : polled_ends(action)) may_lack = may_lack && !surely_has_completion(counters, end);
+  return may_lack;
 }
 
 Alternatives either_answer(const Counters& counters, Formula may_be_true, Formula may_be_false) {
@@ -53,7 +44,7 @@ Formula quiet_formula(const Counters& counters) {
         is_all_placed(log) && counters.replies.have_all_run(end) && counters.replies.have_all_landed(end);
     quiet = quiet && counters.errors.hidden_error_has_cause(end) && counters.replies.has_no_update(end) &&
             counters.logs.count(log.polled) <= counters.logs.count(log.placed) &&
-            (is_served || counters.errors.is_down(end) || is_stalled(counters, end));
+            (is_served || counters.errors.is_down(end) || counters.receives.is_stalled(end));
   }
   return quiet;
 }
@@ -62,10 +53,14 @@ std::optional<Alternatives> quiet_rule_of(const Counters& counters, const Action
   const EndId end = action.picked;
   const Errors& errors = counters.errors;
   switch (action.at->code) {
-    case Code::kHasCompletion:
-      return either_answer(counters,
-                           awaits_signaled(counters, end) || (errors.is_down(end) && errors.held(end) > 0),
-                           !surely_has_completion(counters, end));
+    case Code::kHasCompletion: {
+      Formula may_have = false;
+      for (const EndId each : polled_ends(action)) {
+        may_have =
+            may_have || awaits_signaled(counters, each) || (errors.is_down(each) && errors.held(each) > 0);
+      }
+      return either_answer(counters, may_have, may_lack_completions(counters, action));
+    }
     case Code::kHasNotice:
       return either_answer(counters, has_placed_notice(counters, peer_of(end)),
                            !has_placed_notice(counters, peer_of(end)));
@@ -83,7 +78,7 @@ std::optional<Alternatives> quiet_rule_of(const Counters& counters, const Action
 }
 
 Formula may_wait_when_quiet(const Counters& counters, const Action& action) {
-  return action.at->code == Code::kPoll ? !surely_has_completion(counters, action.picked)
+  return action.at->code == Code::kPoll ? may_lack_completions(counters, action)
                                         : !has_placed_notice(counters, peer_of(action.picked));
 }
 
@@ -103,7 +98,7 @@ Formula may_stay_full(const Counters& counters, EndId end, Formula may_be_down) 
   const QueuePair& pair = counters.program.queue_pair_of(end);
   const Log& log = counters.logs[end];
   return counters.errors.held(end) >= pair.depth &&
-         (pair.holds_places() || may_be_down || may_stall(counters, end) ||
+         (pair.holds_places() || may_be_down || counters.receives.may_stall(end) ||
           counters.logs.signaled(log.posted) - counters.logs.signaled(log.polled) >= pair.depth);
 }
 

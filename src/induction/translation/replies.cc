@@ -3,12 +3,13 @@
 namespace ringcheck::induction {
 
 Replies::Replies(const Values& values, const Sites& sites, const Logs& logs, const Errors& errors,
-                 const Memory& memory, System& system)
+                 const Regions& regions, const Memory& memory, System& system)
     : values_(values),
       program_(values.program()),
       sites_(sites),
       logs_(logs),
       errors_(errors),
+      regions_(regions),
       memory_(memory) {
   for (uint32_t number = 0; number < sites.all().size(); ++number) {
     const Site& site = sites.all()[number];
@@ -88,7 +89,7 @@ Formula Replies::are_answered(EndId end, const Point& point) const {
   for (const uint32_t site : log.sites) {
     const uint32_t count = logs_.entries(site).count;
     if (sites_.all()[site].proves_placement()) are = are && point.at(count) <= log.placed.at(count);
-    if (bags_.contains(site)) are = are && implies(errors_.is_sealed(end), have_run(site, point));
+    if (bags_.contains(site)) are = are && implies(is_stopped(site), have_run(site, point));
     if (const auto single = singles_.find(site); single != singles_.end()) {
       are = are && (point.at(count) < single->second.number || equal(single->second.phase, kIdle));
     }
@@ -131,7 +132,7 @@ Formula Replies::have_all_landed(EndId end) const {
 Command Replies::drop_results(EndId end) const {
   Command command;
   for (const uint32_t site : logs_[end].sites) {
-    if (!singles_.contains(site) || errors_.is_closed_somewhere(end)) continue;
+    if (!singles_.contains(site) || errors_.can_stop_itself(end)) continue;
     const Single& single = singles_.at(site);
     // "A late atomic runs, and nobody gets its result."
     const Formula can_run = sites_.all()[site].kind == SiteKey::kAtomic && equal(single.phase, kDue);
@@ -140,18 +141,37 @@ Command Replies::drop_results(EndId end) const {
   return command;
 }
 
+Command Replies::finish_atomics(uint32_t region) const {
+  Command command;
+  for (uint32_t site = 0; site < sites_.all().size(); ++site) {
+    if (sites_.all()[site].region != region || !sites_.all()[site].updates()) continue;
+    const Log& log = logs_[sites_.all()[site].log];
+    if (bags_.contains(site)) {
+      if (!log.polled.empty()) command.assume(have_run(site, log.polled));
+      command.then(regions_.bar(site, !have_run(site, log.posted)));
+    } else {
+      command.assume(equal(singles_.at(site).is_updating, 0))
+          .then(regions_.bar(site, equal(singles_.at(site).phase, kDue)));
+    }
+  }
+  return command;
+}
+
+// None of its atomics will ever run.
+Formula Replies::is_stopped(uint32_t site) const {
+  return errors_.is_sealed(sites_.all()[site].log) || regions_.is_barred(site);
+}
+
 // As many as lie before the point, and with as great a sum.
 Formula Replies::have_run(uint32_t site, const Point& point) const {
   const Entries& entries = logs_.entries(site);
   return point.at(entries.count) <= bags_.at(site).ran &&
-         (entries.addends == kNone ||
-          (entries.addends != kNone ? point.at(entries.addends) : 0) <= bags_.at(site).added);
+         (entries.addends == kNone ? true : point.at(entries.addends) <= bags_.at(site).added);
 }
 
-// "After a `close`, a result can still land. No result lands after any other error."
-Formula Replies::may_land(EndId end) const {
-  return errors_.is_closed_somewhere(end) || !errors_.in_error(end);
-}
+// "After a `close`, or after the end has denied a key, a result can still land. No result lands after any
+// other error."
+Formula Replies::may_land(EndId end) const { return errors_.can_stop_itself(end) || !errors_.in_error(end); }
 
 Command Replies::add(uint32_t number) const {
   const Site& site = sites_.all()[number];
@@ -159,7 +179,7 @@ Command Replies::add(uint32_t number) const {
   const Bag& bag = bags_.at(number);
   const auto waits = [&](uint32_t of) {
     const EndId end = sites_.all()[of].log;
-    return !errors_.is_sealed(end) && bags_.at(of).ran < logs_[end].placed.at(logs_.entries(of).count);
+    return !is_stopped(of) && bags_.at(of).ran < logs_[end].placed.at(logs_.entries(of).count);
   };
   Command command = Command().assume(waits(number));
   for (const auto& [other, unused] : bags_) {
@@ -203,7 +223,7 @@ Command Replies::execute(uint32_t number, bool updates) const {
   Command command;
   command.assume(equal(single.phase, kDue) &&
                  logs_[site.log].placed.at(logs_.entries(number).count) >= single.number &&
-                 !errors_.is_sealed(site.log));
+                 !is_stopped(number));
   for (const auto& [other, rival] : singles_) {
     if (same_adapter(program_, peer_of(sites_.all()[other].log), peer_of(site.log))) {
       command.assume(equal(rival.is_updating, 0));

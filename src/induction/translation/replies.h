@@ -25,7 +25,7 @@ struct FabricRule {
 class Replies {
  public:
   Replies(const Values& values, const Sites& sites, const Logs& logs, const Errors& errors,
-          const Memory& memory, System& system);
+          const Regions& regions, const Memory& memory, System& system);
 
   // What the post does besides appending its entry, which comes after this.
   Command post(const Action& action, uint32_t site) const;
@@ -38,6 +38,8 @@ class Replies {
   // All its atomics that `placed` has passed have run, and their updates are visible.
   Formula have_all_run(EndId end) const;
   Formula have_all_landed(EndId end) const;
+  // At the end of a `revoke`: the atomics that were accepted for the region have run or are dropped.
+  Command finish_atomics(uint32_t region) const;
   // At the end's first error completion.
   Command drop_results(EndId end) const;
 
@@ -59,6 +61,7 @@ class Replies {
   };
 
   Formula have_run(uint32_t site, const Point& point) const;
+  Formula is_stopped(uint32_t site) const;
   Formula may_land(EndId end) const;
   Command add(uint32_t site) const;
   Command sample(uint32_t site) const;
@@ -71,6 +74,7 @@ class Replies {
   const Sites& sites_;
   const Logs& logs_;
   const Errors& errors_;
+  const Regions& regions_;
   const Memory& memory_;
   std::map<uint32_t, Bag> bags_;  // By site.
   std::map<uint32_t, Single> singles_;

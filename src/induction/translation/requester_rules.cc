@@ -10,6 +10,7 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr int64_t kRetryStatus = 1;
+constexpr int64_t kAccessStatus = 4;
 
 void check_room(const Counters& counters, const Action& action, Command& command) {
   const EndId end = action.picked;
@@ -21,6 +22,21 @@ void check_room(const Counters& counters, const Action& action, Command& command
     command.alarm(may_stay_full(counters, end, counters.errors.can_fail(end)),
                   "a post that may wait for ever" + here);
   }
+}
+
+// Each request that awaits its poll may come to have a completion, if it is signaled or its end can fail.
+void check_completion_queue(const Counters& counters, const Action& action, Command& command) {
+  const uint32_t queue = counters.program.completion_queue_of(action.picked);
+  if (queue == kNone) return;
+  Term most;
+  for (const EndId end : counters.program.completion_queues[queue].ends) {
+    const Log& log = counters.logs[end];
+    most = most + (counters.errors.can_fail(end)
+                       ? counters.errors.held(end)
+                       : counters.logs.signaled(log.posted) - counters.logs.signaled(log.polled));
+  }
+  command.alarm(most > counters.program.completion_queues[queue].size,
+                "more completions than their queue holds" + counters.values.at(action.at->where));
 }
 
 // Inline words are checked at the post. So are sources here, though the program checks them later.
@@ -111,11 +127,16 @@ Alternatives post_rule(const Counters& counters, const Action& action) {
     command.set(entry.stores,
                 counters.logs.count(counters.logs[counters.sites.store_log(action.thread)].posted));
   }
-  command.then(counters.replies.post(action, number)).then(counters.logs.append(number, action.signaled));
+  command.then(counters.regions.post(action, number))
+      .then(counters.replies.post(action, number))
+      .then(counters.logs.append(number, action.signaled));
+  if (site.notice) command.then(counters.receives.note_post(action.picked));
+  check_completion_queue(counters, action, command);
   const auto is_shared = [&](uint32_t source) {
     return counters.survey.use_of(source).others_use(action.thread);
   };
   const bool moves =
+      entry.key.constant() &&
       is_alone_in(counters, action,
                   {Code::kPost, Code::kHasRoom, Code::kClose, Code::kFailed, Code::kDrained}) &&
       !(site.has_sources() && std::ranges::any_of(site.locals, is_shared));
@@ -135,11 +156,16 @@ Alternatives poll_rule(const Counters& counters, const Action& action) {
   if (counters.logs[end].sites.empty()) return ways;
   for (const Command& finding : errors.find(end)) {
     // The first status tells why the end failed.
-    for (const auto& [is_first, status] :
-         {std::pair(true, kRetryStatus), {true, kFlushedStatus}, {false, kFlushedStatus}}) {
-      if (is_first && status == kFlushedStatus && !errors.is_closed_somewhere(end)) continue;
+    for (const auto& [is_first, status] : {std::pair(true, kRetryStatus),
+                                           {true, kFlushedStatus},
+                                           {true, kRefusedStatus},
+                                           {true, kAccessStatus},
+                                           {false, kFlushedStatus}}) {
+      if (is_first && status == kFlushedStatus && !errors.can_stop_itself(end)) continue;
       for (const Command& failure : failed_requests(counters, action, is_first)) {
-        Command command = Command(finding).assume(errors.held(end) > 0);
+        Command command = Command(finding).assume(errors.held(end) > 0 &&
+                                                  (status != kAccessStatus || errors.may_be_denied(end)) &&
+                                                  (status != kRefusedStatus || errors.may_be_refused(end)));
         command.assume(equal(errors.health(end), is_first ? Errors::kInError : Errors::kErrorPolled))
             .then(failure);
         if (is_first) command.then(counters.replies.drop_results(end));

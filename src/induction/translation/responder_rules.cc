@@ -1,4 +1,4 @@
-// docs/fabric.md: `recv` and `has_notice`, with "Delayed notices".
+// docs/fabric.md: `post_recv`, `recv` and `has_notice`, with "Delayed notices".
 //
 // Notices keep their order. One that is placed here may still be delayed in the program's state, so a test
 // for it may be false.
@@ -7,7 +7,15 @@
 
 namespace ringcheck::induction {
 
-// A receive that comes back later holds up no move here.
+// Moving a receive earlier would hide a refusal, unless it then waits in the store buffer.
+Alternatives post_recv_rule(const Counters& counters, const Action& action) {
+  const std::vector<EndId>& ends = counters.program.pools[action.at->number].ends;
+  const auto can_refuse = [&](EndId end) { return counters.program.queue_pair_of(end).rnr_fails; };
+  const bool shows_at_once = counters.sites.site_of(action) == kNone && std::ranges::any_of(ends, can_refuse);
+  return {{counters.receives.give(action), shows_at_once ? Mover::kNeither : Mover::kEarlier}};
+}
+
+// A receive that comes back later only lets more notices be refused.
 Alternatives recv_rule(const Counters& counters, const Action& action) {
   const EndId sender = peer_of(action.picked);
   const Log& log = counters.logs[sender];
@@ -24,8 +32,8 @@ Alternatives recv_rule(const Counters& counters, const Action& action) {
     const Entries& entry = counters.logs.entries(site);
     Command command = Command().pick(entry.waiting, is_next);
     command.then(Logs::move(log.received, counters.logs.after_entry(log.received, site)));
-    ways.push_back(
-        {command.set(counters.results.value, form->factor * value_of(entry.payload) + form->offset), mover});
+    command.set(counters.results.value, form->factor * value_of(entry.payload) + form->offset);
+    ways.push_back({command.then(counters.receives.give(action)), mover});
   }
   return ways;
 }

@@ -21,6 +21,19 @@ Alternatives any_rule(const Counters& counters, const Action& action) {
   return {{command.set(counters.results.value, chosen), Mover::kBoth}};
 }
 
+// "Shared completion queues": a call takes or finds the oldest completion of any one of the ends.
+Alternatives at_any_end(Alternatives (*rule)(const Counters&, const Action&), const Counters& counters,
+                        Action action) {
+  const std::vector<EndId> ends = polled_ends(action);
+  Alternatives ways;
+  for (size_t which = 0; which < ends.size(); ++which) {
+    action.picked = ends[which];
+    for (Alternative& way : rule(counters, action))
+      ways.emplace_back(std::move(way)).command.set(counters.results.which, which);
+  }
+  return ways;
+}
+
 }  // namespace
 
 Alternatives rule_of(const Counters& counters, const Action& action) {
@@ -36,9 +49,10 @@ Alternatives rule_of(const Counters& counters, const Action& action) {
     case Code::kFence: case Code::kAwaitStores: return fence_rule(counters, action);
     case Code::kCpuFetchAdd: case Code::kCpuCompareSwap: return cpu_atomic_rule(counters, action);
     case Code::kPost: return post_rule(counters, action);
-    case Code::kPoll: return poll_rule(counters, action);
-    case Code::kHasCompletion: return has_completion_rule(counters, action);
+    case Code::kPoll: return at_any_end(poll_rule, counters, action);
+    case Code::kHasCompletion: return at_any_end(has_completion_rule, counters, action);
     case Code::kHasRoom: return has_room_rule(counters, action);
+    case Code::kPostRecv: return post_recv_rule(counters, action);
     case Code::kRecv: return recv_rule(counters, action);
     case Code::kHasNotice: return has_notice_rule(counters, action);
     case Code::kFailed: return failed_rule(counters, action);
@@ -46,6 +60,8 @@ Alternatives rule_of(const Counters& counters, const Action& action) {
     case Code::kDrained: return drained_rule(counters, action);
     case Code::kBeginSettle: return begin_settle_rule(counters, action);
     case Code::kFinishSettle: return finish_settle_rule(counters, action);
+    case Code::kBeginRevoke: return {{counters.regions.begin_revoke(action.at->number, action.at->where)}};
+    case Code::kFinishRevoke: return {{counters.replies.finish_atomics(action.at->number).then(counters.regions.finish_revoke(action.at->number))}};
     default: die("fragment.cc admits a step that has no rule");
   }
   // clang-format on

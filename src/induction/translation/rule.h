@@ -35,6 +35,7 @@ Alternatives has_completion_rule(const Counters& counters, const Action& action)
 Alternatives has_room_rule(const Counters& counters, const Action& action);
 
 // responder_rules.cc
+Alternatives post_recv_rule(const Counters& counters, const Action& action);
 Alternatives recv_rule(const Counters& counters, const Action& action);
 Alternatives has_notice_rule(const Counters& counters, const Action& action);
 

@@ -28,7 +28,8 @@ Sites::Sites(const Values& values, const Survey& survey)
     if (!key) continue;
     const auto [found, is_new] = known.try_emplace(*key, sites_.size());
     if (is_new) {
-      const std::string_view verb = key->kind == SiteKey::kStore ? "store" : name_of(action->at->post.verb);
+      const std::string_view verb =
+          key->is_request() ? name_of(action->at->post.verb) : kInstructions[action->at->code].name;
       sites_.push_back({*key, fmt::format("{}{}", verb, sites_.size()), action->at->where});
     }
     numbers_[action] = found->second;
@@ -50,6 +51,10 @@ uint32_t Sites::site_of(const Action& action) const {
   return found == numbers_.end() ? kNone : found->second;
 }
 
+uint32_t Sites::receives_of(const Program& program, EndId end) {
+  return program.pool_of(end) != kNone ? program.pool_of(end) : program.pools.size() + end;
+}
+
 Term Sites::payload_of(Term notice, const NoticeForm& form) { return div(notice - form.offset, form.factor); }
 
 std::optional<SiteKey> Sites::key_of(const Action& action) const {
@@ -59,8 +64,23 @@ std::optional<SiteKey> Sites::key_of(const Action& action) const {
     if (program_.cpu == Cpu::kSc || !survey_.use_of(location).others_use(action.thread)) return std::nullopt;
     return SiteKey{.log = store_log(action.thread), .thread = action.thread, .words = {location}};
   }
+  for (EndId end = 0; end < program_.ends() && program_.cpu != Cpu::kSc; ++end) {
+    if (program_.queue_pair_of(end).rnr_fails && gives_receive(program_, at, end) &&
+        (at.code != Code::kRecv || end == action.picked)) {
+      return SiteKey{.log = store_log(action.thread),
+                     .thread = action.thread,
+                     .kind = SiteKey::kReceive,
+                     .receives = receives_of(program_, end)};
+    }
+  }
   if (at.code != Code::kPost) return std::nullopt;
-  SiteKey key{.log = action.picked, .thread = action.thread, .swaps = at.post.verb == Verb::kCompareSwap};
+  SiteKey key{.log = action.picked,
+              .thread = action.thread,
+              .swaps = at.post.verb == Verb::kCompareSwap,
+              .region = at.post.region};
+  if (key.region != kNone && program_.queue_pair_of(key.log).placement == Placement::kAny) {
+    refuse("a region under `placement = any`" + values_.at(at.where));
+  }
   if (!is_flush(at.post.verb)) {
     key.words = locations_of(action, action.word);
     key.locals = locations_of(action, action.local);

@@ -20,6 +20,7 @@ struct NoticeForm {
 
 struct SiteKey {
   enum Kind : uint8_t {
+    kReceive,  // One that is given behind stores, where a notice that misses it is refused.
     kStore,
     kWrite,
     kSend,
@@ -34,14 +35,18 @@ struct SiteKey {
   uint32_t thread = 0;
   Kind kind = kStore;
   bool swaps = false;
+  uint32_t region = kNone;
+  uint32_t receives = kNone;     // Of a kReceive: see Sites::receives_of().
   std::vector<uint32_t> words;   // The location of each word that it stores, writes, reads or updates.
   std::vector<uint32_t> locals;  // Of each source or result.
   std::optional<NoticeForm> notice;
   uint32_t send_pc = kNone;  // Two `send`s may mean different things.
   auto operator<=>(const SiteKey&) const = default;
 
+  bool is_request() const { return kind > kStore; }
   bool writes() const { return kind == kStore || kind == kWrite; }
   bool has_sources() const { return kind == kWrite && !locals.empty(); }
+  bool updates() const { return kind == kAdd || kind == kAtomic; }
   bool has_result() const { return kind == kRead || kind == kAtomic; }
   // Its success shows that all before it is visible.
   bool proves_placement() const { return kind >= kFlush; }
@@ -61,10 +66,12 @@ class Sites {
   Sites(const Values& values, const Survey& survey);
 
   const std::vector<Site>& all() const { return sites_; }
-  // Of a post, or of a store. kNone for a store that acts at once.
+  // Of a post, a store or a call that gives a receive. kNone if it makes no entry.
   uint32_t site_of(const Action& action) const;
   uint32_t store_log(uint32_t thread) const { return program_.ends() + thread; }
 
+  // The end's pool; or without one, the number of pools plus the end.
+  static uint32_t receives_of(const Program& program, EndId end);
   static Term payload_of(Term notice, const NoticeForm& form);
 
  private:

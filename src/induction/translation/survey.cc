@@ -53,6 +53,11 @@ Survey::Survey(const Values& values, const std::vector<std::vector<Spot>>& flows
   for (const Address& address : watched_words(values))
     uses_[layout_.cell_of(address).location].is_read = true;
   for (const Action* action : actions_) note(*action);
+  for (const Action* action : actions_) {
+    const uint32_t region = action->at->post.region;
+    if (region != kNone && (action->key != Term(0) || takers(Code::kBeginRevoke, region).any()))
+      deniable_.insert(action->picked);
+  }
 }
 
 std::vector<Cell> Survey::cells_of(const Address& address, uint32_t words) const {
@@ -70,9 +75,7 @@ const Threads& Survey::takers(Code code, uint32_t subject) const {
 
 void Survey::note(const Action& action) {
   const Instruction& at = *action.at;
-  const std::vector<uint32_t> subjects = at.pick.completion_queue != kNone ? at.pick.ids
-                                         : at.pick.ids.empty()             ? std::vector{at.number}
-                                                                           : std::vector{action.picked};
+  const std::vector<uint32_t> subjects = at.pick.ids.empty() ? std::vector{at.number} : polled_ends(action);
   for (const uint32_t subject : subjects) {
     takers_[{at.code, subject}].add(action.thread);
     if (action.takes_id) ids_taken_.insert(subject);

@@ -14,6 +14,7 @@ class Threads {
  public:
   void add(uint32_t thread) { threads_.insert(thread); }
   bool any() const { return !threads_.empty(); }
+  bool several() const { return threads_.size() > 1; }
   bool has(uint32_t thread) const { return threads_.contains(thread); }
   bool any_but(uint32_t thread) const { return threads_.size() > (has(thread) ? 1U : 0U); }
 
@@ -50,6 +51,8 @@ class Survey {
 
   // Those that take such a step on that end, stream, pool or region.
   const Threads& takers(Code code, uint32_t subject) const;
+  // Whether a post of the end can show a key that is wrong, or becomes so.
+  bool can_be_denied(EndId end) const { return deniable_.contains(end); }
   bool takes_ids(EndId end) const { return ids_taken_.contains(end); }
 
   const std::vector<const Action*>& actions() const { return actions_; }
@@ -63,6 +66,7 @@ class Survey {
   std::map<std::pair<Code, uint32_t>, Threads> takers_;
   Threads nobody_;
   std::set<EndId> ids_taken_;
+  std::set<EndId> deniable_;
 };
 
 }  // namespace ringcheck::induction

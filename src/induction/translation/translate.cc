@@ -61,7 +61,9 @@ void add_memory(const Counters& counters, Correspondence& correspondence) {
     const MemoryLocation& location = counters.survey.layout().locations()[number];
     const Memory::Contents& contents = counters.memory.contents(number);
     const uint32_t address = counters.program.arrays[location.array].first + location.first;
-    if (contents.word) correspondence.words.push_back({address, *contents.word});
+    const bool is_inside =
+        location.first >= 0 && location.first < counters.program.arrays[location.array].size;
+    if (contents.word && is_inside) correspondence.words.push_back({address, *contents.word});
     if (contents.ring != kNone)
       correspondence.rings.push_back({address, static_cast<uint32_t>(location.stride), contents.ring});
   }
