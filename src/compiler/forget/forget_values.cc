@@ -65,6 +65,24 @@ Value floor_of(const Forgetting& forgetting, const PassedValues& passed) {
   return floor;
 }
 
+// No greater follower has been passed. A queue is full of those, and need not be gone through for them.
+Value last_passed(Emitter& code, const PassedValues& passed, const Type& followers, Value cursor) {
+  const int64_t low = passed.source.values.low;
+  std::map<int64_t, int64_t> lasts;  // By the cursor that passes them.
+  for (int64_t value = followers.low; value <= followers.high; ++value) {
+    if (passed.leaders[value - low] != value) lasts[passed.passed_at[value - low]] = value;
+  }
+  if (lasts.empty()) return followers.high;
+  const int64_t first = lasts.begin()->first;
+  const uint64_t span = static_cast<uint64_t>(lasts.rbegin()->first) - first;
+  if (span >= PassedValues::kMostValues) return followers.high;
+  std::vector<uint64_t> by_cursor(span + 1);  // Less `low`.
+  for (const auto& [at, value] : lasts) by_cursor[at - first] = value - low;
+  std::inclusive_scan(by_cursor.begin(), by_cursor.end(), by_cursor.begin(), std::ranges::max);
+  const Value index = select(cursor < first, 0, select(cursor < lasts.rbegin()->first, cursor - first, span));
+  return code.table(by_cursor, index) + low;
+}
+
 void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
   const Type& values = passed.source.values;
   const Value cursor = floor_of(forgetting, passed);
@@ -75,7 +93,8 @@ void forget_passed(const Forgetting& forgetting, const PassedValues& passed) {
     return select(cursor >= entry(passed.passed_at), entry(passed.leaders), value);
   };
   const Type followers = followers_of(values, [&](int64_t offset) { return passed.leaders[offset]; });
-  replace_values(forgetting.codegen, passed.source, {followers.low, followers.high, stand_in});
+  replace_values(forgetting.codegen, passed.source,
+                 {followers.low, last_passed(forgetting.code, passed, followers, cursor), stand_in});
 }
 
 Value is_delivered(const Codegen& codegen, uint32_t stream, Value number) {
