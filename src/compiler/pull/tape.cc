@@ -9,7 +9,8 @@ namespace ringcheck::compiler {
 namespace {
 
 constexpr uint32_t kMostOperationsOfAPull = 1 << 12;
-constexpr size_t kMostBytes = 64 << 20;
+constexpr size_t kMostBytes = 256 << 20;
+constexpr size_t kMostBytesWithoutLimit = 64 << 20;
 constexpr size_t kShareOfAllTapes = 8;          // Together they keep at most this part of a limit on memory.
 constexpr uint32_t kPullsOfAnAudit = 1021;      // One in so many is called even if it could be played.
 constexpr uint32_t kMostEventsOfAState = 4096;  // Each can take a few frames of the stack.
@@ -20,12 +21,15 @@ constexpr uint64_t kOpenWork = 64;  // And 2 for each event.
 
 std::atomic<size_t> tapes_in_use = 0;
 
-// A tape cannot go to disk, and a search that is short of memory can empty no other thread's.
-size_t most_bytes_of_a_tape() {
-  const uint64_t limit = memory_limit_bytes();
-  return limit == 0
-             ? kMostBytes
-             : std::min(kMostBytes, limit / kShareOfAllTapes / tapes_in_use.load(std::memory_order_relaxed));
+std::atomic<size_t> bytes_of_all_tapes = 0;
+
+// A tape cannot go to disk, and a search that is short of memory can empty no other thread's. Most tapes stay
+// small, so one may borrow what they leave.
+size_t most_bytes_of_a_tape(size_t own) {
+  const uint64_t pool = memory_limit_bytes() / kShareOfAllTapes;
+  if (pool == 0) return kMostBytesWithoutLimit;
+  const size_t others = std::min(pool, bytes_of_all_tapes.load(std::memory_order_relaxed) - own);
+  return std::min(kMostBytes, std::max(pool - others, pool / tapes_in_use.load(std::memory_order_relaxed)));
 }
 
 }  // namespace
@@ -47,17 +51,24 @@ Tape::Tape(const PullTable& table, Stepper& stepper, Backlog& backlog, bool keep
   ++tapes_in_use;
 }
 
-Tape::~Tape() { --tapes_in_use; }
+Tape::~Tape() {
+  --tapes_in_use;
+  bytes_of_all_tapes -= counted_bytes_;
+}
 
 size_t Tape::bytes() const {
   return script_.bytes() + users_.bytes() + backlog_.bytes() + traits_seen_.capacity() * sizeof(uint64_t);
 }
 
-void Tape::begin() {
-  const size_t most = most_bytes_of_a_tape();
+void Tape::keep_within_memory() {
+  constexpr size_t kBytesWorthCounting = 64 << 10;
+  const size_t own = bytes();
+  if (own < counted_bytes_ || own > counted_bytes_ + kBytesWorthCounting)
+    bytes_of_all_tapes += own - std::exchange(counted_bytes_, own);
+  const size_t most = most_bytes_of_a_tape(counted_bytes_);
   // Long shapes fill their room again and again, and new pages would cost as much as listing their events.
   const std::vector<Event>& events = backlog_.shapes.events;
-  const bool fits = bytes() <= most;
+  const bool fits = own <= most;
   const bool would_grow =
       events.capacity() * sizeof(Event) > most / 3 && events.size() > events.capacity() / 8 * 7;
   if (!fits || would_grow) [[unlikely]] {
@@ -66,6 +77,10 @@ void Tape::begin() {
     users_ = {};
     traits_seen_ = std::vector<uint64_t>();
   }
+}
+
+void Tape::begin() {
+  keep_within_memory();
   steps.truncate(0);
   rests.truncate(0);
   starts.truncate(0);

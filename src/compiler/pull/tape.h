@@ -153,6 +153,7 @@ class Tape {
 
   // tape.cc
   size_t bytes() const;
+  void keep_within_memory();
   Progress progress() const {
     return {stepper_.work(), steps.size(), rests.size(), starts.size(), timers_.size()};
   }
@@ -170,6 +171,7 @@ class Tape {
   const uint32_t most_events_;  // A state that has more takes small steps.
   bool keeps_paths_;
 
+  size_t counted_bytes_ = 0;  // Among those of all tapes.
   Script script_;
   std::vector<Question> questions_;
   KeyIndex users_;  // The longer lists of the events on a word.
