@@ -1,4 +1,29 @@
-// Whether, in a state, the polls of a polling arm that give `OK` can wait until after every other arm.
+// An event loop can poll at any time, so each number of unpolled completions would be a state. A *polling
+// arm* of a `choose` tests and polls one send queue and, given `OK`, only sets variables, as in `acked += 1`.
+// Its poll commutes with all that other threads and the fabric do, if the queue is the thread's alone and has
+// no shared completion queue, owned words, `srd` or `ud`, the thread keeps no old values, and there is no
+// avoidable end.
+//
+// The arm's polls are *deferred* in a state if each that the queue could give also commutes with the other
+// arms. To tell, each other arm is run without the poll and after it, with every step free to give any
+// result:
+//
+// - The two must run the same instructions with the same operands, but for setting the polling arm's
+//   variables. No guard, step or assertion can tell whether the poll was taken.
+// - The two must only post on that queue or test its room, and never lack room without the polls. Nothing
+//   waits for a poll, or sees a completion.
+// - The two must be made equal by the poll, if they come back. The poll can be taken after the arm.
+//
+// An arm that fails this only behind its guard does no harm while it has no step, since the polls cannot give
+// it one. The poll itself must not fail, wrap or leave the loop, and may close its own guard only if no
+// request is left that could give an error. It must take the same branches each time, since only the first is
+// tried for coverage. The test knows no variable of another polling arm, so it holds however many of that
+// arm's polls are deferred.
+//
+// A deferred poll is left pending like an event, and the arm's only step is to pull a time-out and poll up to
+// its error. Once the polls no longer commute, or an error is in the queue, each is a step again. So every
+// state is a stored state followed by events and deferred polls. A hang is judged without them: a way out
+// that they did not commute with would make them steps.
 //
 // It remembers what polling_arm.h works out, so its answers depend on the state alone. For one thread at a
 // time.

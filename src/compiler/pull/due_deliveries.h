@@ -1,6 +1,23 @@
 // A delivery is *due* in a state if one thread alone can make it, or a violation, from each of the state's
 // rests. No rest is then stuck, so none has to be made, and each hang is still met in the first state that
-// has it. docs/design/pulling.md has the argument. This is what the variant alone says of that. Immutable.
+// has it.
+//
+// A thread is *bound* to deliver if each path from its place leads to a `deliver` by loads and local steps
+// alone, and each loop on the way raises a count that does not wrap and that nothing else there sets. If one
+// of those steps fails, that is a way out too. A delivery is *due* if a thread is bound, or if each step of
+// some action delivers or binds a thread, and the action has a step in every quiet successor:
+//
+// - It is sure.
+// - Or it waits for an *inevitable* notice. A commit is inevitable, and so is a word or notice that `rc` has
+//   accepted, or whose queue pair has no time-out and no packets that can vanish.
+// - Or it loads a word that has only plain writes, of which one is inevitable, and it passes after each that
+//   can be the last.
+//
+// A state that is done, or has a timer, keeps its quiet successors. In one that gets none, the events are
+// taken only if one of them might fail: an atomic on a type that does not wrap, a copy to a smaller type, or
+// a late receive.
+//
+// Immutable.
 #pragma once
 
 #include <algorithm>

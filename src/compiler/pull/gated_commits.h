@@ -1,9 +1,13 @@
 // Finds the commits that can follow at once, because nothing can use their word first.
 //
-// Under `tso` all that a thread posts is behind its oldest buffered store. So a *gate*, an end on which only
-// that thread sends notices and has none under way, stays shut until that commit. A thread that must `recv`
-// at a shut gate before it uses the array cannot tell when the commit came. docs/design/pulling.md has the
-// argument. Immutable.
+// Under `tso`, a *gate* of a thread is an end to which only that thread posts. It is *shut* while nothing is
+// under way there or waits to be received, and stays so until the thread's oldest store is committed. That
+// commit follows at once if nothing can use its array first: no property reads it, each direction that can is
+// idle, and each other thread that names it has an empty buffer and must `recv` at a shut gate before any
+// use. The commit then moves to the front of every run, and passes no quiet state. The posts and calls that
+// it lets out must only enable others. The rule is not used for device memory, with crashes or with marks.
+//
+// Immutable.
 #pragma once
 
 #include <optional>

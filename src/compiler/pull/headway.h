@@ -1,8 +1,35 @@
-// Which steps make *headway*. No run can take such steps for ever, whatever events, eager steps and following
-// steps come between them. docs/design/pulling.md says what rests on that.
+// Why a proof may leave a hang to a later state.
 //
-// A step makes headway if it does what nothing undoes, or raises its thread's *rank*. A rank depends on the
-// thread's own state alone. Any such order would be sound; this one follows the thread's loops. Immutable.
+// An action is *sure* if its pull took it with no history and after each history, and none of those woke a
+// thread or was cut. It then has a step in every quiet successor. No load of an old value is sure, nor a
+// `reset`, `drained` or `quiet()`. A step makes *headway* in one of three ways:
+//
+// - It delivers, spends a fault, or finds an end in error that is never reset. Nothing undoes that.
+// - It takes its thread from one *anchor* to another, and raises its *rank*. An anchor is a step that is
+//   neither eager nor follows at once. A rank orders the thread's own states, by its counters and its place,
+//   and ignores values that can be outrun. Only the thread's next action moves it from there.
+// - It begins at no anchor. Each loop that could go on for ever has one.
+//
+// A state that is not done, and has no timer, gets no quiet successors if all the steps of a sure action make
+// headway, or a thread waits in `settle`. Suppose that one of them is stuck, for some goal. The action is no
+// fault there, so that goal stays out of reach, and a successor of the state leads by events to the same
+// hang. Follow such steps, and those by which the fabric comes to rest. The latter move no thread whose rank
+// has been raised. So the run ends, in a state that is judged.
+//
+// Likewise a time-out is left out of the way to quiet successors if a thread *heeds* it. That thread waits at
+// an eager `poll` of the end, or has an action that begins with `poll`, `has_completion` or `failed` there,
+// is taken after each history, and makes headway in each step that finds the end in error.
+//
+// A step leaves each event pending, or pulls it. So an event that fails, or a fault that can fire, is met at
+// the end of such a run too, and a proof does not look for them in a state that cannot become quiet. A bound
+// that held up only the way to a quiet successor that was left out is not named. No history that the proof
+// took waited there, so with more room the same steps are still all that it needs, and it is a proof there
+// too. Under `srd` and `ud` it may then need fewer.
+//
+// Beside an avoidable end a hang can have steps that leave it. So there only a delivery is headway, which is
+// itself a way out.
+//
+// Any order of a thread's states would be a sound rank; this one follows the thread's loops. Immutable.
 #pragma once
 
 #include <compare>

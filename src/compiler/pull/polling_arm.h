@@ -2,7 +2,7 @@
 //
 // It tells whether such a poll could as well come after any other arm. That is worked out on the thread's
 // code alone, from the values of a few of its scalars, with every other step free to give any result.
-// docs/design/pulling.md has the argument. Immutable, and it points into its plan.
+// deferred_polls.h has the argument. Immutable, and it points into its plan.
 #pragma once
 
 #include <optional>

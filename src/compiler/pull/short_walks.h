@@ -1,6 +1,6 @@
 // A proof's walk need not go on to a delivery. It can end once it has made headway.
 //
-// That is the argument of sure steps (docs/design/pulling.md), with a walk for the step. Suppose that the
+// That is the argument of sure steps (headway.h), with a walk for the step. Suppose that the
 // rest of a stored state is stuck. A walk takes no fault, so the state in which the fabric next comes to rest
 // is stuck too. The proof follows the walk's run, and meets that hang in a later stored state, or behind
 // further steps that make headway. Now let the walk have raised some thread's rank, and have left each thread

@@ -1,6 +1,10 @@
-// Leaves out a successor that commits, accepts and placings lead to from another successor of the same state,
-// since that one can do all that it could. Each claim is checked by taking those steps, so nothing rests on
-// how they are guessed. docs/design/pulling.md has the argument. For one thread at a time.
+// A successor is left out if its step moved a thread, and an earlier successor leads to it by commits,
+// accepts and placings that move none. Those steps are really taken, and the states compared whole. A run
+// from the one that is left out is then a run from the other, with no more steps that move a thread. The two
+// have the same threads, deliveries, errors and budgets, so they make the same headway. And no mark has gone
+// from the earlier one that the later one needs.
+//
+// For one thread at a time.
 #pragma once
 
 #include "compiler/expander/stepper.h"
