@@ -110,11 +110,7 @@ std::optional<ViolationKind> RandomRuns::step(Run& run) {
   ++run.steps;
   if (move.violation) return move.violation;
   if (walk.idle == 0) run.fresh_steps = run.steps;
-  if (is_fault(kind_of(move.step))) {
-    run.faults.pop_back();
-    // A recovery often forgets a thread that is in the middle of a message.
-    if (walk.dice.one_in(3)) walk.schedule.stall(walk.dice);
-  }
+  if (is_fault(kind_of(move.step))) run.faults.pop_back();
   run.has_failed |= is_fault(kind_of(move.step)) || is_time_out(kind_of(move.step));
   for (; !run.changes.empty() && run.changes.back() <= run.steps; run.changes.pop_back())
     walk.schedule.change(walk.dice);

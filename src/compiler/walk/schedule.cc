@@ -29,7 +29,7 @@ std::pair<uint32_t, uint32_t> arm_taken(const Program& program, const Action& ac
 }  // namespace
 
 Lanes::Lanes(const Program& program, const ActionTable& table)
-    : threads(program.threads.size()), groups(program.threads.size() + program.ends() + 1) {
+    : groups(program.threads.size() + program.ends() + 1) {
   using enum ActionKind;
   std::map<std::tuple<ActionKind, uint32_t, uint32_t, uint32_t>, uint32_t> numbers;
   std::map<std::string, uint32_t> families;
@@ -101,17 +101,9 @@ void Schedule::change(Dice& dice) {
     draw(dice);
   } else if (dice.one_in(2)) {
     held_ = lanes_->all[last_].group;
-    steps_before_hold_ = 0;
-    held_until_ = dice.one_in(2) ? UINT64_MAX : steps_ + dice.any_scale(2, 12);
   } else {
     priorities_[last_] = -static_cast<int32_t>(dice.below(kSpan));
   }
-}
-
-void Schedule::stall(Dice& dice) {
-  held_ = dice.below(lanes_->threads);
-  held_until_ = steps_ + dice.any_scale(3, 12);
-  steps_before_hold_ = dice.below(4);
 }
 
 int64_t Schedule::score(uint32_t lane, uint64_t luck) const {
@@ -122,18 +114,13 @@ int64_t Schedule::score(uint32_t lane, uint64_t luck) const {
   if (it.is_leftover && group.has_failed && leftovers != Leftovers::kAsUsual)
     score += (static_cast<int64_t>(leftovers) * 8 - (it.loses ? 2 : 0)) * kSpan;
   if (it.kind == ActionKind::kThread && group.wakes_at > steps_) score -= 3 * kSpan;
-  return it.group != held_ ? score : score + (steps_before_hold_ > 0 ? 4 : -4) * kSpan;
+  return it.group == held_ ? score - 4 * kSpan : score;
 }
 
 void Schedule::took(uint32_t lane) {
   const Lane& it = lanes_->all[lane];
   groups_[it.group].has_failed |= it.fails_end;
-  const bool is_held = it.group == held_;
-  if (is_held && steps_before_hold_ > 0) {
-    --steps_before_hold_;
-  } else if (is_held || steps_ >= held_until_) {
-    held_ = kNone;
-  }
+  if (it.group == held_) held_ = kNone;
   last_ = lane;
   ++steps_;
 }

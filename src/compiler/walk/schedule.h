@@ -33,7 +33,6 @@ struct Lanes {
 
   std::vector<Lane> all;
   std::vector<uint32_t> of_action;
-  uint32_t threads;
   uint32_t groups;
 };
 
@@ -51,9 +50,6 @@ class Schedule {
   void draw(Dice& dice);
   // One point of change: the lane that moved last is held back, or all is drawn anew.
   void change(Dice& dice);
-
-  // Some thread takes a few more steps, and stops for a while or until nothing else can move.
-  void stall(Dice& dice);
 
   // The highest goes first. `luck` is a random number.
   int64_t score(uint32_t lane, uint64_t luck) const;
@@ -76,10 +72,8 @@ class Schedule {
   Taste taste_ = Taste::kFirst;
   uint64_t whim_odds_ = 1;
   uint64_t noise_ = 0;
-  uint64_t nap_ = 0;                // The steps for which a thread that spun is passed over.
-  uint32_t held_ = kNone;           // A group that waits until nothing else can move.
-  uint64_t held_until_ = 0;         // Or until this step.
-  uint64_t steps_before_hold_ = 0;  // Its own, which go first.
+  uint64_t nap_ = 0;       // The steps for which a thread that spun is passed over.
+  uint32_t held_ = kNone;  // A group that waits until nothing else can move.
   uint32_t last_ = 0;
   uint64_t steps_ = 0;
 };
