@@ -30,6 +30,9 @@ constexpr int64_t kMostSkipped = 256;  // To find a value that keeps its relatio
 struct NameUses {
   std::set<std::string> derived;   // Parameters whose default names another.
   std::set<std::string> switches;  // As in `BUG == 4` or `BUGS & 4`. A size may be compared with 0 or 1.
+  std::set<std::string> wraps;     // As in `mod WRAP`.
+  std::set<int64_t> divisors;      // As in `taken % 2`.
+  std::set<int64_t> fixed_wraps;   // As in `mod 256`.
   bool masks_by_size = false;      // As in `index & (SLOTS - 1)`, which needs a power of two.
 };
 
@@ -49,6 +52,7 @@ void note_use(std::span<const Token> tokens, size_t at, NameUses& uses) {
       uses.switches.insert(name);
   }
   uses.masks_by_size |= (is(-1, {"&"}) || (is(-2, {"&"}) && is(-1, {"("}))) && is(1, {"-"});
+  if (is(-1, {"mod"})) uses.wraps.insert(name);
   if (!is(-1, {"param"})) return;
   const auto rest = tokens.subspan(at);
   const auto end = std::ranges::find(rest, ";", &Token::text);
@@ -62,6 +66,10 @@ NameUses name_uses(const Variant& variant) {
     const std::vector<Token> tokens = language::tokenize(variant.files[file].text, file);
     for (size_t at = 0; at < tokens.size(); ++at) {
       if (tokens[at].kind == Token::kWord) note_use(tokens, at, uses);
+      const int64_t number =
+          tokens[at].kind == Token::kNumber ? language::parse_integer(tokens[at].text).value_or(0) : 0;
+      if (number > 1 && at > 0 && tokens[at - 1].text == "%") uses.divisors.insert(number);
+      if (number > 1 && at > 0 && tokens[at - 1].text == "mod") uses.fixed_wraps.insert(number);
     }
   }
   return uses;
@@ -103,9 +111,21 @@ std::set<int64_t> values_of(const Sizes& sizes) {
   return {values.begin(), values.end()};
 }
 
-bool keeps_relations(int64_t value, int64_t small, const SmallValues& lower, bool keeps_powers) {
+// A counter must still wrap where its slots do, if the text has a number for either.
+bool fits_text(int64_t value, int64_t small, const Sizes& sizes, const NameUses& uses) {
   const auto is_power = [](int64_t number) { return std::has_single_bit(static_cast<uint64_t>(number)); };
-  if (keeps_powers && is_power(value) && !is_power(small)) return false;
+  const bool wraps = std::ranges::any_of(
+      sizes, [&](const auto& size) { return size.second == value && uses.wraps.contains(size.first); });
+  const auto leaves_rest = [&](int64_t divisor) {
+    return value % divisor == 0 && (small % divisor != 0 || small == divisor);
+  };
+  const auto is_left_a_rest = [&](int64_t wrap) { return wrap % value == 0 && wrap % small != 0; };
+  return !(uses.masks_by_size && is_power(value) && !is_power(small)) &&
+         !(wraps && std::ranges::any_of(uses.divisors, leaves_rest)) &&
+         std::ranges::none_of(uses.fixed_wraps, is_left_a_rest);
+}
+
+bool keeps_relations(int64_t value, int64_t small, const SmallValues& lower) {
   return std::ranges::all_of(lower, [&](const auto& other) {
     return (small % other.second == 0) == (value % other.first == 0) &&
            (small >= 2 * other.second || value < 2 * other.first);
@@ -113,7 +133,7 @@ bool keeps_relations(int64_t value, int64_t small, const SmallValues& lower, boo
 }
 
 // The lowest becomes `least`, and each next is at most `widest` times the last, if its relations allow that.
-SmallValues shrunken(const Sizes& sizes, int64_t least, int64_t widest, bool keeps_powers) {
+SmallValues shrunken(const Sizes& sizes, int64_t least, int64_t widest, const NameUses& uses) {
   SmallValues small;
   for (const int64_t value : values_of(sizes)) {
     int64_t wanted = least;
@@ -123,7 +143,8 @@ SmallValues shrunken(const Sizes& sizes, int64_t least, int64_t widest, bool kee
       wanted = std::max<int64_t>(its_small + 1, std::llround(ratio * static_cast<double>(its_small)));
     }
     const int64_t end = std::min(value, wanted + kMostSkipped);
-    while (wanted < end && !keeps_relations(value, wanted, small, keeps_powers)) ++wanted;
+    while (wanted < end && !(keeps_relations(value, wanted, small) && fits_text(value, wanted, sizes, uses)))
+      ++wanted;
     small[value] = wanted < end ? wanted : value;
   }
   return small;
@@ -131,14 +152,17 @@ SmallValues shrunken(const Sizes& sizes, int64_t least, int64_t widest, bool kee
 
 // A largest size that is far beyond the next, and no more than a stream has, is a length. It becomes a few
 // times that, and keeps its remainders if it can. Gives the factor.
-double cut_length(const Program& program, Sizes& sizes) {
+double cut_length(const Program& program, const NameUses& uses, Sizes& sizes) {
   const std::set<int64_t> values = values_of(sizes);
   if (values.empty()) return 1;
   const int64_t length = *values.rbegin();
   const int64_t lap = values.size() > 1 ? *std::next(values.rbegin()) : kLargestConstant;
   const auto is_as_long = [&](const Stream& stream) { return stream.messages >= length; };
   if (length < 2 * kLapsOfALength * lap || std::ranges::none_of(program.streams, is_as_long)) return 1;
-  const int64_t cut = kLapsOfALength * lap + length % lap;
+  int64_t cut = kLapsOfALength * lap + length % lap;
+  for (int64_t skipped = 0; !fits_text(length, cut, sizes, uses); cut += lap) {
+    if (++skipped > kMostSkipped) return 1;
+  }
   for (auto& [name, value] : sizes) value = std::min(value, cut);
   return static_cast<double>(length - lap) / static_cast<double>(cut - lap);
 }
@@ -158,7 +182,7 @@ std::vector<SmallerSizes> smaller_sizes(const Program& program) {
   if (has_any_length(program)) return {};
   const NameUses uses = name_uses(program.variant);
   std::array<Sizes, kFamilies> families = sizes_of(program, uses);
-  const double repeats = cut_length(program, families[kCapacities]);
+  const double repeats = cut_length(program, uses, families[kCapacities]);
   int64_t largest = 0;
   for (const Sizes& family : families) {
     for (const auto& [name, value] : family) largest = std::max(largest, value);
@@ -167,7 +191,7 @@ std::vector<SmallerSizes> smaller_sizes(const Program& program) {
   const auto add = [&](int64_t least, int64_t widest) {
     SmallerSizes copy{.repeats = repeats};
     for (const Sizes& family : families) {
-      const SmallValues small = shrunken(family, least, widest, uses.masks_by_size);
+      const SmallValues small = shrunken(family, least, widest, uses);
       for (const auto& [name, value] : family) {
         copy.sizes[name] = small.at(value);
         copy.scale +=

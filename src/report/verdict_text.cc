@@ -62,6 +62,8 @@ std::string cost_sentence(const json& job) {
                        counted(runs.at("started"), "random run"), with_commas(runs.at("done")),
                        with_commas(runs.at("aborted")), counted(job.at("transitions"), "step"), time);
   }
+  if (job.contains("smaller_sizes") && number_at(job, "states") == 0)
+    return fmt::format("only smaller sizes and random runs, in {}.", time);
   std::string text = states_text(job);
   if (!field(job, "depth").is_null()) text += fmt::format(" to depth {}", number_at(job, "depth"));
   if (job.at("state") != "finished")

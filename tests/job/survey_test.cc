@@ -31,6 +31,17 @@ TEST(Survey, ShowsABugAtTheLeastSizesWithItsShortestTrace) {
   EXPECT_THAT(survey.clean, testing::IsEmpty());
 }
 
+TEST(Survey, DropsAViolationThatOnlyTheLeastSizesHave) {
+  const auto with = [](const std::string& least) {
+    return survey_sizes(
+        program_of("param SLOTS = 64; fabric { } host h { mem x[SLOTS]: bool; } "
+                   "process p on h { x[0] = true; assert(SLOTS >= " +
+                   least + "); }"));
+  };
+  EXPECT_FALSE(with("3").violation);
+  EXPECT_TRUE(with("9").violation);
+}
+
 // Its proof has 120,000 states or so.
 TEST(Survey, EstimatesASafeJobAndAccusesNoCopy) {
   const Survey survey =

@@ -63,6 +63,17 @@ TEST(SmallerSizes, AMaskKeepsItsPowerOfTwo) {
     EXPECT_TRUE(std::has_single_bit(static_cast<uint64_t>(copy.sizes.at("SLOTS"))));
 }
 
+TEST(SmallerSizes, AWrapStillFitsTheNumbersInTheText) {
+  for (const SmallerSizes& copy : smaller_sizes(sized_program(
+           "param WRAP = 96; fabric { } host g { mem taken: mod WRAP; } const SLOT = 7 % 3;"))) {
+    EXPECT_THAT(copy.sizes.at("WRAP"), testing::Gt(3));
+    EXPECT_EQ(copy.sizes.at("WRAP") % 3, 0);
+  }
+  for (const SmallerSizes& copy :
+       smaller_sizes(sized_program("param SLOTS = 64; fabric { } host g { mem taken: mod 256; }")))
+    EXPECT_EQ(256 % copy.sizes.at("SLOTS"), 0);
+}
+
 TEST(SmallerSizes, ManyLapsCountAsRepeats) {
   const SmallerSizes largest =
       smaller_sizes(sized_program("param SLOTS = 8; param MESSAGES = 2408; fabric { } stream s: MESSAGES; "

@@ -1,5 +1,6 @@
 // A large job looks for a bug before it proves: at smaller sizes, and then with random runs at its own. Both
 // can only find a violation, and one at smaller sizes is only told.
+#include "job/final_progress.h"
 #include "job/rules/turn.h"
 #include "job/sizes/survey.h"
 #include "language/length/length.h"
@@ -8,6 +9,7 @@ namespace ringcheck::rules {
 namespace {
 
 constexpr uint64_t kLeastLimitForHunting = 2'000'000;  // A job with fewer states ends as soon as a survey.
+constexpr uint64_t kMostMessagesOfARun = 25'000;       // Only a search gets to the end of more.
 constexpr int kMostHunts = 4;
 
 bool may_hunt(const Program& job, const PlanOptions& options) {
@@ -22,7 +24,11 @@ bool may_hunt(const Stage& stage) {
 
 uint64_t allowance_of(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
-  if (survey && survey->states != 0) return hunting_allowance(*survey, stage.options.limits.max_states);
+  if (survey && survey->states != 0) {
+    const uint64_t allowance = hunting_allowance(*survey, stage.options.limits.max_states);
+    return final_progress(*stage.job) > kMostMessagesOfARun ? std::min(allowance, kBlindAllowance)
+                                                            : allowance;
+  }
   // Its sizes are in its text, so nothing tells how large it is.
   return stage.facts.proofs.opening.states != 0 && has_real_sizes(*stage.job) ? kBlindAllowance : 0;
 }

@@ -10,6 +10,7 @@
 #include "job/replay.h"
 #include "job/sizes/estimate.h"
 #include "job/threads.h"
+#include "language/tables/settings.h"
 #include "merge/parts.h"
 
 namespace ringcheck {
@@ -36,7 +37,7 @@ constexpr uint64_t kHopelessStates = 1'000'000'000'000;
 Bounds ample_room(const Program& copy, const Sizes& sizes) {
   int64_t largest = 0;
   for (const auto& [name, value] : sizes)
-    largest = std::max(largest, name.starts_with("fabric.") ? 0 : value);
+    largest = std::max(largest, name.starts_with(kSettingPrefix) ? 0 : value);
   Bounds room;
   for (const DefaultBound& bound : default_bounds(copy, copy)) {
     const bool is_dear =
@@ -58,7 +59,8 @@ std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& s
   const Program searched = with_bounds(copy, room);
   const std::shared_ptr<const Model> model = compile(searched, {kHasty});
   std::optional<FoundViolation> found;
-  if (proof.has_finding && count_levels(*model, {.work = kWorkOfFirstCopy / 2, .judges = true}).has_finding)
+  if (model->initial_violation() ||
+      (proof.has_finding && count_levels(*model, {.work = kWorkOfFirstCopy / 2, .judges = true}).has_finding))
     found = search_on_threads(model, {.limits = {.max_states = 1'000'000}}).violation;
   if (!found)
     found = simulate(*model, {.work = kSecond / 2, .shrinking_work = kSecond / 4}).outcome.violation;
@@ -67,6 +69,24 @@ std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& s
   if (!violated) return {};
   return SmallerViolation{sizes, violated->kind, violated->depth, std::move(violated->message),
                           std::move(violated->summary)};
+}
+
+struct CountedCopy {
+  CountedLevels levels;  // Of its first part.
+  size_t parts = 1;
+  bool is_clean = false;  // It was searched whole, and no default bound held back a run.
+};
+
+// Independent parts are proved one by one, and are mostly alike.
+CountedCopy count_copy(const Program& copy, const Sizes& sizes, uint64_t work) {
+  const Program searched = with_bounds(copy, ample_room(copy, sizes));
+  const std::vector<Program> parts = independent_parts(searched).programs;
+  const auto model = compile(parts.empty() ? searched : parts.front(), {for_proof(kHasty)});
+  if (model->initial_violation()) return {{.has_finding = true}};
+  CountedLevels levels = count_levels(*model, {.work = work, .judges = true});
+  const bool is_clean = levels.is_whole && parts.empty() &&
+                        needs_of(copy, searched, {levels.coverage.begin(), levels.coverage.end()}).empty();
+  return {std::move(levels), std::max<size_t>(parts.size(), 1), is_clean};
 }
 
 class Surveyor {
@@ -114,31 +134,40 @@ class Surveyor {
   bool search(const SmallerSizes& smaller) {
     const std::optional<Program> copy = program_at_sizes(written_, smaller.sizes);
     if (!copy) return true;
-    const Program searched = with_bounds(*copy, ample_room(*copy, smaller.sizes));
-    // Independent parts are proved one by one, and are mostly alike.
-    const std::vector<Program> parts = independent_parts(searched).programs;
-    parts_ = std::max<size_t>(parts.size(), 1);
-    const std::shared_ptr<const Model> model =
-        compile(parts.empty() ? searched : parts.front(), {for_proof(kHasty)});
     const bool is_first = states_.empty();
-    const CountedLevels counted =
-        model->initial_violation()
-            ? CountedLevels{.has_finding = true}
-            : count_levels(*model, {.work = is_first ? kWorkOfFirstCopy : kWorkOfAllCopies, .judges = true});
-    work_ += counted.work + kWorkOfACompile;
-    last_states_ = std::max<uint64_t>(counted.states, 1);
-    least_states_ = std::max(least_states_, counted.states);
-    if (counted.has_finding || (is_first && !counted.is_whole))
-      survey_.violation = violation_in(*copy, smaller.sizes, counted);
-    // A count that was cut short is still better than a guess that it has passed.
-    if (counted.is_whole || is_first || counted.states > states_.at(smaller.scale, kLikelyExponent)) {
-      states_.add(smaller.scale, last_states_);
-      costs_.add(smaller.scale, counted.work / last_states_ + 1);
+    const CountedCopy counted =
+        count_copy(*copy, smaller.sizes, is_first ? kWorkOfFirstCopy : kWorkOfAllCopies);
+    const CountedLevels& levels = counted.levels;
+    if (levels.has_finding || (is_first && !levels.is_whole))
+      survey_.violation = violation_in(*copy, smaller.sizes, levels);
+    work_ += levels.work + kWorkOfACompile;
+    if (survey_.violation && is_accident(smaller)) {
+      survey_.violation.reset();
+      return true;
     }
-    if (counted.is_whole && parts.empty() &&
-        needs_of(*copy, searched, {counted.coverage.begin(), counted.coverage.end()}).empty())
-      survey_.clean.push_back(smaller.sizes);
-    return counted.is_whole;
+    parts_ = counted.parts;
+    last_states_ = std::max<uint64_t>(levels.states, 1);
+    least_states_ = std::max(least_states_, levels.states);
+    // A count that was cut short is still better than a guess that it has passed.
+    if (levels.is_whole || is_first || levels.states > states_.at(smaller.scale, kLikelyExponent)) {
+      states_.add(smaller.scale, last_states_);
+      costs_.add(smaller.scale, levels.work / last_states_ + 1);
+    }
+    if (counted.is_clean) survey_.clean.push_back(smaller.sizes);
+    return levels.is_whole;
+  }
+
+  // Small sizes can clash with a number in the text, as `mod 2` does with a ring of two slots. So their
+  // violation is dropped if a copy of twice those sizes has none.
+  bool is_accident(const SmallerSizes& least) const {
+    const auto twice = std::ranges::find_if(copies_, [&](const SmallerSizes& other) {
+      return std::ranges::all_of(least.sizes, [&](const auto& size) {
+        return size.first.starts_with(kSettingPrefix) || other.sizes.at(size.first) >= 2 * size.second;
+      });
+    });
+    const std::optional<Program> copy =
+        twice == copies_.end() ? std::nullopt : program_at_sizes(written_, twice->sizes);
+    return copy && count_copy(*copy, twice->sizes, kWorkOfACompile).is_clean;
   }
 
   const Program& written_;
