@@ -1,5 +1,5 @@
-// After a fault the lane is dead. The operator may give up, or shut it down. Every run is finite, and its only deadlock
-// is exempt, so a proof may not take the `abort` for a way out.
+// After a fault the lane is dead. A watchdog gives up, unless a shutdown comes first. Every run is finite, and
+// its only deadlock is exempt, so a proof may not take the `abort` for a way out.
 // expect: violation stuck
 // expect with MAY_STOP=false: safe
 param MAY_STOP = true;
@@ -15,6 +15,7 @@ qp q: a <-> b;
 stream messages: 1;
 
 service sender on a { flush(q); if (poll(q) == OK) { deliver(messages, 1); } }
-service operator on a { await (failed(q)); choose { when (MAY_STOP) { stop = true; } when (true) { abort; } } }
+service operator on a { await (failed(q)); stop = MAY_STOP; }
+service watchdog on a { await (failed(q)); if (!stop) { abort; } }
 
 exempt messages when a.stop;
