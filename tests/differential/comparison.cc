@@ -532,8 +532,15 @@ void compare_narrow(const Program& program, const Model& wide, Reductions reduct
   const NativeSearch whole(wide, wide.expander(), is_hasty);
   const NativeSearch narrow(*model, model->expander(), is_hasty);
   if (narrow.coverage()[Points::kTooNarrow] != 0) return;
+  // The limit of a short search for a way out, and so whether it casts doubt, goes by the hash of packed
+  // bits.
+  const auto sure_points = [](const NativeSearch& search) {
+    std::vector<uint8_t> points(search.coverage().begin(), search.coverage().end());
+    std::fill(points.begin() + Points::kHangMayShowLate, points.begin() + Points::kAborted, 0);
+    return points;
+  };
   expect(narrow.levels == whole.levels && narrow.kind.has_value() == whole.kind.has_value() &&
-             std::ranges::equal(narrow.coverage(), whole.coverage()),
+             sure_points(narrow) == sure_points(whole),
          "narrow queues change the search");
 }
 
