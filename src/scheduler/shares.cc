@@ -66,7 +66,10 @@ std::vector<JobEntry*> line_up(State& state, const std::vector<JobEntry*>& large
     (job->note.admitted > 0 ? line : others).push_back(job);
     admitted[job->spec->user] += job->note.admitted > 0 ? 1 : 0;
   }
-  std::ranges::sort(line, {}, [](const JobEntry* job) { return std::pair(job->note.admitted, job->id()); });
+  // Jobs that could not be saved share the first place. The one with the most to lose goes on.
+  std::ranges::sort(line, {}, [](const JobEntry* job) {
+    return std::tuple(job->note.admitted, job->note.admitted == 1 ? -work_done_s(*job) : 0, job->id());
+  });
   if (others.empty()) state.admissions.clear();
   // Users take turns. Beyond that the longest go first, but pass only those that came less than their own
   // length before them, and only for their first turn.

@@ -311,6 +311,18 @@ TEST(Placement, AJobWhoseCheckpointDoesNotFitGoesOnInPlaceOfAnother) {
   for (const auto& [id, search] : fleet.searches) EXPECT_NEAR(search.searched, 1e9, 1);
 }
 
+TEST(Placement, OfTwoJobsThatCannotBeSavedTheOneThatHasDoneMoreGoesOn) {
+  ModelFleet fleet(2);
+  fleet.logs_every_level = false;
+  fleet.nodes[0].speed = 0.4;
+  for (const double live_share : {0.39, 0.38}) {
+    fleet.submit({.states = 1e9, .live_share = live_share, .unsavable = true});
+    fleet.run_for(1);
+  }
+  ASSERT_TRUE(fleet.finish(3000));
+  EXPECT_LT(fleet.searches[2].saved_ms, fleet.searches[1].saved_ms);
+}
+
 TEST(Placement, OneUsersBacklogDoesNotHoldUpAnothersLongJob) {
   ModelFleet fleet(8);
   for (int i = 0; i < 200; ++i) fleet.submit({.states = 1e9, .user = "ada", .live_share = 0.3});
