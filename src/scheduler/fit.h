@@ -4,6 +4,12 @@
 // taken part of its workers. So a group is too small only if the job runs out on it twice at one level, the
 // second time formed afresh on disks that were cleared for it. The job is too large once that is known of the
 // best groups that the cluster could make: see candidates.h.
+//
+// A try beside other jobs never counts, and its workers then take no guests. If those jobs are on a draining
+// worker, or stay for five minutes, it gives up its group until they have left.
+//
+// A job that has found its violation may have to search again for the trace. Its note has the walk so far, so
+// it need only reach the next waypoint. It gets 16 more tries, half of them with the partitions that fitted.
 #pragma once
 
 #include "scheduler/state.h"

@@ -1,5 +1,4 @@
-// The life of a job under one scheduler. State::enter() makes every change, and docs/design/scheduler.md
-// draws them.
+// The life of a job under one scheduler. State::enter() makes every change.
 #pragma once
 
 #include <cstdint>
