@@ -536,7 +536,7 @@ void compare_narrow(const Program& program, const Model& wide, Reductions reduct
   // bits.
   const auto sure_points = [](const NativeSearch& search) {
     std::vector<uint8_t> points(search.coverage().begin(), search.coverage().end());
-    std::fill(points.begin() + Points::kHangMayShowLate, points.begin() + Points::kAborted, 0);
+    for (uint32_t point = Points::kHangMayShowLate; point < Points::kAborted; ++point) points.at(point) = 0;
     return points;
   };
   expect(narrow.levels == whole.levels && narrow.kind.has_value() == whole.kind.has_value() &&
