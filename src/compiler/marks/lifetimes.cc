@@ -1,4 +1,14 @@
-// When marks come and go. A mark may go only in a step that no run has in which its reader stands still.
+// When marks come and go.
+//
+//  A mark may go only in a step that no run has in which the reader stands still. So it counts the reader's
+// outputs that were under way before it: buffered stores, and words, atomics and notices on ends where only
+// the reader posts. It goes once more than that many have arrived. Only an explicit step that was not taken
+// at once counts.
+//
+// - An error or a reset can drop outputs. So none arrives on a queue pair in error, and one that can be reset
+//   is not counted.
+// - A notice arrives as it is received. That `recv` is explicit, unless it comes straight after a guard that
+//   waited for the notice.
 #include "compiler/marks/marker.h"
 
 namespace ringcheck::compiler {

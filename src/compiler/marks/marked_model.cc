@@ -1,3 +1,5 @@
+// A reader that never lags fills other queues than one that does. But the argument holds at any bounds. If no
+// step of the proof waited for a bound, more room gives the same proof, so the variant is safe with it too.
 #include "compiler/marks/marked_model.h"
 
 #include "compiler/expander/record_by_record.h"

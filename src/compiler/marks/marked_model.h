@@ -1,5 +1,5 @@
 // A model whose states carry marks, and in which a step that commutes with all others is the only one. A race
-// is a finding, so it can only prove `safe`. docs/design/marks.md has the argument.
+// is a finding, so it can only prove `safe`. marker.cc has the argument.
 #pragma once
 
 #include "compiler/marks/scouting.h"

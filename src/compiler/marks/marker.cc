@@ -1,4 +1,28 @@
 // Which step is taken at once.
+//
+// A thread's step is a state's only one if it is the only step that the thread has, it makes headway, and
+// each arm that the thread could try begins with one of these:
+//
+// - None, or a load of an array that nothing else writes. Only the thread decides it.
+// - An enabled step that would be eager, but for its loop or for those that end marks. It stays enabled, and
+// takes
+//   nothing from others.
+// - A true `has_notice` or `failed` that no other thread can make false, and that takes no `post_recv` with
+//   it. It stays true.
+// - A reader's load of a word that is not in its own store buffer. It leaves a mark, even if its guard fails.
+//
+// A mark has a word, and a range of values that give the same view. A race is a write of another value that
+// is in any queue or in another thread's buffer, or is that thread's next step. A source that is not yet
+// fetched and a `compare_swap` may write anything. The `fetch_add`s under way may add any part of their sum.
+// So a word is marked only if all its writes show there: not if it gets results, CPU atomics or pieces, is
+// device memory, or orders dependent loads. No value of it is dead, since blanking could hide a race.
+//
+// Why nothing is missed. Take a run from the state to a violation, and its part before the thread's next
+// step. If that part writes only marked values, the step moves to the front. If it has no such step, add one:
+// a violation stays, and so does a hang. Otherwise cut the run where it first writes another value. It needs
+// nothing that the thread does, so it is still there after the step, and ends in a race if it keeps the mark.
+// Either run is no longer than the first, and headway cannot go on for ever, so the search comes to a
+// violation or a race. The same holds for a run to a statement or a cover.
 #include "compiler/marks/marker.h"
 
 namespace ringcheck::compiler {

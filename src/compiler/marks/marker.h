@@ -1,5 +1,5 @@
 // Takes a thread's step at once where that loses nothing but for a race, and keeps a state's marks through
-// each step. docs/design/marks.md has the argument. For one thread at a time.
+// each step. marker.cc has the argument. For one thread at a time.
 #pragma once
 
 #include "compiler/marks/races.h"

@@ -1,3 +1,18 @@
+// What makes early writes sound. marker.cc says what else is a race.
+//
+//  A reader that waits for a word or a notice may take the writes that it needs with it, from one source.
+// That is a placement queue that keeps its order, even across resets, cannot be lost and is not seen by
+// `drained`; or under `tso`, the buffer of a thread that is no reader, and buffers no call or post whose time
+// could show. They must leave the words of its other arms alone. A reader also commits its own oldest store
+// at once, if that holds up its fence or its post. Only accepted words are taken, so a reader still lags by
+// the window where packets can be lost. No adapter, invariant or open cover may read them.
+//
+// Those words are marked too, and their source is noted. It is then a race if another thread is about to load
+// a marked word of that source, or would keep its old value under `arm`, or if another source has any write
+// for one. Where that raises no alarm, all words of the array count as marked, so that a state does not
+// remember what a replay wrote. The note goes where every run has placed those words: at the start of a
+// `settle`, which is a step of its own for that purpose, and when a later `flush` is served, unless that is
+// eager. A run must be able to leave either out.
 #include "compiler/marks/races.h"
 
 #include <boost/container/small_vector.hpp>

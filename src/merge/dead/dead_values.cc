@@ -1,3 +1,72 @@
+// The rules for send queues and notices.
+//
+//  | value | is dead | because | |---|---|---| | what a request was | once it is accepted, but for what its
+// acknowledgement still needs | | | an id | if it is dead after every `poll` that gives a status which the
+// request can still get | The statuses are `OK`, a refusal under `srd`, and all errors. An unsignaled request
+// can only get an error. | | every id of an end | once no thread may post, poll or test there before it
+// resets the end | | | the requests of such an `srd` end | once the responder is in error | They time out
+// eagerly, unless a test could tell, or the end reads. | | the value of a notice | once no thread may receive
+// at an end that is never reset | | | the completions of an end in error, or of an `srd` end | once no thread
+// may post, poll or test there before it resets the end | A shared completion queue can overrun, so its
+// completions stay. | | a failed request that has yet to get such a completion | once it is the oldest, and
+// has nothing left to send or to land | It is completed eagerly. Under `landing = ordered` or beside fences
+// it must be unable to succeed too, since only that lands results or lifts a fence. | | the notices at an end
+// in error | once no thread may receive or test for one before it resets the end | No more are accepted, so
+// the room that they take does not matter. A delayed one keeps its place, since `settle` waits for it. |
+//
+//  The rules for packets.
+//
+// None of these rules applies to an end on which `drained` is tested two-way, since that test sees any
+// packet. A late packet is one of a requester in error that has nothing left to send.
+//
+// - Packets not yet accepted, on a queue pair that is never reset: dead once the responder is in error.
+// - The same under `reuse = fresh`: dead once the responder is in error or has reset, unless the requester
+//   has reset first. The responder serves again only after both have reset, and those resets drop them.
+// - Stale packets under `reuse = fresh`: dead once the responder is in error. Only its reset clears the
+//   error, and that drops them.
+// - A word that nothing reads, such as a heartbeat: dead at the head of the placement queue, or if all late
+//   packets are such. It is placed eagerly, or they vanish. The queue pair is never reset, and the direction
+//   has no notices, keys, sources, overtaking or `settle`, so no eager step waits for it.
+// - A late read or flush without a key: dead unless its adapter has a doorbell that can be outrun. Accepting
+//   it does nothing, and never waits.
+// - What a late packet with an old key carries, and all behind it but words that can overtake: dead always.
+//   It is never accepted.
+// - That packet itself: dead once it is the only one, and the responder is abandoned. It could only put the
+//   responder in error.
+// - Whether an abandoned responder is in error: dead once its peer is in error and has nothing in flight.
+//   Nothing can tell.
+//
+// The last four need a queue pair that is never reset and is not `ud`. An end is abandoned if it has no
+// request, no pool of its own and no atomic to run, and no thread may name it again. A key is old if it is
+// below its region's key and that key cannot wrap. The flows prove this: the revocations on the longest run
+// of each thread must add up to less than 256. If a revocation lies on a cycle, no key of that region is old.
+//
+// Under `srd`, the pieces of one request are dead together:
+//
+// - Those of a late request: dead if the responder is in error, or none can arrive or be repeated.
+// - The words and notice of a request that lacks one of them: dead once the responder is in error. It can
+//   only time out. Blank pieces remain, so that it never completes.
+// - The value of a word that has arrived: dead once no `loss` is left to repeat it.
+//
+// So is the order of an `srd` or `ud` placement queue, except between a notice and the words that it names,
+// and across the point up to which a `settle` waits. Each step that changes the queue sorts it, and the
+// reference checker numbers its choices in that order. A direction with reads is not sorted. Datagrams in
+// flight are sorted too.
+//
+// The rules for faults.
+//
+// - What is left of `loss` and `link_failures`: dead once no end on a working path has, or may yet post, a
+//   request that only a fault makes time out; `loss` also needs no `srd` word to be left.
+// - What is left of `nic_failures`: dead once every end that is not `reliable` is in error for good, has no
+//   failed request, an empty placement queue and no delayed notice, and will get no post.
+// - That a dead adapter is silent, or can yet fall silent: dead at an end that has no failed request, and
+//   will get no post and no reset.
+// - That a path has failed: dead once no end on it that is not `reliable` has anything under way, may post or
+//   can be reset.
+//
+// A `ud` queue pair that is not `reliable` keeps `loss`, `link_failures` and its path alive for good.
+//
+// A bound is not reported if only dead packets waited for it.
 #include "merge/dead/dead_values.h"
 
 #include <algorithm>

@@ -1,4 +1,29 @@
 // One backward analysis over a thread's flow. A fact says that something may be used from a point on.
+//
+// - A variable, or an element of a thread's array: dead if no run of the flow uses it before setting it.
+//   Computing a dead variable from it does not count, unless that can fail or wrap.
+// - An array: dead if no load, source, read, atomic or property reads it.
+// - An atomic's result: dead if it goes to such an array, which it must fit or which is `mod 1`. Its
+//   acknowledgement then returns nothing.
+// - A word of a private array: dead if no request has yet to fetch it, and no thread may read it before
+//   writing it. A thread reads by a load, a CPU atomic or a `write_from`. Its buffered store hides the word
+//   from all that it does later.
+// - A word that peers write, and the writes on their way to it: dead if no thread may read it again, and each
+//   end whose requests could is idle for good. So the mailbox of a rail that is given up forgets its last
+//   message.
+//
+// An array is private if it has at most 1,024 words, is not device memory, and no peer, no property and no
+// `srd` source names it. Under `arm`, it may have no old values and order no dependent loads. The same
+// limits, but for peers and sources, hold for every other rule on words. Those that replace values have no
+// limit of length.
+//
+// A value can linger on an end that can fail, or is `srd` or `ud`. Rules that only pay there are used only
+// there: those for words that peers write, for passed values, and for delivered messages on their way.
+//
+// A result overwrites a word too. Suppose that a thread is the only user of a send queue, and posts a
+// signaled request while no other signaled one is unpolled, and posts nothing more there before it polls.
+// Then `OK` from that poll means that the result has landed. A word that is read only after such an `OK` is
+// dead until the result lands in it, and is dead again once the request can no longer succeed.
 #include "merge/dead/prospects.h"
 
 #include <algorithm>

@@ -1,3 +1,19 @@
+// A client draws tickets, and checks `ticket - cached_head < SLOTS`. Once its `cached_head` is too low for
+// every ticket still to come, it no longer matters how low. Such a copy is outrun, and is replaced by the
+// lowest value of its type. Only the fast engine does this, after a pulled step.
+//
+// A counter is a word that only `fetch_add`s of no less than 0 change, all through one adapter, and that
+// cannot wrap, by its type or at 64 bits. A ticket is a word of a private array that only gets that counter's
+// values, and that only one thread loads. In a state, no later load of it can give less than its floor: the
+// least of the counter, the results on their way, and the word itself unless it will be overwritten first.
+//
+// The thread's code is then run on intervals, from where it stands. The ticket is at least the floor, and the
+// copy, a scalar or another such word, is anything up to some value. If all that depends on the copy has one
+// outcome, and cannot fail, then all those values give the same runs.
+//
+// A blanked scalar can have a value that the thread's flow never has, so the other rules must go on as they
+// would for the real one. Hence nothing that depends on it may select a live set or a class, or decide
+// whether an operand is skipped, and the floor is lowered to the least value of its class.
 #include "merge/dead/tickets.h"
 
 #include <algorithm>

@@ -1,3 +1,24 @@
+// Why values that are alike may be replaced, here and in passed_values.h and slots.h.
+//
+//  A value that is still read is replaced by another if its readers cannot tell the two apart.
+//
+// - A word that only loads read, all by one thread and at a fixed index, and the writes on their way to it:
+//   replaced by the least value of its class. Two values are in one class if, at every load that the flow can
+//   still reach, the thread runs the same instructions after either and is left with the same live variables.
+// - The notices that only one thread receives, and those on their way: replaced by likewise. The same holds
+//   for `recv`. Once a cursor is at 5, a test for a greater one treats 0 to 5 alike for good.
+// - A passed value: of words that only one thread loads, at any index, or of its notices: replaced by the
+//   least value that does the same. The thread has a cursor, a scalar that it only adds to, or sets to what
+//   it has just found greater. The code behind each load is run for both values, with the cursor anywhere
+//   from its value up, and all else unknown.
+// - A delivered message, in or on its way to an array whose every load leads straight to an eager `deliver`:
+//   replaced by one delivered message for all, of the first stream that has any. Loading any of them is a
+//   `duplicate`. So a shared ring forgets who wrote the slots that were taken.
+//
+// A word's classes are intervals, so a word that only rises still does. Classes cost the square of the number
+// of values, and passed values only that number, up to 16,384. A word gets its classes if their flow follows
+// the cursor, and otherwise its passed values. A word that can be resent is left alone, since it is compared
+// with its source.
 #include "merge/dead/value_classes.h"
 
 #include <algorithm>
