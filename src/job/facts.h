@@ -49,7 +49,7 @@ struct Facts {
   Proofs proofs;
   Widths widths;
 
-  uint64_t lost_states = 0;  // The cost of the searches that were given up before the pilot,
+  uint64_t lost_states = 0;  // The cost of the searches that were given up since the last pilot,
   Reach given_up;            // and how far the last of them got.
   bool is_piloted = false;
 

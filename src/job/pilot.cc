@@ -11,6 +11,7 @@
 #include "compiler/profile/fullness.h"
 #include "compiler/walk/dice.h"
 #include "job/filling_runs.h"
+#include "language/tables/settings.h"
 
 namespace ringcheck {
 namespace {
@@ -119,15 +120,25 @@ class PilotRuns {
   bool met_violation_ = false;
 };
 
+std::string family_of(const std::string& bound) { return bound.substr(0, bound.find('[')); }
+
+// A result warns of more receives than the default, so they are given only once a notice has waited for one.
+bool lacks_receives(const DefaultBound& bound, const Bounds& raised) {
+  return kind_of(bound.name) == kNoticesOfPair.name && bound.queue == Points::kNoticeQueue &&
+         !bound.is_visible && std::ranges::any_of(raised, [&](const auto& other) {
+           return family_of(other.first) == family_of(bound.name);
+         });
+}
+
 // The elements of one declaration go together, since few runs make much use of a standby.
 std::map<std::string, std::vector<DefaultBound>> gauged_bounds(const Program& written, const Bounds& raised) {
   std::map<std::string, std::vector<DefaultBound>> families;
   for (const DefaultBound& bound : default_bounds(written, with_bounds(written, raised))) {
     // Room for old values is dear to compile, so it is given only once a step has waited for it.
-    if (bound.pair == kNone
-            ? written.cpu != Cpu::kArm || raised.contains(bound.name)
-            : bound.queue == Points::kPlacementQueue && !written.queue_pairs[bound.pair].has_pieces())
-      families[bound.name.substr(0, bound.name.find('['))].push_back(bound);
+    if (bound.pair == kNone ? written.cpu != Cpu::kArm || raised.contains(bound.name)
+                            : (bound.queue == Points::kPlacementQueue || lacks_receives(bound, raised)) &&
+                                  !written.queue_pairs[bound.pair].has_pieces())
+      families[family_of(bound.name)].push_back(bound);
   }
   return families;
 }
@@ -157,7 +168,9 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
     for (const DefaultBound& bound : family) {
       if (bound.pair != kNone) pairs.push_back(bound.pair);
     }
+    const bool gauges_notices = family[0].holds_notices();
     const uint32_t most = runs.fill([&](const uint64_t* state) {
+      if (gauges_notices) return notices_in(*model, state, pairs);
       return pairs.empty() ? stores_in(*model, state) : unplaced_in(*model, state, pairs);
     });
     const DefaultBound& least = *std::ranges::min_element(family, {}, &DefaultBound::value);
@@ -171,7 +184,7 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
       return has_more ? fly_with_room(written, raised, more) : Piloted();
     }
     for (const DefaultBound& bound : family) {
-      if (most > bound.value) needed[bound.name] = enough;
+      if (most > std::max(bound.value, gauges_notices ? kLeastRaisedBound : 0)) needed[bound.name] = enough;
     }
   }
   return {needed, runs.is_large(), runs.met_violation()};

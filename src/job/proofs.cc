@@ -30,28 +30,28 @@ bool is_real(const SearchOutcome& alarm) {
 }
 
 // By levels, each state empties its send queues, and each of those steps copies them. So it costs at least by
-// the square of their depth.
-uint64_t states_of_opening(const Program& program, const ProofOptions& options) {
+// the square of what they hold.
+uint64_t states_of_opening(const Program& program, const Widths& widths, const ProofOptions& options) {
   constexpr uint64_t kUsualDepth = 8;
   constexpr uint64_t kDearest = 250;
-  uint64_t depth = 0;
-  for (const QueuePair& pair : program.queue_pairs) depth = std::max<uint64_t>(depth, pair.depth);
+  const uint64_t depth = widths.likely_depth(program);
   return options.states_before / std::clamp<uint64_t>(depth * depth / kUsualDepth / kUsualDepth, 1, kDearest);
 }
 
 }  // namespace
 
-void Proofs::take(const Search& search, const SearchOutcome& outcome, const ProofOptions& options) {
+void Proofs::take(const Search& search, const SearchOutcome& outcome, const Widths& widths,
+                  const ProofOptions& options) {
   due = kBold;
   in_order = false;
-  if (opening.states == 0 && outcome.states > states_of_opening(*search.program, options))
+  if (opening.states == 0 && outcome.states > states_of_opening(*search.program, widths, options))
     opening = {outcome.states, outcome.depth};
 }
 
-void Proofs::shape(Search& search, const ProofOptions& options) const {
+void Proofs::shape(Search& search, const Widths& widths, const ProofOptions& options) const {
   if (opening.states == 0) {
     search.limits.max_states =
-        std::min(search.limits.max_states, states_of_opening(*search.program, options));
+        std::min(search.limits.max_states, states_of_opening(*search.program, widths, options));
     return;
   }
   if (due == kLevels) return;

@@ -5,6 +5,7 @@
 #include "base/reach.h"
 #include "compiler/marks/weighing.h"
 #include "job/search.h"
+#include "job/widths.h"
 
 namespace ringcheck {
 
@@ -14,6 +15,7 @@ inline constexpr uint64_t kStatesBeforeProof = 50'000;
 struct ProofOptions {
   uint64_t states_before = kStatesBeforeProof;
   uint32_t switched_off = 0;  // As in Reductions.
+  uint64_t least_limit_for_any_order = 2'000'000;
 };
 
 struct Proofs {
@@ -30,10 +32,11 @@ struct Proofs {
   std::optional<std::string> weighed;  // The part or length that `marks` is of, as its round names it.
 
   // Makes the search the opening one, or the proof that is due.
-  void shape(Search& search, const ProofOptions& options) const;
+  void shape(Search& search, const Widths& widths, const ProofOptions& options) const;
 
   // Takes an outcome that the plan reads. The next search has all its tries.
-  void take(const Search& search, const SearchOutcome& outcome, const ProofOptions& options);
+  void take(const Search& search, const SearchOutcome& outcome, const Widths& widths,
+            const ProofOptions& options);
 
   // Takes the outcome of the proof that is due, and moves on to the next try, unless the plan may read it as
   // it would that of a search by levels.

@@ -15,6 +15,7 @@ using Phase = Facts::Phase;
 
 // In place of the usual limit, once a job has had its opening: 30 steps for each value of a 16-bit counter.
 constexpr uint32_t kDepthOfALargeJob = 2'000'000;
+constexpr uint64_t kErrorOfEstimates = 4;
 // A job that has passed its limit of states pays little more for a last resort.
 constexpr uint64_t kLastResortShare = 16;
 constexpr uint64_t kLeastStatesOfLastResort = 100'000;
@@ -33,7 +34,8 @@ Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Fac
       due_(round_->due()) {
   due_.name = with_values_of(due_.name, this->facts.room.raised);
   due_.numbered = this->facts.caution.numbered;
-  if (may_prove()) this->facts.proofs.shape(due_, options.proofs);
+  if (may_prove()) this->facts.proofs.shape(due_, this->facts.widths, options.proofs);
+  due_.limits.any_order &= !may_pass_limit();
   set_stop_points();
   set_limits();
   this->facts.widths.shape(due_);
@@ -70,6 +72,14 @@ std::shared_ptr<const Round> Stage::make_round() const {
   const bool may_be_safe = !facts.kept && facts.phase != Phase::kLastResort;
   return parts_round(whole_, facts.round,
                      has_parts && may_be_safe ? options.states_before_parts : UINT64_MAX);
+}
+
+// Only a proof in order can tell that the limit came before any violation, so one that is likely to pass the
+// limit is made in order at once. Below a low limit, that costs little either way.
+bool Stage::may_pass_limit() const {
+  const uint64_t limit = options.limits.max_states;
+  return limit < options.proofs.least_limit_for_any_order ||
+         (facts.survey && facts.survey->states / kErrorOfEstimates > limit);
 }
 
 void Stage::set_stop_points() {

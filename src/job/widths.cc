@@ -77,6 +77,19 @@ void Widths::shape(Search& search) const {
   if (widths != QueueWidths()) search.limits.stop_points.push_back(Points::kTooNarrow);
 }
 
+uint32_t Widths::likely_depth(const Program& program) const {
+  uint32_t most = 0;
+  for (EndId end = 0; end < program.ends(); ++end) {
+    uint32_t depth = program.queue_pair_of(end).depth;
+    if (depth > kFirstWidth && program.queue_pair_of(end).states_depth && !has_any_length(program)) {
+      const uint32_t width = chosen ? chosen->of(end) : kFirstWidth;
+      if (width != 0) depth = width > kFirstWidth ? std::min(depth, width) : 0;
+    }
+    most = std::max(most, depth);
+  }
+  return most;
+}
+
 bool Widths::must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands) {
   const QueueWidths& widths = search.compile.reductions.widths;
   const bool is_void = has_reached_stop({.stop_points = {Points::kTooNarrow}}, outcome);

@@ -14,6 +14,10 @@ struct Widths {
   // Comes first after any outcome. If it gives true, the outcome is void, and the same search is due again.
   bool must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands);
 
+  // The most that a send queue is likely to hold. A deep one counts only once it has outgrown its first
+  // width.
+  uint32_t likely_depth(const Program& program) const;
+
   std::optional<QueueWidths> chosen;  // Once runs have measured the queues.
   // In a search in no order, timing decides whether it outgrows a queue before it meets an alarm. So the next
   // search goes back to these, which depend on the variant alone.

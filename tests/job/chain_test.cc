@@ -81,7 +81,7 @@ TEST(Chain, PartsGoOnOnceTheirReceivesAreLate) {
       run_chain(frozen("cursor-rewind", {{"RINGS", "3"}, {"SLOTS", "1"}, {"WINDOW", "1"}}), 1);
   EXPECT_THAT(chain.searches.back(), testing::StartsWith("part 3 of 3"));
   EXPECT_EQ(chain.result.at("verdict"), "safe");
-  EXPECT_EQ(chain.result.at("raised").size(), 3U);
+  EXPECT_EQ(chain.result.at("raised").size(), 3U) << chain.result.at("raised");
 }
 
 TEST(Chain, PartsAreSearchedAloneWithAnyNumberOfThreads) {

@@ -205,8 +205,8 @@ TEST(Parts, ServicesThatAbortAreProvedAloneIfNoLinkCanFail) {
 TEST(Parts, LimitsHoldForAllPartsTogether) {
   const Program program = two_writers("", "", "");
   const uint64_t states = prove_by_parts(program).value_or(nullptr).at("states");
-  EXPECT_TRUE(prove_by_parts(program, {.max_states = states}));
-  EXPECT_FALSE(prove_by_parts(program, {.max_states = states - 1}));
+  EXPECT_EQ(prove_by_parts(program, {.max_states = states}).value_or(nullptr).at("verdict"), "safe");
+  EXPECT_EQ(prove_by_parts(program, {.max_states = states - 1}).value_or(nullptr).at("cause"), "max_states");
 }
 
 Program mutant_of(const Variant& original, uint64_t seed) {

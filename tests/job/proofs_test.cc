@@ -315,6 +315,27 @@ TEST(Proofs, OneThatPassesTheLimitOfStatesEndsTheJob) {
   EXPECT_GT(tries.result.at("states"), 10 * kOpening);
 }
 
+TEST(Proofs, ALongOneThatMayPassItsLimitIsMadeInOrderAndOnce) {
+  const JobPlan plan = plan_of_one_round({{"MESSAGES", "64"}}, {.limits = {.max_states = 10 * kOpening}});
+  EXPECT_FALSE(may_leave_order(at_first_proof(plan).due()));
+  EXPECT_THAT(tries_of(plan).kinds, ElementsAre("opening", "proof"));
+}
+
+TEST(Proofs, ADepthThatIsOnlyStatedDoesNotShortenTheOpening) {
+  const Variant variant =
+      load_variant(RINGCHECK_SOURCE_DIR "/bench/wide-night/credit-ring.ring", {{"fabric.depth", "1024"}});
+  const JobPlan plan(std::make_shared<const Program>(build_program(variant)), {.hunts = false});
+  EXPECT_EQ(plan.due().limits.max_states, kStatesBeforeProof);
+}
+
+TEST(Pilot, ItFindsTheReceivesThatASenderCanUseUp) {
+  const Program burst = build_program({{{"t.ring", R"(fabric { } host a { } host b { } qp q: a <-> b;
+    process sender on a { for (n in 1..30) { send(q, 0); poll(q); } }
+    process receiver on b { for (n in 1..30) { recv(q); } })"}}});
+  EXPECT_FALSE(fly_pilot(burst, {}).needed.contains("notices.q"));
+  EXPECT_GE(fly_pilot(burst, {{"notices.q", 8}}).needed.at("notices.q"), 30);
+}
+
 TEST(Proofs, OneInNoOrderIsMadeAgainInOrderAndGoesOnInNoOrderAfterAWait) {
   const JobPlan plan = at_first_proof(plan_of_ring({{"MESSAGES", "64"}}));
   const auto after = [](const JobPlan& before, const SearchOutcome& outcome) {
@@ -345,7 +366,7 @@ TEST(Proofs, AJobWhoseLevelsDoNotReachTheAlarmNamesIt) {
 
 TEST(Proofs, WhatRandomRunsMeetBesideOneIsKept) {
   const JobPlan proof =
-      at_first_proof(plan_of_one_round({{"BUG", "EARLY_CREDIT"}}, {.limits = {.max_states = 1'000'000}}));
+      at_first_proof(plan_of_one_round({{"BUG", "EARLY_CREDIT"}}, {.limits = {.max_states = 10'000'000}}));
   struct : MemberClock {
     uint64_t now_us() override { return 0; }
   } clock;

@@ -116,7 +116,8 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
 Result add_chain(Specimen& specimen, const Recipe& recipe) {
   PlanOptions options{.limits = recipe.limits, .second_search = false, .states_before_parts = kShortStates};
   options.hunts = false;
-  if (recipe.shelf == Shelf::kProofs) options.proofs.states_before = kShortStates;
+  if (recipe.shelf == Shelf::kProofs)
+    options.proofs = {.states_before = kShortStates, .least_limit_for_any_order = 0};
   for (JobPlan plan(std::make_shared<const Program>(specimen.program), options);;) {
     const ringcheck::Search& due = plan.due();
     const std::shared_ptr<const Model> model = compile(*due.program, due.compile);

@@ -65,6 +65,23 @@ Fullness unplaced_in(const Model& model, const uint64_t* state, std::span<const 
   return unplaced;
 }
 
+Fullness notices_in(const Model& model, const uint64_t* state, std::span<const uint32_t> pairs) {
+  const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(model).layout;
+  Fullness notices;
+  for (const uint32_t pair : pairs) {
+    for (const EndId end : {2 * pair, 2 * pair + 1}) {
+      const compiler::DirectionLayout& own = layout.directions[end];
+      uint32_t held = own.notices.read_size(state);
+      for (uint32_t at = own.items.read_size(state); at-- > 0;) {
+        const compiler::Item item = own.item_kinds.kind(own.items.read(state, at, compiler::Part::kKind));
+        held += item == compiler::Item::kNotice || item == compiler::Item::kImmediate ? 1 : 0;
+      }
+      notices.add(held);
+    }
+  }
+  return notices;
+}
+
 Fullness entries_in(const Model& model, const uint64_t* state, std::span<const EndId> ends) {
   const compiler::Layout& layout = dynamic_cast<const compiler::NativeModel&>(model).layout;
   Fullness entries;

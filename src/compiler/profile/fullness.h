@@ -19,6 +19,7 @@ struct Fullness {
 
 Fullness stores_in(const Model& model, const uint64_t* state);
 Fullness unplaced_in(const Model& model, const uint64_t* state, std::span<const uint32_t> pairs);
+Fullness notices_in(const Model& model, const uint64_t* state, std::span<const uint32_t> pairs);
 // What the queues of those ends hold, in entries. It is no less than any one of them can come to by events.
 Fullness entries_in(const Model& model, const uint64_t* state, std::span<const EndId> ends);
 

@@ -7,20 +7,30 @@ namespace ringcheck::rules {
 namespace {
 
 constexpr uint64_t kStatesBeforePilot = 10'000;
+constexpr uint64_t kLeastStatesWorthAPilot = 500'000;
+
+bool is_large_proof(const Stage& stage) {
+  const std::optional<Survey>& survey = stage.facts.survey;
+  return may_leave_order(stage.due()) ||
+         (stage.due().is_proof() && survey && survey->states >= kLeastStatesWorthAPilot);
+}
 
 }  // namespace
 
 // A pilot costs as much as a compile or two, so it flies once the searches that were given up have cost that.
-// A proof in no order cannot tell which bound made a step wait, so none starts without one.
+// A large proof may meet its first wait late, and one in no order cannot tell where, so neither starts
+// without.
 bool needs_pilot(const Stage& stage) {
   const Facts& facts = stage.facts;
-  if (facts.is_piloted || has_any_length(*stage.job) || !facts.room.may_suffice(stage.due())) return false;
-  return facts.lost_states >= kStatesBeforePilot || may_leave_order(stage.due());
+  if (has_any_length(*stage.job) || !facts.room.may_suffice(stage.due())) return false;
+  if (facts.is_piloted) return facts.lost_states >= kLeastStatesWorthAPilot;
+  return facts.lost_states >= kStatesBeforePilot || is_large_proof(stage);
 }
 
 void fly_pilot(Turn& turn) {
   Facts& next = turn.next;
   next.is_piloted = true;
+  next.lost_states = 0;
   const Piloted piloted = turn.errands.fly_pilot(turn.stage.job->variant, next.room.raised);
   for (const auto& [name, value] : piloted.needed) next.room.raised[name] = value;
   if (piloted.is_large && next.proofs.opening.states == 0) next.proofs.opening = next.given_up;
@@ -38,7 +48,7 @@ void weigh_marks(Turn& turn) {
   proofs.weighed = turn.stage.round().due().name;
   proofs.marks = {};
   Search proof = turn.stage.round().due();
-  proofs.shape(proof, turn.stage.options.proofs);
+  proofs.shape(proof, turn.next.widths, turn.stage.options.proofs);
   if (Plan(*proof.program, proof.compile.reductions).reductions.applies(Reduction::kMarks))
     proofs.marks = turn.errands.weigh_marks(proof);
 }

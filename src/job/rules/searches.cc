@@ -95,7 +95,7 @@ Move take_counts(Turn& turn) {
   Facts& next = turn.next;
   turn.needs = turn.stage.needs_after(turn.outcome);
   next.room.unsized.insert(turn.needs.unsized.begin(), turn.needs.unsized.end());
-  next.proofs.take(turn.due, turn.outcome, turn.stage.options.proofs);
+  next.proofs.take(turn.due, turn.outcome, turn.stage.facts.widths, turn.stage.options.proofs);
   if (has_any_length(*turn.stage.job)) next.proofs.opening.depth = 0;  // It is of another length.
   if (next.room.endless_raises == 0)
     next.room.first_states = std::max(next.room.first_states, turn.outcome.states);

@@ -1,6 +1,6 @@
 // The plan of a job. Each outcome goes down kRules until one of them names the next search or ends the job.
 // So a `safe` is an outcome that has passed every rule: it left nothing open. The search that a rule has
-// named then goes down kPreparations.
+// named then gets the first of kPreparations that is due, until none is.
 //
 // To add a search, give Facts what it must remember, let Stage shape the search from that, and add a row.
 // A row may read only the stage, the outcome and errands, never a clock. Of an `unordered` outcome it may
@@ -100,18 +100,18 @@ std::shared_ptr<const Stage> stage_with(const Stage& before, Facts facts) {
 // Only the preparation named `alone` may take long.
 std::shared_ptr<const Stage> prepared(std::shared_ptr<const Stage> stage, Turn& turn,
                                       std::string_view alone = {}) {
-  for (const Preparation& preparation : kPreparations) {
-    if (!preparation.is_due(*stage)) continue;
+  while (stage->facts.alone.empty()) {
+    const auto* const due =
+        std::ranges::find_if(kPreparations, [&](const Preparation& each) { return each.is_due(*stage); });
+    if (due == kPreparations.end()) break;
     Turn own(*stage, {}, turn.errands);
-    const bool must_wait = !preparation.name.empty() && preparation.name != alone;
-    if (must_wait) {
-      own.next.alone = preparation.name;
+    if (due->name.empty() || due->name == alone) {
+      due->make(own);
     } else {
-      preparation.make(own);
+      own.next.alone = due->name;
     }
     if (own.shown) turn.shown = std::move(own.shown);
     stage = stage_with(*stage, std::move(own.next));
-    if (must_wait) break;
   }
   return stage;
 }
