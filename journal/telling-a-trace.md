@@ -62,3 +62,8 @@ to the delivered expression. If the number is computed, or is a constant, nothin
 
 The advice to make a process a `service` was given whenever all messages had been delivered. For a process that waits for a last
 acknowledgement, following it turns a true hang into `safe`. It now needs code with no path to its end, and no queue pair in error.
+
+## At production sizes
+
+The fold kept every event of each failed or repeated request, and one fault fails a whole queue. So 7 of 17 traces at 128 slots passed 1,000 lines, and one had 6,052. It now keeps the first two and the last two of each series between faults, with the requests that those name.
+The trace of `standby-replay` without its close, at depth 1,081, has 280 lines. Its summary had opened with a harmless retry, which is now left out beside a write that landed late.

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
 namespace ringcheck::cli {
 namespace {
@@ -78,8 +77,8 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
 }
 
 void LocalHunt::tell(const std::optional<Survey>& survey) const {
-  if (!survey || !survey->violation) return;
-  std::vector<std::string> paragraphs = survey_text(survey_json(*survey));
+  std::vector<std::string> paragraphs = survey_news(survey.value_or(Survey()));
+  if (paragraphs.empty()) return;
   if (options_.json) paragraphs.resize(1);
   std::string text;
   for (const std::string& paragraph : paragraphs)

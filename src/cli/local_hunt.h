@@ -39,7 +39,7 @@ class LocalHunt final : MemberClock {
   // Gives a verdict the last violation that was shown, if any, unless it has one that is no deeper.
   // Thread-safe.
   JobVerdict with_shown(JobVerdict verdict) const;
-  // Prints a violation at smaller sizes, if it has one.
+  // Prints its news, if it has any.
   void tell(const std::optional<Survey>& survey) const;
   bool has_shown() const;  // Thread-safe.
   // Notes a violation that the job keeps, as if it had been shown. False if a shorter one has been.

@@ -16,13 +16,25 @@ std::string options_of_sizes(const nlohmann::json& sizes) {
   return fmt::format("`{}`", fmt::join(options, " "));
 }
 
+std::string hint_of_length(const std::string& name) {
+  return fmt::format("It runs for many laps, so `-D {}=any` may prove every length from far fewer states.",
+                     name);
+}
+
 }  // namespace
+
+std::vector<std::string> survey_news(const Survey& survey) {
+  if (!survey.violation)
+    return survey.length.empty() ? std::vector<std::string>() : std::vector{hint_of_length(survey.length)};
+  return survey_text(survey_json({.violation = survey.violation}));
+}
 
 nlohmann::json survey_json(const Survey& survey) {
   nlohmann::json json = {{"estimated_states", nullptr},
                          {"no_violation", survey.clean},
                          {"violation", nullptr},
                          {"runs_at_full_size", survey.runs}};
+  if (!survey.length.empty()) json["may_be_any"] = survey.length;
   if (survey.states != 0) json["estimated_states"] = survey.states;
   if (const std::optional<SmallerViolation>& found = survey.violation) {
     json["violation"] = {{"sizes", found->sizes},
@@ -64,8 +76,9 @@ std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_viol
         counted(runs, "random run"), with_commas(runs / 3)));
   }
   if (const nlohmann::json& states = survey.at("estimated_states"); !states.is_null() && found.is_null())
-    paragraphs.push_back(
-        fmt::format("By the smaller sizes, a proof needs about {:.0e} states.", states.get<double>()));
+    paragraphs.push_back(fmt::format("A rough guess from smaller sizes is that a proof needs {:.0e} states.",
+                                     states.get<double>()));
+  if (survey.contains("may_be_any")) paragraphs.push_back(hint_of_length(survey.at("may_be_any")));
   return paragraphs;
 }
 

@@ -25,11 +25,15 @@ struct Survey {
   uint64_t work_per_state = 0;  // Likewise, as Expansion::work.
   std::vector<Sizes> clean;     // Whole searches at these met no violation.
   std::optional<SmallerViolation> violation;
-  uint64_t runs = 0;  // The random runs at the job's own sizes that met none.
+  std::string length;  // A parameter for many laps, which could be `any`. Or else it is empty.
+  uint64_t runs = 0;   // The random runs at the job's own sizes that met none.
 };
 
 // The member `smaller_sizes` of a result.
 nlohmann::json survey_json(const Survey& survey);
+
+// The paragraphs that are worth telling while the job goes on.
+std::vector<std::string> survey_news(const Survey& survey);
 
 // What that member says, as paragraphs. Beside a violation at the job's own sizes, only a shorter trace is
 // news.

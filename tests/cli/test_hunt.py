@@ -100,4 +100,4 @@ def test_a_clean_search_at_smaller_sizes_is_no_verdict_either(tmp_path):
 
 def test_an_incomplete_says_what_smaller_sizes_have_shown():
     text = " ".join(run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", status=3).stdout.split())
-    assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs about" in text
+    assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs" in text

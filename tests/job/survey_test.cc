@@ -42,6 +42,14 @@ TEST(Survey, DropsAViolationThatOnlyTheLeastSizesHave) {
   EXPECT_TRUE(with("9").violation);
 }
 
+TEST(Survey, NamesALongLengthThatMayBeAny) {
+  const auto with = [](const std::string& messages) {
+    return survey_sizes(program_in("examples/credit-ring.ring", {{"MESSAGES", messages}})).length;
+  };
+  EXPECT_EQ(with("1000000"), "MESSAGES");
+  EXPECT_EQ(with("12"), "");
+}
+
 // Its proof has 120,000 states or so.
 TEST(Survey, EstimatesASafeJobAndAccusesNoCopy) {
   const Survey survey =

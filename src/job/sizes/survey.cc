@@ -10,6 +10,8 @@
 #include "job/replay.h"
 #include "job/sizes/estimate.h"
 #include "job/threads.h"
+#include "language/frontend.h"
+#include "language/length/length.h"
 #include "language/tables/settings.h"
 #include "merge/parts.h"
 
@@ -28,10 +30,13 @@ constexpr uint64_t kLeastGrowthOfCopies = 3;
 constexpr size_t kMostCopiesTried = 8;
 // Until there are two copies. It is high, so that the second is seldom too large, or left out.
 constexpr double kLikelyExponent = 9;
-constexpr double kTypicalExponent = 7;  // For the estimate, if there is no second.
+constexpr double kExponentOfAGuess = 7;  // If even the first was cut short.
 constexpr double kLikelyExponentOfCost = 1;
 // No estimate beyond this changes anything.
 constexpr uint64_t kHopelessStates = 1'000'000'000'000;
+
+constexpr uint64_t kStatesWorthAHint = 10'000'000;
+constexpr double kLapsWorthAHint = 10;  // As SmallerSizes::repeats.
 
 // A copy's bounds are raised at once, since each raise would cost a compile.
 Bounds ample_room(const Program& copy, const Sizes& sizes) {
@@ -71,6 +76,22 @@ std::optional<SmallerViolation> violation_in(const Program& copy, const Sizes& s
                           std::move(violated->summary)};
 }
 
+// The largest size, if the variant allows that.
+std::string length_that_may_be_any(const Program& written, const Sizes& sizes) {
+  const auto size_of = [](const auto& size) {
+    return size.first.starts_with(kSettingPrefix) ? 0 : size.second;
+  };
+  const std::string& name = std::ranges::max_element(sizes, {}, size_of)->first;
+  Variant variant = written.variant;
+  variant.defines[name] = kAnyLength;
+  try {
+    build_program(variant);
+    return name;
+  } catch (const InputError&) {
+    return "";
+  }
+}
+
 struct CountedCopy {
   CountedLevels levels;  // Of its first part.
   size_t parts = 1;
@@ -101,8 +122,11 @@ class Surveyor {
       untried = untried.subspan(*next + 1);
     }
     if (states_.empty()) return std::move(survey_);
-    survey_.states = std::max(states_.at(0, kTypicalExponent, repeats()), least_states_);
+    survey_.states = std::max(states_.at(0, has_whole_copy_ ? kLikelyExponent : kExponentOfAGuess, repeats()),
+                              least_states_);
     survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
+    if (!survey_.violation && survey_.states > kStatesWorthAHint && copies_.front().repeats > kLapsWorthAHint)
+      survey_.length = length_that_may_be_any(written_, copies_.back().sizes);
     return std::move(survey_);
   }
 
@@ -146,6 +170,7 @@ class Surveyor {
       return true;
     }
     parts_ = counted.parts;
+    has_whole_copy_ |= levels.is_whole;
     last_states_ = std::max<uint64_t>(levels.states, 1);
     least_states_ = std::max(least_states_, levels.states);
     // A count that was cut short is still better than a guess that it has passed.
@@ -174,6 +199,7 @@ class Surveyor {
   const std::vector<SmallerSizes> copies_;
   Growth states_;
   Growth costs_;
+  bool has_whole_copy_ = false;
   size_t parts_ = 1;
   uint64_t last_states_ = 0;
   uint64_t least_states_ = 0;
