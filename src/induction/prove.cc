@@ -9,17 +9,21 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr int64_t kLeastScaleOfRuns = 16;
-constexpr uint64_t kMovesOfFirstLook = 600;  // Each is for one unit of the scale.
-constexpr uint64_t kMovesOfGuess = 6000;
+constexpr uint64_t kMovesOfARound = 600;  // For each unit of the scale.
+constexpr uint64_t kFirstRounds = 4;
+constexpr uint64_t kMovesWorthNews = 300;
 
 // Gives the number of controls.
-uint64_t prove_with(const System& system, Templates templates, RunPlan runs, Effort& effort) {
-  runs.splits = templates.splits;
+uint64_t prove_with(const System& system, Templates templates, RunPlan plan, Effort& effort) {
+  plan.splits = templates.splits;
   Candidate candidate(system, std::move(templates), effort);
-  run_at_random(system, runs, effort, [&](const Control& control, Runner& runner, walking::Dice& dice) {
-    candidate.add_sample(control, runner, dice);
-  });
-  candidate.generalise(runs.scale);
+  RandomRuns runs(system, plan, effort, std::bind_front(&Candidate::add_sample, &candidate));
+  const uint64_t moves = kMovesOfARound * scale_of(system);
+  runs.run(kFirstRounds * moves);
+  candidate.find_families(plan.scale);
+  // A run finds a state that breaks a fact for less than z3 does, until such states are rare.
+  for (uint64_t news = moves; news > moves / kMovesWorthNews;) news = runs.run(moves);
+  candidate.generalise();
   const Invariant invariant = weaken(system, candidate, effort);
   check_invariant(system, invariant, effort);
   return invariant.facts.size();
@@ -28,10 +32,8 @@ uint64_t prove_with(const System& system, Templates templates, RunPlan runs, Eff
 uint64_t prove_or_throw(const Program& program, const ProofOptions& options, Effort& effort) {
   const System plain = translate(program, {}, effort).system;
   const int64_t scale = scale_of(plain);
-  RunPlan runs{control_splits(plain), std::max(scale, kLeastScaleOfRuns), kMovesOfFirstLook * scale,
-               options.heeds_random_runs};
-  const Habits habits = habits_of(plain, runs, effort);
-  runs.moves = kMovesOfGuess * scale;
+  const RunPlan runs{control_splits(plain), std::max(scale, kLeastScaleOfRuns), options.heeds_random_runs};
+  const Habits habits = habits_of(plain, runs, kMovesOfARound * scale, effort);
 
   const System system = translate(program, habits.trackings, effort).system;
   const std::vector<Templates> ladder = templates_for(system, habits.is_rare);

@@ -102,7 +102,9 @@ class StatementWriter {
                 fmt::format("fetch_add({}, {}.sum, {}, sink, strict = true", pair, peer_, operand),
                 fmt::format("fetch_add({}, {}, 1, {}, strict = true", pair, atomic, result),
                 fmt::format("compare_swap({}, {}, 0, {}, {}, strict = true", pair, atomic, operand, result),
-                fmt::format("flush({}", pair), fmt::format("flush({}, {}", pair, atomic)}) +
+                fmt::format("flush({}", pair), fmt::format("read({}, {}, {}", pair, remote, local),
+                fmt::format("read({}, {}.pair[0], pair[0], words = 2", pair, peer_),
+                fmt::format("flush({}, {}", pair, atomic)}) +
            options + ");";
   }
 

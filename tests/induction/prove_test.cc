@@ -115,7 +115,7 @@ qp q: tx <-> rx;
 process sender on tx { write(q, rx.cell[0], {1, 1}); }
 process owner on rx { await (cell[0] == 1); cell[0] = 2; early = cell[1] == 0; }
 final !(rx.early && rx.cell[0] == 2);)";
-  EXPECT_THAT(prove_text(text).why, HasSubstr("another write amid the words of the write at test.ring:6"));
+  EXPECT_THAT(prove_text(text).why, HasSubstr("another write amid the words of the request at test.ring:6"));
 }
 
 TEST(Induction, FindsNoProofBesideALoopThatNeverEnds) {

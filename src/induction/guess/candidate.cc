@@ -1,5 +1,6 @@
 #include "induction/guess/candidate.h"
 
+#include <numeric>
 #include <ranges>
 
 #include "induction/guess/families.h"
@@ -16,12 +17,12 @@ size_t pairs_of(const Shape& shape) { return shape.features.size() * shape.featu
 
 }  // namespace
 
-void Candidate::add_sample(const Control& control, Runner& runner, walking::Dice& dice) {
+bool Candidate::add_sample(const Control& control, Runner& runner, walking::Dice& dice) {
   effort_.spend(pairs_of(templates_.state) / kPairsAdded);
   Hulls& hulls = hulls_of(control);
   state_.clear();
   for (const Term feature : state_terms()) state_.push_back(runner.value(feature));
-  hulls.state.add(state_);
+  bool is_news = hulls.state.add(state_);
   for (uint32_t view = 0; view < system_.views.size(); ++view) {
     const Records& records = runner.records(view);
     const auto numbers = std::views::iota(size_t{0}, records.size());
@@ -37,13 +38,16 @@ void Candidate::add_sample(const Control& control, Runner& runner, walking::Dice
     } else {
       while (oldest < newest && !runner.look_at(view, oldest)) ++oldest;
     }
-    for (const size_t record : {oldest, newest, size_t{dice.below(records.size())}})
-      add_sampled_record(hulls, view, record, runner);
+    for (const size_t record : {oldest, newest, size_t{dice.below(records.size())}}) {
+      is_news = add_sampled_record(hulls, view, record, runner) || is_news;
+    }
   }
+  return is_news;
 }
 
-void Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner) {
-  if (!runner.look_at(view, record)) return;
+bool Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner) {
+  if (!runner.look_at(view, record)) return false;
+  bool is_news = false;
   for (size_t index = 0; index < templates_.views[view].size(); ++index) {
     const Shape& shape = templates_.views[view][index];
     if (!runner.holds(shape.premise)) continue;
@@ -51,27 +55,35 @@ void Candidate::add_sampled_record(Hulls& hulls, uint32_t view, size_t record, R
     point_.assign(state_.begin(), state_.begin() + shape.first_own);
     for (const Term feature : shape.features | std::views::drop(shape.first_own))
       point_.push_back(runner.value(feature));
-    hulls.views[view][index].add(point_);
+    is_news = hulls.views[view][index].add(point_) || is_news;
   }
+  return is_news;
 }
 
-void Candidate::generalise(int64_t scale) {
-  std::map<std::pair<Control, const Shape*>, uint64_t> points;
+void Candidate::find_families(int64_t scale) {
+  std::map<std::pair<Control, uint32_t>, Families::Evidence> phases;
   for_each_hull([&](const Control& control, const Shape& shape, const Hull& hull) {
-    hull.raise_ceilings(ceilings_[{phase_of(control), &shape}]);
-    points[{phase_of(control), &shape}] += hull.points();
+    if (hull.is_empty()) return;
+    const Control phase = phase_of(control);
+    std::vector<int32_t>& ceilings = ceilings_[{phase, shape.number}];
+    hull.raise_ceilings(ceilings);
+    Families::Evidence& of_phase = phases[{phase, shape.number}];
+    of_phase = {&shape, &ceilings, of_phase.points + hull.points(), std::reduce(phase.begin(), phase.end())};
   });
-  std::vector<Families::Evidence> evidence;
-  for (const auto& [of, ceilings] : ceilings_) {
-    if (points[of] > 0) evidence.push_back({of.second, &ceilings, points[of]});
-  }
-  Families families(templates_.state, scale, evidence);
+  const auto evidence = std::views::values(phases);
+  Families families(templates_.state, scale, {evidence.begin(), evidence.end()}, system_.hints);
   families.assign(templates_.state);
   for (std::vector<Shape>& shapes : templates_.views) {
     for (Shape& shape : shapes) families.assign(shape);
   }
+}
+
+void Candidate::generalise() {
+  for_each_hull([&](const Control& control, const Shape& shape, const Hull& hull) {
+    hull.raise_ceilings(ceilings_[{phase_of(control), shape.number}]);
+  });
   for_each_hull([&](const Control& control, const Shape& shape, Hull& hull) {
-    hull.rise_to(ceilings_[{phase_of(control), &shape}]);
+    hull.rise_to(ceilings_[{phase_of(control), shape.number}]);
   });
 }
 
@@ -97,7 +109,7 @@ void Candidate::for_each_hull(const std::function<void(const Control&, const Sha
 
 void Candidate::widen(const Control& control, const Shape& shape, Hull& hull,
                       std::span<const int64_t> point) {
-  std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), &shape}];
+  std::vector<int32_t>& ceilings = ceilings_[{phase_of(control), shape.number}];
   hull.add(point);
   hull.raise_ceilings(ceilings);
   hull.rise_to(ceilings);

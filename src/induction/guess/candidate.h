@@ -18,11 +18,13 @@ class Candidate {
   Candidate& operator=(const Candidate&) = delete;
 
   // Takes in the runner's state, and some of its records.
-  void add_sample(const Control& control, Runner& runner, walking::Dice& dice);
+  // Gives whether that has weakened a fact, once the families are found.
+  bool add_sample(const Control& control, Runner& runner, walking::Dice& dice);
 
-  // Call it once, after the last sample. It guesses what the runs have missed, and which bounds are by
-  // chance.
-  void generalise(int64_t scale);
+  // Call each once: the first amid the samples, and the second after them. It guesses what the runs have
+  // missed.
+  void find_families(int64_t scale);
+  void generalise();
 
   const std::vector<Term>& splits() const { return templates_.splits; }
   // The control with its places left out. Most other splits only rise.
@@ -51,13 +53,13 @@ class Candidate {
   void for_each_hull(const std::function<void(const Control&, const Shape&, Hull&)>& visit);
   void widen(const Control& control, const Shape& shape, Hull& hull, std::span<const int64_t> point);
   Hulls& hulls_of(const Control& control);
-  void add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner);
+  bool add_sampled_record(Hulls& hulls, uint32_t view, size_t record, Runner& runner);
 
   const System& system_;
   Templates templates_;
   Effort& effort_;
   std::map<Control, Hulls> hulls_;
-  std::map<std::pair<Control, const Shape*>, std::vector<int32_t>> ceilings_;  // By phase.
+  std::map<std::pair<Control, uint32_t>, std::vector<int32_t>> ceilings_;  // By phase and shape.
   std::vector<int64_t> state_;
   std::vector<int64_t> point_;
 };

@@ -13,7 +13,7 @@ int64_t Families::Evidence::spread(size_t one, size_t other) const {
   return int64_t{(*ceilings)[one * size + other]} + (*ceilings)[other * size + one];
 }
 
-Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence>& evidence)
+Families::Families(const Shape& state, int64_t scale, std::vector<Evidence> evidence, const Hints& hints)
     : state_(state), scale_(scale) {
   for (const Evidence& phase : evidence) {
     for (size_t feature = phase.shape->first_own; feature < phase.shape->features.size(); ++feature) {
@@ -23,6 +23,17 @@ Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence
       if (phase.spread(feature, 0) > 2 * scale + 2) wide_.insert(number);
     }
   }
+  for (const Evidence& phase : evidence) {
+    for (const std::vector<Term>& stages : hints.stages) {
+      const size_t posted =
+          member(state, std::ranges::find(state.features, stages[1]) - state.features.begin());
+      for (size_t feature = phase.shape->first_own; feature < phase.shape->features.size(); ++feature) {
+        if (std::ranges::count(stages, phase.shape->features[feature]) != 0)
+          join(member(*phase.shape, feature), posted);
+      }
+    }
+  }
+  std::ranges::stable_sort(evidence, {}, &Evidence::lateness);
   for (const Evidence& phase : evidence) join_those_that_keep_pace(phase);
 }
 
@@ -34,15 +45,28 @@ void Families::join_those_that_keep_pace(const Evidence& phase) {
       const size_t own = other < shape.first_own ? one : other;
       const int64_t least = std::min(phase.spread(one, 0), phase.spread(own, 0));
       const int64_t spread = phase.spread(one, other);
-      if (other == shape.length || least <= scale_ + 2 || spread < 0 || 10 * spread >= 3 * least) continue;
+      if (other == shape.length || least <= scale_ + 2 || spread < 0) continue;
       const size_t first = member(shape, one);
       const size_t second = member(shape, other);
       if (phase.points * kRarePhase < std::min(most_points_[first], most_points_[member(shape, own)]))
         continue;
-      parents_[root_of(first)] = root_of(second);
-      wide_.insert({first, second});
+      if (10 * spread < 3 * least) {
+        join(first, second);
+      } else if (shape.first_own == 0 && 2 * spread > least && root_of(first) != root_of(second)) {
+        apart_.emplace(first, second);
+      }
     }
   }
+}
+
+void Families::join(size_t one, size_t other) {
+  wide_.insert({one, other});
+  const std::set roots = {root_of(one), root_of(other)};
+  const auto parts_them = [&](const auto& pair) {
+    return roots == std::set{root_of(pair.first), root_of(pair.second)};
+  };
+  if (roots.size() == 2 && std::ranges::none_of(apart_, parts_them))
+    parents_[*roots.rbegin()] = *roots.begin();
 }
 
 void Families::assign(Shape& shape) {

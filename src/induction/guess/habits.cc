@@ -46,18 +46,20 @@ Tracking tracking_for(const OperandHabit& habit, int64_t scale) {
 
 }  // namespace
 
-Habits habits_of(const System& system, const RunPlan& plan, Effort& effort) {
+Habits habits_of(const System& system, const RunPlan& plan, uint64_t moves, Effort& effort) {
   const Hints& hints = system.hints;
   std::vector<OperandHabit> operands(hints.operands.size());
   Habits habits{.is_rare = std::vector<bool>(hints.counts.size(), true)};
-  run_at_random(system, plan, effort, [&](const Control&, Runner& runner, walking::Dice&) {
+  RandomRuns runs(system, plan, effort, [&](const Control&, Runner& runner, walking::Dice&) {
     for (size_t index = 0; index < operands.size(); ++index) {
       note(runner.records(hints.operands[index].view), hints.operands[index].field, operands[index]);
     }
     for (size_t index = 0; index < hints.counts.size(); ++index) {
       if (runner.value(hints.counts[index].made) > kRareCount) habits.is_rare[index] = false;
     }
+    return false;
   });
+  runs.run(moves);
   std::vector<uint8_t> has_base(hints.counts.size());
   for (size_t index = 0; index < operands.size(); ++index) {
     const uint32_t count = hints.operands[index].count;

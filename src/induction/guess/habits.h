@@ -13,6 +13,6 @@ struct Habits {
   std::vector<bool> is_rare;        // By Hints::counts: no run has more than two.
 };
 
-Habits habits_of(const System& system, const RunPlan& plan, Effort& effort);
+Habits habits_of(const System& system, const RunPlan& plan, uint64_t moves, Effort& effort);
 
 }  // namespace ringcheck::induction

@@ -41,7 +41,7 @@ std::optional<Terms> combination(__int128 a, const Terms& one, __int128 b, const
 
 }  // namespace
 
-void Hull::add(Point point) {
+bool Hull::add(Point point) {
   if (std::ranges::any_of(
           point, [](int64_t value) { return value < -kLargestCoordinate || value > kLargestCoordinate; })) {
     throw Unproved(Obstacle::kAlarm, "induction found no bound on a counter");
@@ -55,35 +55,46 @@ void Hull::add(Point point) {
     in_stretch_.resize(shape_->slots == 0 ? 0 : std::min(shape_->first_own, kMostEnds));
   }
   ++points_;
-  add_to_equations(point);
-  add_to_bounds(point);
+  const bool breaks_equation = add_to_equations(point);
   if (shape_->slots != 0) add_to_gaps(point);
+  return add_to_bounds(point) || (breaks_equation && !shape_->families.empty());
 }
 
-// Most of a guess's time goes here, and runs give only narrow values.
-void Hull::add_to_bounds(Point point) {
+// Most of a guess's time goes here. Runs give only narrow values, and few of their points widen a row.
+bool Hull::add_to_bounds(Point point) {
   const size_t size = point.size();
   thread_local std::vector<int32_t> narrow;
   narrow.assign(point.begin(), point.end());
   const int32_t* const values = narrow.data();
   const bool is_narrow =
       std::ranges::all_of(point, [](int64_t value) { return std::abs(value) < INT32_MAX / 2; });
+  bool is_news = false;
   for (size_t high = 0; high < size; ++high) {
-    int32_t* const row = &bounds_[high * size];
-    const size_t first = high < shape_->first_own ? shape_->first_own : 0;
-    if (is_narrow) {
-      const int32_t value = values[high];
-#pragma omp simd
-      for (size_t low = first; low < size; ++low) row[low] = std::max(row[low], value - values[low]);
-    } else {
-      for (size_t low = first; low < size; ++low)
-        row[low] = std::clamp<int64_t>(point[high] - point[low], row[low], INT32_MAX);
-    }
+    const int32_t* const row = &bounds_[high * size];
+    int32_t widens = is_narrow ? 0 : 1;
+    const int32_t value = values[high];
+    const size_t first = !is_narrow ? size : high < shape_->first_own ? shape_->first_own : 0;
+#pragma omp simd reduction(| : widens)
+    for (size_t low = first; low < size; ++low) widens |= value - values[low] > row[low] ? 1 : 0;
+    if (widens != 0) is_news = widen_row(high, point) || is_news;
   }
+  return is_news;
+}
+
+bool Hull::widen_row(size_t high, Point point) {
+  bool is_news = false;
+  for (size_t low = high < shape_->first_own ? shape_->first_own : 0; low < point.size(); ++low) {
+    const int64_t difference = std::min<int64_t>(point[high] - point[low], INT32_MAX);
+    if (difference <= bound(high, low)) continue;
+    is_news =
+        is_news || (!shape_->families.empty() && difference > rounded_bound(high, low).value_or(INT64_MAX));
+    bounds_[high * point.size() + low] = static_cast<int32_t>(difference);
+  }
+  return is_news;
 }
 
 // The first equation that the point breaks goes, and mends the others.
-void Hull::add_to_equations(Point point) {
+bool Hull::add_to_equations(Point point) {
   const auto excess = [&](const Equation& equation) {
     __int128 sum = 0;
     for (const auto& [feature, factor] : equation)
@@ -97,7 +108,7 @@ void Hull::add_to_equations(Point point) {
     for (size_t feature = 0; feature < point.size(); ++feature)
       directions_[feature] += salt * (point[feature] - origin_[feature]);
   }
-  if (broken == equations_.end()) return;
+  if (broken == equations_.end()) return false;
   std::vector<Equation> kept(equations_.begin(), broken);
   for (const Equation& equation : std::span(broken + 1, equations_.end())) {
     if (excess(equation) == 0) {
@@ -109,6 +120,7 @@ void Hull::add_to_equations(Point point) {
     }
   }
   equations_ = std::move(kept);
+  return true;
 }
 
 void Hull::add_to_gaps(Point point) {
@@ -132,6 +144,7 @@ void Hull::raise_ceilings(std::vector<int32_t>& ceilings) const {
 
 void Hull::rise_to(const std::vector<int32_t>& ceilings) {
   for (size_t pair = 0; pair < bounds_.size(); ++pair) {
+    // A thread's place may be worth one or two.
     if (bounds_[pair] > kSmallBound)
       bounds_[pair] = std::max<int32_t>(bounds_[pair], std::max(ceilings[pair], 0) - kSmallBound);
   }
@@ -143,7 +156,9 @@ std::optional<int64_t> Hull::rounded_bound(size_t high, size_t low) const {
   if (!are_related && !is_end(high) && !is_end(low)) return std::nullopt;
   const auto threshold = std::ranges::lower_bound(*thresholds_, bound(high, low));
   if (threshold == thresholds_->end() || shape_->is_exact[high] || shape_->is_exact[low]) return std::nullopt;
-  if (are_related) return *threshold;
+  const bool stays_small = shape_->families[high] == shape_->families[0];
+  if (are_related && (*threshold <= kSmallBound || shape_->has_large_bounds || stays_small))
+    return *threshold;
   return *threshold <= kSmallBound ? std::optional(std::max<int64_t>(*threshold, -1)) : std::nullopt;
 }
 

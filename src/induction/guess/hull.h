@@ -15,6 +15,7 @@ namespace ringcheck::induction {
 
 // What the points of some hulls are made of.
 struct Shape {
+  uint32_t number = 0;         // Among those of its Templates.
   Formula premise;             // The facts are of the records of which it holds.
   std::vector<Term> features;  // The first is 0.
   size_t first_own = 0;        // Those before it are the first features of the state's shape.
@@ -22,6 +23,7 @@ struct Shape {
   size_t length = SIZE_MAX;    // The feature that is the length. It has only small bounds.
   // By feature. Two are compared only if they are of one family, or if one of them is 0 or the length.
   std::vector<size_t> families;
+  bool has_large_bounds = true;
   int64_t slots = 0;  // If it is not 0, the last feature is the index of a slot.
 };
 
@@ -36,7 +38,8 @@ class Hull {
   uint64_t points() const { return points_; }
   bool is_empty() const { return origin_.empty(); }
   // Throws Unproved if a value is far beyond any length.
-  void add(Point point);
+  // Gives whether it has changed a fact on an equation or a bound, once the shape has its families.
+  bool add(Point point);
 
   // The most by which one feature has exceeded another.
   int64_t bound(size_t high, size_t low) const { return bounds_[high * origin_.size() + low]; }
@@ -54,8 +57,9 @@ class Hull {
   class Bounds;
   static constexpr size_t kMostEnds = 256;
 
-  void add_to_equations(Point point);
-  void add_to_bounds(Point point);
+  bool add_to_equations(Point point);
+  bool add_to_bounds(Point point);
+  bool widen_row(size_t high, Point point);
   void add_to_gaps(Point point);
   std::optional<int64_t> rounded_bound(size_t high, size_t low) const;
   void add_equations(const Hull* state, std::vector<Formula>& facts) const;

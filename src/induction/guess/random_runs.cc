@@ -10,40 +10,50 @@ namespace ringcheck::induction {
 namespace {
 
 constexpr size_t kMostControls = 6000;
+constexpr size_t kMostNews = 2000;
 constexpr size_t kSnapshotsOfAControl = 6;
-constexpr uint64_t kAlwaysSampled = 400;
+constexpr uint64_t kAlwaysSampled = 100;
 constexpr uint64_t kEffortOfMove = 2;
 constexpr uint64_t kEffortOfSample = 20;
 
-class RandomRuns {
- public:
-  using Sample = std::function<void(const Control&, Runner&, walking::Dice&)>;
+}  // namespace
 
-  RandomRuns(const System& system, const RunPlan& plan, Effort& effort, const Sample& sample)
+class RandomRuns::Walk {
+ public:
+  Walk(const System& system, RunPlan plan, Effort& effort, Sample sample)
       : system_(system),
-        plan_(plan),
+        plan_(std::move(plan)),
         effort_(effort),
-        sample_(sample),
+        sample_(std::move(sample)),
         runner_(system, [this](uint64_t last) { return choice(last); }),
         is_shunned_(system.moves.size()) {
     for (const Move& move : system.moves) weights_.resize(std::max<size_t>(weights_.size(), move.actor + 1));
   }
 
-  void run() {
+  uint64_t run(uint64_t moves) {
     const uint64_t scale = plan_.scale;
-    for (uint64_t number = 0; moves_ < plan_.moves; ++number) {
+    moves_ = found_ = 0;
+    while (moves_ < moves) {
       moves_ += 10;
-      if (number % 40 == 0) {
-        const uint64_t length = any_of(
-            {1 + dice_.below(8), dice_.below(2 * scale), dice_.below(5 * scale), 10 * scale, 10 * scale});
-        runner_.start(std::max<int64_t>(length, system_.length->low));
+      follows_news_ = !news_.empty() && !dice_.one_in(8);
+      if (follows_news_) {
+        std::swap(news_[dice_.below(news_.size())], news_.back());
+        runner_.restore(news_.back());
+        if (dice_.one_in(3)) news_.pop_back();
+        go_on(any_of({5, 15, 40}), any_of({0, 3, 1}));
+      } else if (order_.empty() || dice_.one_in(40)) {
+        start(any_of({dice_.below(2 * scale), dice_.below(5 * scale), 10 * scale, 10 * scale}));
         go_on(any_of({40 * scale, 130 * scale}), any_of({0, 0, 3000, 300}));
+      } else if (dice_.one_in(4)) {
+        start(any_of({1, 1 + dice_.below(4), 10 * scale}));
+        go_on(any_of({30, 100}), any_of({10, 3, 1}));
       } else {
         const Met& met = seldom_met();
         runner_.restore(met.snapshots[dice_.below(met.snapshots.size())]);
         go_on(any_of({20, 20, 60, 200, 4 * scale, 12 * scale}), any_of({0, 50, 3, 1}));
       }
     }
+    return found_;
   }
 
  private:
@@ -58,6 +68,8 @@ class RandomRuns {
   uint64_t any_of(std::initializer_list<uint64_t> numbers) {
     return numbers.begin()[dice_.below(numbers.size())];
   }
+
+  void start(uint64_t length) { runner_.start(std::max<int64_t>(length, system_.length->low)); }
 
   // A run leans to one end of each range, or to none.
   uint64_t choice(uint64_t last) {
@@ -130,7 +142,7 @@ class RandomRuns {
     const auto [found, is_new] = met_.try_emplace(control_);
     Met& met = found->second;
     if (is_new) add_control(met);
-    if (++met.visits > kAlwaysSampled &&
+    if (++met.visits > kAlwaysSampled && !follows_news_ &&
         !dice_.one_in(std::min<uint64_t>(met.visits / kAlwaysSampled + 1, 12)))
       return met;
     effort_.spend(kEffortOfSample);
@@ -138,7 +150,10 @@ class RandomRuns {
       if (runner_.enables(hazard->guard))
         throw Unproved(Obstacle::kRun, "a run of induction's counters meets " + hazard->what);
     }
-    sample_(control_, runner_, dice_);
+    if (sample_(control_, runner_, dice_)) {
+      ++found_;
+      (news_.size() < kMostNews ? news_.emplace_back() : news_[dice_.below(kMostNews)]) = runner_.save();
+    }
     if (met.snapshots.size() < kSnapshotsOfAControl) {
       met.snapshots.push_back(runner_.save());
     } else if (dice_.one_in(30)) {
@@ -170,14 +185,17 @@ class RandomRuns {
   }
 
   const System& system_;
-  const RunPlan& plan_;
+  RunPlan plan_;
   Effort& effort_;
-  const Sample& sample_;
+  Sample sample_;
   walking::Dice dice_{1};
   Runner runner_;
   std::map<Control, Met> met_;
   std::vector<const Met*> order_;
   uint64_t moves_ = 0;
+  std::vector<Snapshot> news_;
+  uint64_t found_ = 0;
+  bool follows_news_ = false;
 
   std::vector<uint64_t> weights_;  // By actor.
   std::vector<bool> is_shunned_;   // By move.
@@ -186,11 +204,11 @@ class RandomRuns {
   Control control_;
 };
 
-}  // namespace
+RandomRuns::RandomRuns(const System& system, RunPlan plan, Effort& effort, Sample sample)
+    : walk_(std::make_unique<Walk>(system, std::move(plan), effort, std::move(sample))) {}
 
-void run_at_random(const System& system, const RunPlan& plan, Effort& effort,
-                   const std::function<void(const Control&, Runner&, walking::Dice&)>& sample) {
-  RandomRuns(system, plan, effort, sample).run();
-}
+RandomRuns::~RandomRuns() = default;
+
+uint64_t RandomRuns::run(uint64_t moves) { return walk_->run(moves); }
 
 }  // namespace ringcheck::induction

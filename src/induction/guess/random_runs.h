@@ -1,10 +1,11 @@
 // Seeded runs of a System at its full size. They only suggest facts, and no proof depends on them.
 //
-// Some actors are starved for long, so that each queue fills. Most runs go on from a saved state with a
-// control that has seldom been met.
+// Some actors are starved for long, so that each queue fills. Most runs go on from a saved state: one that
+// has just been news, or one with a control that has seldom been met.
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "compiler/walk/dice.h"
 #include "induction/check/invariant.h"
@@ -16,12 +17,24 @@ namespace ringcheck::induction {
 struct RunPlan {
   std::vector<Term> splits;
   int64_t scale = 0;  // About the size of the largest ring.
-  uint64_t moves = 0;
   bool heeds_hazards = true;
 };
 
-// Calls `sample` for some of the states. Throws Unproved if one of those enables a hazard.
-void run_at_random(const System& system, const RunPlan& plan, Effort& effort,
-                   const std::function<void(const Control&, Runner&, walking::Dice&)>& sample);
+class RandomRuns {
+ public:
+  // Gives whether the state is news. Runs then go on from it first.
+  using Sample = std::function<bool(const Control&, Runner&, walking::Dice&)>;
+
+  RandomRuns(const System& system, RunPlan plan, Effort& effort, Sample sample);
+  ~RandomRuns();
+
+  // Takes about so many moves, and samples some of the states. Gives how many of those were news. Throws
+  // Unproved if one enables a hazard.
+  uint64_t run(uint64_t moves);
+
+ private:
+  class Walk;
+  std::unique_ptr<Walk> walk_;
+};
 
 }  // namespace ringcheck::induction

@@ -186,6 +186,8 @@ class ViewShapes {
     }
     const std::vector<Term> stamps = stamps_of(view);
     Shape shape = record_shape(state_, plain_, features, {});
+    // They would follow from small bounds to a stage, and the state's own.
+    shape.has_large_bounds = false;
     for (const Term stamp : stamps) add_once(shape.features, stamp);
     shape.is_exact.resize(shape.features.size(), true);
     return {shape};
@@ -256,6 +258,8 @@ std::vector<Templates> templates_for(const System& system, const std::vector<boo
   templates.state = state_shape(system, plain);
   const ViewShapes shapes(system, templates.state, plain);
   for (uint32_t view = 0; view < system.views.size(); ++view) templates.views.push_back(shapes.of(view));
+  uint32_t number = 0;
+  for (Shape& shape : templates.views | std::views::join) shape.number = ++number;
   std::vector<Templates> ladder = {templates};
   for (const bool of_length : {true, false}) {
     const std::vector<Term> tests = test_splits(system, of_length);

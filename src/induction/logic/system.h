@@ -129,6 +129,7 @@ struct Hints {
     uint32_t count = 0;
   };
   std::vector<Feature> features;
+  std::vector<std::vector<Term>> stages;  // The symbols of each running sum.
   std::vector<Count> counts;
   std::vector<Operand> operands;
   std::vector<int64_t> sizes;

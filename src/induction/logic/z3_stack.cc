@@ -98,8 +98,9 @@ class Z3Stack::Context {
     const z3::stats statistics = solver.statistics();
     for (unsigned row = 0; row < statistics.size(); ++row) {
       if (statistics.key(row) != "rlimit count") continue;
-      // It counts for the whole context, and shows 32 bits.
-      const unsigned count = statistics.uint_value(row);
+      // It counts for the whole context.
+      const uint64_t count = statistics.is_uint(row) ? statistics.uint_value(row)
+                                                     : static_cast<uint64_t>(statistics.double_value(row));
       effort_.spend(count - std::exchange(counted_, count));
     }
     return answer;
@@ -156,7 +157,7 @@ class Z3Stack::Context {
   std::unordered_map<const TermNode*, z3::expr> known_;
   z3::expr bounds_;
   std::optional<z3::solver> solver_;
-  unsigned counted_ = 0;
+  uint64_t counted_ = 0;
 };
 
 Z3Stack::Z3Stack(Term length, Effort& effort) : context_(std::make_unique<Context>(length, effort)) {}
@@ -172,7 +173,11 @@ void Z3Stack::keep(size_t depth) {
 }
 
 std::optional<std::vector<int64_t>> Z3Stack::solve(Formula formula, std::span<const Term> terms) {
-  return context_->solve(formula, terms);
+  try {
+    return context_->solve(formula, terms);
+  } catch (const z3::exception& failure) {
+    throw Unproved(Obstacle::kEffort, std::string("z3 failed: ") + failure.msg());
+  }
 }
 
 uint64_t Z3Stack::queries() const { return context_->queries; }

@@ -29,6 +29,9 @@ class Errors {
   bool can_stop_itself(EndId end) const {
     return survey_.takers(Code::kClose, end).any() || survey_.can_be_denied(peer_of(end));
   }
+  // "After a `close`, or after the end has denied a key, a result can still land. No result lands after any
+  // other error."
+  Formula results_can_land(EndId end) const { return can_stop_itself(end) || !in_error(end); }
   Term health(EndId end) const { return ends_[end].health; }
   Formula in_error(EndId end) const { return health(end) >= kInError; }
 

@@ -233,6 +233,10 @@ void Logs::add_facts_and_hints(const Log& log) {
   std::vector<Term> counts;
   for (const auto& [sum, variable] : log.posted) {
     origin[sum] = 0;
+    std::vector<Term>& stages = system_.hints.stages.emplace_back(1, sums_[sum].before_entry);
+    for (const Point* stage : {&log.posted, &log.placed, &log.polled, &log.received}) {
+      if (stage->contains(sum)) stages.push_back(stage->at(sum));
+    }
     if (sums_[sum].kind == RunningSum::kCount) counts.push_back(variable);
   }
   system_.hints.features.push_back({count(log.posted)});

@@ -123,9 +123,12 @@ void Memory::note_own(Command& command, uint32_t thread, const Cell& cell, Term 
 // "3. Accept" takes one word at a time, so a write can also stay partial. With "Overtake", that goes for any.
 Formula Memory::can_show_early(uint32_t number) const {
   const Site& site = sites_.all()[number];
-  if (site.kind != SiteKey::kWrite) return false;
+  if (site.kind != SiteKey::kWrite && site.kind != SiteKey::kResults) return false;
   const Term position = logs_.position(site.log);
   const Term placed = logs_.count(logs_[site.log].placed);
+  if (site.kind == SiteKey::kResults) {
+    return site.words.size() > 1 && equal(position, placed) && errors_.results_can_land(sites_.end_of(site));
+  }
   const Formula can_show = !errors_.is_sealed(site.log) && is_sent(number) && regions_.admits(number);
   if (values_.program().queue_pair_of(site.log).placement == Placement::kAny)
     return can_show && position >= placed;
@@ -150,26 +153,32 @@ Formula Memory::same_slot(uint32_t location, Term one, Term other) const {
   return slots == 0 ? true : equal(mod(one - other, slots), 0);
 }
 
-// A request fetches nothing once it is placed or has left its send queue. What it fetches later does not show
-// if its responder is in error. And a store that it waits behind was in the value that it took.
+// Of the site's entry in the views' fields. A request fetches nothing once it is placed or has left its send
+// queue. What it fetches later does not show if its responder is in error, nor does that sample a read.
+Formula Memory::can_fetch(uint32_t number) const {
+  const Site& site = sites_.all()[number];
+  const EndId end = sites_.end_of(site);
+  const Term position = logs_.position(site.log);
+  return position >= logs_.count(logs_[site.log].placed) && !errors_.in_error(peer_of(end)) &&
+         (site.is_request() ? position >= errors_.released(end) && !errors_.is_sealed(end)
+                            : errors_.results_can_land(end));
+}
+
+// A store that a write waits behind was in the value that it took.
 void Memory::guard_sources(Command& command, const Cell& cell, Term value, uint32_t writer) const {
   for (uint32_t number = 0; number < sites_.all().size(); ++number) {
     const Site& site = sites_.all()[number];
     for (size_t word = 0; site.has_sources() && word < site.locals.size(); ++word) {
       if (site.locals[word] != cell.location) continue;
       const Entries& entry = logs_.entries(number);
-      const Term position = logs_.position(site.log);
-      const Formula can_fetch = position >= logs_.count(logs_[site.log].placed) &&
-                                position >= errors_.released(site.log) &&
-                                !errors_.in_error(peer_of(site.log)) && !errors_.is_sealed(site.log);
       const bool is_own_store = writer != kNone && sites_.all()[writer].log == sites_.store_log(site.thread);
       const Type& target = type_of(site.words[word]);
       const Formula changes =
           differ(value_of(entry.values[word]), target.wraps ? mod(value, target.high + 1) : value);
       command.alarm_for_any(entry.waiting,
-                            can_fetch && same_slot(cell.location, entry.source_slot, cell.cursor) &&
+                            can_fetch(number) && same_slot(cell.location, entry.source_slot, cell.cursor) &&
                                 changes && (!is_own_store || is_sent(number)),
-                            "a change to the source of the write" + values_.at(site.where));
+                            "a change to the source of the request" + values_.at(site.where));
     }
   }
 }
@@ -177,13 +186,13 @@ void Memory::guard_sources(Command& command, const Cell& cell, Term value, uint3
 void Memory::guard_early_words(Command& command, const Cell& cell, Term value) const {
   for (uint32_t number = 0; number < sites_.all().size(); ++number) {
     const Site& site = sites_.all()[number];
-    for (size_t word = 0; site.kind == SiteKey::kWrite && word < site.words.size(); ++word) {
+    for (size_t word = 0; site.writes() && word < site.words.size(); ++word) {
       if (site.words[word] != cell.location) continue;
       const Entries& entry = logs_.entries(number);
       command.alarm_for_any(entry.waiting,
                             can_show_early(number) && same_slot(cell.location, entry.slot, cell.cursor) &&
                                 differ(value_of(entry.values[word]), value),
-                            "another write amid the words of the write" + values_.at(site.where));
+                            "another write amid the words of the request" + values_.at(site.where));
     }
   }
 }

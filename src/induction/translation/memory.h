@@ -2,9 +2,11 @@
 //
 // Two rules act on a word at a time other than the program's, and `put` raises an alarm wherever that could
 // show:
-// - A `write_from` takes its sources at its post, though docs/fabric.md fetches them later. So no source may
+// - A `write_from` or a read of slots takes its sources at its post, though docs/fabric.md fetches them
+// later. So no source may
 //   change while the request may yet fetch it.
-// - A word of a long or relaxed write can show *early*, and then shows again when its entry is placed. So its
+// - A word of a long result, or of a long or relaxed write, can show *early*, and then shows again when its
+// entry is placed. So its
 //   location may get no other value in between.
 #pragma once
 
@@ -50,6 +52,7 @@ class Memory {
   void add_location(uint32_t number, System& system);
   uint32_t store_site(uint32_t thread, uint32_t location) const;
   Formula same_slot(uint32_t location, Term one, Term other) const;
+  Formula can_fetch(uint32_t site) const;
   void guard_sources(Command& command, const Cell& cell, Term value, uint32_t writer) const;
   void guard_early_words(Command& command, const Cell& cell, Term value) const;
 

@@ -21,7 +21,10 @@ Formula request_can_be_placed(const Counters& counters, uint32_t site) {
 Command place_entry(const Counters& counters, uint32_t number) {
   const Site& site = counters.sites.all()[number];
   const Point& placed = counters.logs[site.log].placed;
-  Formula is_next = site.is_request() ? request_can_be_placed(counters, number) : true;
+  Formula is_next = site.is_request() ? request_can_be_placed(counters, number)
+                    : site.kind == SiteKey::kResults
+                        ? counters.errors.results_can_land(counters.sites.end_of(site))
+                        : true;
   for (const auto& [sum, before] : counters.logs.before_entry(placed))
     is_next = is_next && equal(before, placed.at(sum));
   Command command = Command().pick(counters.logs.entries(number).waiting, is_next);

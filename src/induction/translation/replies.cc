@@ -38,7 +38,7 @@ Command Replies::post(const Action& action, uint32_t number) const {
   const Entries& entries = logs_.entries(number);
   const std::string here = values_.at(action.at->where);
   Command command;
-  if (!site.has_result() && has_result(action.at->post.verb)) {
+  if (!site.has_result() && site.results == kNone && has_result(action.at->post.verb)) {
     const Type& word = memory_.type_of(site.words[0]);
     const Type& result = memory_.type_of(site.locals[0]);
     command.alarm(
@@ -89,6 +89,7 @@ Formula Replies::are_answered(EndId end, const Point& point) const {
   for (const uint32_t site : log.sites) {
     const uint32_t count = logs_.entries(site).count;
     if (sites_.all()[site].proves_placement()) are = are && point.at(count) <= log.placed.at(count);
+    if (sites_.all()[site].results != kNone) are = are && point.at(count) <= landed(site);
     if (bags_.contains(site)) are = are && implies(is_stopped(site), have_run(site, point));
     if (const auto single = singles_.find(site); single != singles_.end()) {
       are = are && (point.at(count) < single->second.number || equal(single->second.phase, kIdle));
@@ -125,6 +126,8 @@ Formula Replies::have_all_landed(EndId end) const {
   Formula have = true;
   for (const uint32_t site : logs_[end].sites) {
     if (singles_.contains(site)) have = have && equal(singles_.at(site).phase, kIdle);
+    if (sites_.all()[site].results != kNone)
+      have = have && landed(site) >= logs_[end].posted.at(logs_.entries(site).count);
   }
   return have;
 }
@@ -157,6 +160,12 @@ Command Replies::finish_atomics(uint32_t region) const {
   return command;
 }
 
+// How many results of a read of slots have landed whole.
+Term Replies::landed(uint32_t site) const {
+  const uint32_t results = sites_.all()[site].results;
+  return logs_[sites_.all()[results].log].placed.at(logs_.entries(results).count);
+}
+
 // None of its atomics will ever run.
 Formula Replies::is_stopped(uint32_t site) const {
   return errors_.is_sealed(sites_.all()[site].log) || regions_.is_barred(site);
@@ -168,10 +177,6 @@ Formula Replies::have_run(uint32_t site, const Point& point) const {
   return point.at(entries.count) <= bags_.at(site).ran &&
          (entries.addends == kNone ? true : point.at(entries.addends) <= bags_.at(site).added);
 }
-
-// "After a `close`, or after the end has denied a key, a result can still land. No result lands after any
-// other error."
-Formula Replies::may_land(EndId end) const { return errors_.can_stop_itself(end) || !errors_.in_error(end); }
 
 Command Replies::add(uint32_t number) const {
   const Site& site = sites_.all()[number];
@@ -252,7 +257,7 @@ Command Replies::update(uint32_t number) const {
 Command Replies::land(uint32_t number) const {
   const Site& site = sites_.all()[number];
   const Single& single = singles_.at(number);
-  Command command = Command().assume(equal(single.phase, kHeld) && may_land(site.log));
+  Command command = Command().assume(equal(single.phase, kHeld) && errors_.results_can_land(site.log));
   const Term value = memory_.fitted(command, site.locals[0], value_of(single.result), site.where);
   memory_.put(command, {site.locals[0]}, value, number);
   return command.set(single.phase, kIdle).set(single.result, 0);

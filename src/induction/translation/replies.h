@@ -61,8 +61,8 @@ class Replies {
   };
 
   Formula have_run(uint32_t site, const Point& point) const;
+  Term landed(uint32_t site) const;
   Formula is_stopped(uint32_t site) const;
-  Formula may_land(EndId end) const;
   Command add(uint32_t site) const;
   Command sample(uint32_t site) const;
   Command execute(uint32_t site, bool updates) const;

@@ -42,12 +42,16 @@ void check_completion_queue(const Counters& counters, const Action& action, Comm
 // Inline words are checked at the post. So are sources here, though the program checks them later.
 void take_words(const Counters& counters, const Action& action, uint32_t site, Command& command) {
   const Entries& entry = counters.logs.entries(site);
-  const std::vector<Cell> targets = counters.survey.cells_of(action.word, entry.values.size());
-  const std::vector<Cell> sources = counters.survey.cells_of(action.local, entry.values.size());
+  const bool reads = is_read(action.at->post.verb);
+  const std::vector<Cell> targets =
+      counters.survey.cells_of(reads ? action.local : action.word, entry.values.size());
+  const std::vector<Cell> sources =
+      counters.survey.cells_of(reads ? action.word : action.local, entry.values.size());
   std::vector<Update> fields;
   for (size_t word = 0; word < targets.size(); ++word) {
-    const Term value =
-        sources.empty() ? action.values[word] : counters.memory.load(command, action.thread, sources[word]);
+    const Term value = sources.empty() ? action.values[word]
+                       : reads         ? counters.memory.fetch(command, sources[word])
+                                       : counters.memory.load(command, action.thread, sources[word]);
     fields.push_back({entry.values[word],
                       counters.memory.fitted(command, targets[word].location, value, action.at->where)});
   }
@@ -121,6 +125,10 @@ Alternatives post_rule(const Counters& counters, const Action& action) {
   Command command;
   check_room(counters, action, command);
   if (site.writes()) take_words(counters, action, number, command);
+  if (site.results != kNone) {
+    take_words(counters, action, site.results, command);
+    command.then(counters.logs.append(site.results, false));
+  }
   if (site.notice) command.set(entry.payload, Sites::payload_of(action.notice, *site.notice));
   if (!entry.id.constant()) command.set(entry.id, action.id);
   if (!entry.stores.constant()) {
@@ -136,7 +144,7 @@ Alternatives post_rule(const Counters& counters, const Action& action) {
     return counters.survey.use_of(source).others_use(action.thread);
   };
   const bool moves =
-      entry.key.constant() &&
+      entry.key.constant() && site.results == kNone &&
       is_alone_in(counters, action,
                   {Code::kPost, Code::kHasRoom, Code::kClose, Code::kFailed, Code::kDrained}) &&
       !(site.has_sources() && std::ranges::any_of(site.locals, is_shared));

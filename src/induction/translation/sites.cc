@@ -31,6 +31,7 @@ Sites::Sites(const Values& values, const Survey& survey)
       const std::string_view verb =
           key->is_request() ? name_of(action->at->post.verb) : kInstructions[action->at->code].name;
       sites_.push_back({*key, fmt::format("{}{}", verb, sites_.size()), action->at->where});
+      if (key->kind == SiteKey::kFlush) add_results(found->second);
     }
     numbers_[action] = found->second;
     Site& site = sites_[found->second];
@@ -44,6 +45,22 @@ Sites::Sites(const Values& values, const Survey& survey)
     site.most_addend =
         std::max(site.most_addend, std::clamp<int64_t>(addend.value_or(range.high), 0, kLargestAddend));
   }
+}
+
+// A read of slots is served as a flush is. Its results go their own way, and land in order.
+void Sites::add_results(uint32_t number) {
+  const Site read = sites_[number];
+  if (std::ranges::none_of(read.locals, [&](uint32_t local) { return survey_.use_of(local).is_observed(); }))
+    return;
+  if (program_.queue_pair_of(read.log).placement == Placement::kAny)
+    refuse("a read of slots under `placement = any`" + values_.at(read.where));
+  sites_[number].results = sites_.size();
+  const SiteKey results{.log = results_log(read.log),
+                        .thread = read.thread,
+                        .kind = SiteKey::kResults,
+                        .words = read.locals,
+                        .locals = read.words};
+  sites_.push_back({results, read.name + ".results", read.where});
 }
 
 uint32_t Sites::site_of(const Action& action) const {
@@ -105,9 +122,10 @@ SiteKey::Kind Sites::kind_of(const Action& action, const SiteKey& key) const {
     case Verb::kFlush:
       return post.covers == 0 ? SiteKey::kFlush : SiteKey::kRangedFlush;
     case Verb::kRead:
-      if (std::ranges::none_of(key.locals, is_observed)) return SiteKey::kFlush;
-      if (post.words > 1 || is_ring(key.words[0]) || is_ring(key.locals[0])) refuse("a read of slots" + here);
-      return SiteKey::kRead;
+      return post.words == 1 && is_observed(key.locals[0]) && !is_ring(key.words[0]) &&
+                     !is_ring(key.locals[0])
+                 ? SiteKey::kRead
+                 : SiteKey::kFlush;
     case Verb::kFetchAdd:
     case Verb::kCompareSwap: {
       if (relaxes_atomics(program_, action.picked) && !post.strict)

@@ -21,17 +21,18 @@ struct NoticeForm {
 struct SiteKey {
   enum Kind : uint8_t {
     kReceive,  // One that is given behind stores, where a notice that misses it is refused.
+    kResults,  // Of a read of slots. It is like a `write_from` the other way, in a log of its end's results.
     kStore,
     kWrite,
     kSend,
     kRangedFlush,
-    kFlush,   // Or a read whose result nothing observes.
+    kFlush,   // Or a read of slots, or one whose result nothing observes.
     kRead,    // Of one word.
     kAdd,     // Nothing observes its result, and only such adds write its word.
     kAtomic,  // Any other.
   };
 
-  uint32_t log = 0;  // An end; or for a store buffer, the number of ends plus the thread.
+  uint32_t log = 0;  // An end, or one of those that Sites numbers.
   uint32_t thread = 0;
   Kind kind = kStore;
   bool swaps = false;
@@ -44,8 +45,8 @@ struct SiteKey {
   auto operator<=>(const SiteKey&) const = default;
 
   bool is_request() const { return kind > kStore; }
-  bool writes() const { return kind == kStore || kind == kWrite; }
-  bool has_sources() const { return kind == kWrite && !locals.empty(); }
+  bool writes() const { return kind == kStore || kind == kWrite || kind == kResults; }
+  bool has_sources() const { return writes() && !locals.empty(); }
   bool updates() const { return kind == kAdd || kind == kAtomic; }
   bool has_result() const { return kind == kRead || kind == kAtomic; }
   // Its success shows that all before it is visible.
@@ -55,6 +56,7 @@ struct SiteKey {
 struct Site : SiteKey {
   std::string name;
   Location where;
+  uint32_t results = kNone;          // Of a read of slots: its kResults.
   bool is_ever[2] = {false, false};  // Unsignaled, and signaled.
   int64_t least_addend = INT64_MAX;
   int64_t most_addend = 0;
@@ -68,7 +70,11 @@ class Sites {
   const std::vector<Site>& all() const { return sites_; }
   // Of a post, a store or a call that gives a receive. kNone if it makes no entry.
   uint32_t site_of(const Action& action) const;
-  uint32_t store_log(uint32_t thread) const { return program_.ends() + thread; }
+  uint32_t store_log(uint32_t thread) const { return 2 * program_.ends() + thread; }
+  uint32_t results_log(EndId end) const { return program_.ends() + end; }
+  EndId end_of(const Site& site) const {
+    return site.log % program_.ends();
+  }  // Unless it is in a store buffer.
 
   // The end's pool; or without one, the number of pools plus the end.
   static uint32_t receives_of(const Program& program, EndId end);
@@ -76,6 +82,7 @@ class Sites {
 
  private:
   std::optional<SiteKey> key_of(const Action& action) const;
+  void add_results(uint32_t read);
   SiteKey::Kind kind_of(const Action& action, const SiteKey& key) const;
   std::vector<uint32_t> locations_of(const Action& action, const Address& address) const;
 
