@@ -112,6 +112,8 @@ std::string generate_code(const Program& program, Reductions reductions, CodeEff
 std::shared_ptr<const Model> compile(const Program& program, const CompileOptions& options,
                                      CodeSource source) {
   check_step_count(program);
+  // The limit is on the stated bounds, so that no job meets it midway, as its queues are widened.
+  if (options.reductions.widths != QueueWidths()) check_state_width(program);
   if (!program.sequences.empty()) {
     return compiler::compile_forms(program, options, std::move(source));
   }
