@@ -190,24 +190,15 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
   return {needed, runs.is_large(), runs.met_violation()};
 }
 
-}  // namespace
-
-Piloted fly_pilot(const Program& written, const Bounds& raised) {
-  try {
-    return fly_with_room(written, raised);
-  } catch (const InputError&) {
-    return {};  // That much room passes a limit of the language.
-  }
-}
-
-QueueWidths measure_queues(const Program& program, Reductions reductions) {
+// At that width, or with 0 at the stated bounds.
+QueueWidths measure_within(const Program& program, Reductions reductions, uint16_t width) {
   std::map<std::pair<std::string, uint32_t>, std::vector<EndId>> families;
   for (EndId end = 0; end < program.ends(); ++end) {
     const std::string& name = program.queue_pair_of(end).name;
     if (reductions.widths.of(end) != 0) families[{name.substr(0, name.find('[')), end % 2}].push_back(end);
   }
   QueueWidths most;
-  reductions.widths = {};
+  for (uint16_t& entries : reductions.widths.entries) entries = entries == 0 ? 0 : width;
   try {
     const auto model = compile(program, {reductions});
     if (model->initial_violation()) return most;
@@ -222,6 +213,23 @@ QueueWidths measure_queues(const Program& program, Reductions reductions) {
     return {};  // A run passes a limit of the language, as the search will.
   }
   return most;
+}
+
+}  // namespace
+
+Piloted fly_pilot(const Program& written, const Bounds& raised) {
+  try {
+    return fly_with_room(written, raised);
+  } catch (const InputError&) {
+    return {};  // That much room passes a limit of the language.
+  }
+}
+
+// Wide states are dear to compile and to run, and most queues hold little.
+QueueWidths measure_queues(const Program& program, Reductions reductions) {
+  constexpr uint16_t kTriedWidth = 128;
+  const QueueWidths held = measure_within(program, reductions, kTriedWidth);
+  return std::ranges::max(held.entries) < kTriedWidth / 4 * 3 ? held : measure_within(program, reductions, 0);
 }
 
 }  // namespace ringcheck
