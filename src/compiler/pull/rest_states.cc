@@ -44,8 +44,6 @@ void Puller::finish_events(size_t part, EventId from, State state) {
 // waits for. So if those events let a thread go on after each of their histories, there is no rest, and the
 // ways in which a time-out can cut a long queue need not be tried.
 bool Puller::must_wake() {
-  constexpr uint32_t kFewEvents = 8;
-  if (backlog_.size() <= kFewEvents) return false;
   const size_t own_steps = tape_.steps.size();
   const int64_t budget = tape_.budget;
   spares_failing_ = true;
