@@ -30,13 +30,24 @@ Together, `fetch-add-tail` at 128 slots and a window of 64 went from 278 µs to 
 - **The first mend missed its job.** It was for late errors, and that ring's come at once. The counted work was equal to the last digit.
 - **`rep movsb` is slow.** Turning it off made no difference that could be measured, at 2 to 3.5 KB.
 
+The rule for waking first applied only beside more than 8 events, where few random variants reach it. It costs under 1% of the work without that limit, so it has none.
+
 ## What is left
 
 | where | cost | why |
 |---|---|---|
 | Atomics that run late (`atomics = any`), with a window of 16 or more | 80 to 350 µs, and many states over budget | Later words can be placed before an atomic runs, so n time-outs have n²/2 real histories. It needs a reduction, and no cache. |
 | Event loops that poll one by one, as `duplex-credits` with a window of 16 | 110 µs | 31 successors, from 54 steps. |
-| A ring three times as wide | about 3 times | A state and its histories both grow with the window. |
+
+A ring three times as wide was to cost at most twice as much. It costs 1.8 to 2.9 times, since a state and its histories both grow with the window. These are the µs of a state late in a proof, by `state_costs`, on protocols that were not profiled.
+Each is the median of three runs, with the worst, and the two builds took turns.
+
+| protocol | 0.6.0 | three times as wide | now | three times as wide |
+|---|---|---|---|---|
+| `gpu-inbox`, 14 slots | 4.5 (5.7) | 38 (42) | 4.1 (5.5) | 11.9 (12.5) |
+| `replica-chain`, 8 slots | 2.9 (3.1) | 6.5 (7.0) | 3.4 (4.2) | 6.1 (6.5) |
+| `locked-ring`, 4 slots | 2.2 (2.3) | 6.2 (7.2) | 1.9 (2.0) | 4.6 (5.8) |
+| `mirrored-log`, 6 slots | 1.7 (2.4) | 3.8 (4.4) | 2.2 (3.3) | 3.8 (6.6) |
 
 ## The ordinary state
 

@@ -38,7 +38,15 @@ Processor seconds of whole jobs on one thread, single runs on a busy machine.
 | `standby-replay`, 255,944 states | 3.0 | 4.6 |
 | `rendezvous`, 2,000 states | 0.5 | 1.1 |
 
-What is left is a fixed 0.5 to 1.5 s. The runs that measure the queues compile the wide model, and a stated depth shortens the opening, so that a small job goes on to a proof.
-Measuring first at a width of 128 would save most of the former.
+That left a fixed 0.5 to 1.5 s. The runs that measure the queues compiled the wide model, and a stated depth shortened the opening, so that a small job went on to a proof.
+The runs now begin at a width of 128, and the opening goes by the widths. `standby-replay` then took 4.1 and 4.3 s, and `rendezvous` 0.8 and 0.8.
+
+These are the µs of a state late in a proof, by `state_costs`, on protocols that were not profiled. Each is the median of three runs, with the worst, and the two builds took turns.
+
+| protocol | 0.6.0, depth 16 | 1,024 | now, 16 | 1,024 |
+|---|---|---|---|---|
+| `gpu-inbox` | 5.4 (5.6) | 222 (260) | 4.7 (4.7) | 4.0 (6.1) |
+| `replica-chain` | 3.7 (3.9) | 57 (60) | 4.0 (4.8) | 4.2 (6.3) |
+| `locked-ring` | 3.6 (4.6) | 147 (280) | 2.6 (4.6) | 2.8 (2.8) |
 
 A depth is not always empty. `duplex-credits` sends while `has_room`, so at a depth of 256 its window is 256, and a state by levels still costs 130 µs.
