@@ -29,7 +29,7 @@ struct Proofs {
   Try due = kBold;
   bool in_order = false;  // That try has raised an alarm in no order, and is made again to tell which.
   WeighedMarks marks;
-  std::optional<std::string> weighed;  // The part or length that `marks` is of, as its round names it.
+  std::optional<std::string> weighed;  // The name of the search that `marks` is of.
 
   // Makes the search the opening one, or the proof that is due.
   void shape(Search& search, const Widths& widths, const ProofOptions& options) const;

@@ -92,6 +92,15 @@ TEST(Proofs, MarksKeepNoValuesThatMultiplyTheStates) {
   }
 }
 
+// Its first proof has too little room for credits, and so meets a race.
+TEST(Proofs, MarksAreWeighedAgainOnceABoundIsRaised) {
+  const Variant ring = load_variant(RINGCHECK_SOURCE_DIR "/examples/striped-flush.ring",
+                                    {{"SLOTS", "24"}, {"WINDOW", "24"}, {"MESSAGES", "49"}});
+  const JobPlan plan(std::make_shared<const Program>(build_program(ring)),
+                     {.second_search = false, .hunts = false});
+  EXPECT_LT(tries_of(plan).result.at("states"), 100'000);
+}
+
 TEST(Pilot, ItFindsTheRoomThatARingNeeds) {
   const JobPlan plan = plan_of_ring({{"SLOTS", "40"}, {"WINDOW", "4"}, {"WORDS", "1"}, {"MESSAGES", "100"}});
   const Piloted piloted = fly_pilot(*plan.due().written, {});

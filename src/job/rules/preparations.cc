@@ -37,15 +37,15 @@ void fly_pilot(Turn& turn) {
   if (piloted.met_violation) next.proofs.due = Proofs::kLevels;
 }
 
-// Once for each part or length, whatever its bounds become.
+// Once for each part or length, and again with more room: a queue that is too short makes races of its own.
 bool needs_weighing(const Stage& stage) {
   const Proofs& proofs = stage.facts.proofs;
-  return stage.due().is_proof() && proofs.due == Proofs::kBold && proofs.weighed != stage.round().due().name;
+  return stage.due().is_proof() && proofs.due == Proofs::kBold && proofs.weighed != stage.due().name;
 }
 
 void weigh_marks(Turn& turn) {
   Proofs& proofs = turn.next.proofs;
-  proofs.weighed = turn.stage.round().due().name;
+  proofs.weighed = turn.stage.due().name;
   proofs.marks = {};
   Search proof = turn.stage.round().due();
   proofs.shape(proof, turn.next.widths, turn.stage.options.proofs);
