@@ -39,7 +39,7 @@ The rule for waking first applied only beside more than 8 events, where few rand
 | Atomics that run late (`atomics = any`), with a window of 16 or more | 80 to 350 µs, and many states over budget | Later words can be placed before an atomic runs, so n time-outs have n²/2 real histories. It needs a reduction, and no cache. |
 | Event loops that poll one by one, as `duplex-credits` with a window of 16 | 110 µs | 31 successors, from 54 steps. |
 
-A ring three times as wide was to cost at most twice as much. It costs 1.8 to 2.9 times, since a state and its histories both grow with the window. These are the µs of a state late in a proof, by `state_costs`, on protocols that were not profiled.
+A ring three times as wide was to cost at most twice as much. It costs 1.7 to 2.9 times, since a state and its histories both grow with the window. These are the µs of a state late in a proof, by `state_costs`, on protocols that were not profiled.
 Each is the median of three runs, with the worst, and the two builds took turns.
 
 | protocol | 0.6.0 | three times as wide | now | three times as wide |
