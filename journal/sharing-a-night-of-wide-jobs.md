@@ -18,6 +18,8 @@ Nothing counted this: `recoveries` stayed 0. It showed only when I listed each j
 - Work ahead is at least the estimate from smaller sizes, times the members' measured time for a state.
 - Jobs with neither count on average as half as large as the others, at least.
 
+Apart from these, of two jobs that both lack room for a checkpoint, the one that has done more now keeps its workers. Their ids had decided.
+
 ## Options, in the model
 
 `night_model` runs the real scheduler on modelled searches. I added `real-128`: 19 wide jobs whose levels form a hill, a fifth of them by stretches. `estimated-128` is the same with estimates that are up to three times off.
@@ -33,6 +35,7 @@ Cells are seconds and changes of groups, as means of six seeds. **The model has 
 | the same, to half of it. Chosen. | 1,224, 132 | 1,208, 53 | 463, 123 | 1,317, 126 |
 
 Estimates are what keeps groups still: a quarter to two fifths of the changes. They cost the mean job its early verdict, 450 s in place of 270, since all large jobs now end together.
+Real estimates turned out worse than that: three in five are within three times, and one was 38 times too high. `estimated-128` now has such errors, and **the gain in time is gone**: 1,249 s, with 65 changes. Raising estimates to the power 0.7, 0.5 or 0.3 about their mean gave 1,245, 1,218 and 1,231 s, with more changes, so I left them linear.
 Larger steps of growth, longer gaps between moves, and more slack before shrinking each changed the time by under 4% either way, but for one night that longer gaps slowed by a fifth. I left them.
 
 ## Wrong guesses

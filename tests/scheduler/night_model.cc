@@ -119,11 +119,11 @@ std::vector<ModelJob> real_night(int count, double fewest, double most, std::mt1
   return jobs;
 }
 
-// The same, with estimates that are up to three times too high or too low.
+// The same, with estimates of which three in five are within three times.
 std::vector<ModelJob> estimated_night(int count, double fewest, double most, std::mt19937& random) {
   std::vector<ModelJob> jobs = real_night(count, fewest, most, random);
   for (ModelJob& job : jobs)
-    job.expected_states = job.states * std::pow(3, std::uniform_real_distribution<>(-1, 1)(random));
+    job.expected_states = job.states * std::pow(3, std::normal_distribution<>(0, 1.2)(random));
   return jobs;
 }
 
