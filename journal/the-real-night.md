@@ -62,3 +62,7 @@ The machines were busy, and **over half of their work was thrown away**: the sch
 | `duplex-credits` with a bug, depth 256 | 20 | 1,100 | It had its trace within seconds, and sought a shorter one. |
 
 The large jobs that ended took 5 to 35 µs a state. So this night differs from the first: dear states and lost work lead, and waiting is small, since a dear state hides a level's barrier.
+
+## The eighth at the first landing
+
+The question for the same 128 machines: with cheaper states, sized bounds, a limit on the search for a shorter trace, and a scheduler that keeps its groups, does the eighth end, with the baseline's answers, and what is then its largest part?
