@@ -13,7 +13,8 @@ int64_t Families::Evidence::spread(size_t one, size_t other) const {
   return int64_t{(*ceilings)[one * size + other]} + (*ceilings)[other * size + one];
 }
 
-Families::Families(const Shape& state, int64_t scale, std::vector<Evidence> evidence, const Hints& hints)
+Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence>& evidence,
+                   const Hints& hints)
     : state_(state), scale_(scale) {
   for (const Evidence& phase : evidence) {
     for (size_t feature = phase.shape->first_own; feature < phase.shape->features.size(); ++feature) {
@@ -33,8 +34,9 @@ Families::Families(const Shape& state, int64_t scale, std::vector<Evidence> evid
       }
     }
   }
-  std::ranges::stable_sort(evidence, {}, &Evidence::lateness);
-  for (const Evidence& phase : evidence) join_those_that_keep_pace(phase);
+  std::multimap<int64_t, const Evidence*> in_order;
+  for (const Evidence& phase : evidence) in_order.emplace(phase.lateness, &phase);
+  for (const auto& [lateness, phase] : in_order) join_those_that_keep_pace(*phase);
 }
 
 void Families::join_those_that_keep_pace(const Evidence& phase) {

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "induction/guess/hull.h"
+#include "induction/logic/system.h"
 
 namespace ringcheck::induction {
 
@@ -25,7 +26,7 @@ class Families {
     int64_t spread(size_t one, size_t other) const;
   };
 
-  Families(const Shape& state, int64_t scale, std::vector<Evidence> evidence, const Hints& hints);
+  Families(const Shape& state, int64_t scale, const std::vector<Evidence>& evidence, const Hints& hints);
 
   // Sets Shape::families.
   void assign(Shape& shape);

@@ -185,8 +185,8 @@ class Hull::Bounds {
 
   void add_to(std::vector<Formula>& facts) {
     std::vector<std::pair<uint64_t, Difference>> order(differences_.begin(), differences_.end());
-    std::ranges::stable_sort(order, std::greater(), [](const auto& each) {
-      return std::pair(std::abs(each.second.bound), std::max(each.second.high, each.second.low));
+    std::ranges::sort(order, std::greater(), [](const auto& each) {
+      return std::tuple(std::abs(each.second.bound), std::max(each.second.high, each.second.low), each.first);
     });
     for (const auto& [direction, difference] : order) {
       if (difference.is_given) continue;

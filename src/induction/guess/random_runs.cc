@@ -142,7 +142,8 @@ class RandomRuns::Walk {
     const auto [found, is_new] = met_.try_emplace(control_);
     Met& met = found->second;
     if (is_new) add_control(met);
-    if (++met.visits > kAlwaysSampled && !follows_news_ &&
+    ++met.visits;
+    if (met.visits > kAlwaysSampled && !follows_news_ &&
         !dice_.one_in(std::min<uint64_t>(met.visits / kAlwaysSampled + 1, 12)))
       return met;
     effort_.spend(kEffortOfSample);

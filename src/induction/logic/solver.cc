@@ -34,7 +34,7 @@ class Solver::Scopes {
 
   void pop() {
     scopes_.pop_back();
-    z3.keep(scopes_.size());
+    in_z3_ = std::min(in_z3_, scopes_.size());
   }
 
   const TermNode* simplified(const TermNode* node) {
@@ -51,7 +51,8 @@ class Solver::Scopes {
     std::vector<Formula> open = Formula(simplified(goal.node())).conjuncts();
     std::erase_if(open, [&](Formula part) { return is_assumed(part); });
     if (open.empty()) return std::nullopt;
-    while (z3.depth() < scopes_.size()) z3.push(scopes_[z3.depth()].assumed);
+    z3.keep(in_z3_);
+    for (; in_z3_ < scopes_.size(); ++in_z3_) z3.push(scopes_[in_z3_].assumed);
     std::vector<Term> wanted;
     wanted.reserve(terms.size());
     for (const Term term : terms) wanted.emplace_back(simplified(term.node()));
@@ -127,6 +128,7 @@ class Solver::Scopes {
   }
 
   std::vector<Scope> scopes_;
+  size_t in_z3_ = 0;  // So many of the first are on its stack.
 };
 
 Solver::Solver(Term length, Effort& effort) : scopes_(std::make_unique<Scopes>(length, effort)) {}

@@ -388,6 +388,7 @@ int64_t evaluate(const TermNode* node, const int64_t* values) {
 
 std::string text_of(const TermNode* node) {
   std::vector<std::string> parts;
+  parts.reserve(node->parts.size());
   for (const auto& [part, factor] : node->parts) {
     parts.push_back((factor == 1 ? "" : factor == -1 ? "-" : fmt::format("{}*", factor)) + text_of(part));
   }

@@ -2,6 +2,7 @@
 
 #include <z3++.h>
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "base/error.h"
@@ -163,8 +164,6 @@ class Z3Stack::Context {
 Z3Stack::Z3Stack(Term length, Effort& effort) : context_(std::make_unique<Context>(length, effort)) {}
 
 Z3Stack::~Z3Stack() = default;
-
-size_t Z3Stack::depth() const { return context_->stack.size(); }
 
 void Z3Stack::push(Formula formula) { context_->push(formula); }
 

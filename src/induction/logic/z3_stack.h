@@ -17,7 +17,6 @@ class Z3Stack {
   Z3Stack(Term length, Effort& effort);
   ~Z3Stack();
 
-  size_t depth() const;
   void push(Formula formula);
   void keep(size_t depth);  // Pops any that are deeper.
 

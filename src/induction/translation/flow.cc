@@ -10,7 +10,6 @@
 namespace ringcheck::induction {
 namespace {
 
-constexpr int64_t kFewValues = 5;
 constexpr int64_t kFewIfNeeded = 65;  // For a variable in an expression that is not linear otherwise.
 constexpr uint32_t kLongestArray = 8;
 constexpr size_t kMostSpots = 2000;
@@ -306,8 +305,7 @@ std::vector<Spot> flow_of(const Values& values, const Liveness& liveness, const 
   const Thread& code = values.program().threads[thread];
   std::vector<bool> is_small;
   is_small.reserve(code.variables.size());
-  for (const Variable& variable : code.variables)
-    is_small.push_back(Values::has_at_most(variable.type, kFewValues));
+  for (const Variable& variable : code.variables) is_small.push_back(Values::is_small(variable.type));
   for (;;) {
     try {
       return FlowBuilder(values, liveness, results, thread, is_small, effort).build();

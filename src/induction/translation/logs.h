@@ -83,12 +83,12 @@ class Logs {
   static Command move(const Point& stage, const Point& to);
 
  private:
-  void add_fields(uint32_t site);
-  void add_sums(uint32_t site, const std::vector<Tracking>& trackings);
+  void add_fields(uint32_t number);
+  void add_sums(uint32_t number, const std::vector<Tracking>& trackings);
   uint32_t add_sum(RunningSum sum, const std::string& name, bool is_placed, bool is_polled);
   void track(uint32_t site, Term operand, const Tracking& tracking);
   std::vector<Term> trackable(uint32_t site) const;
-  void add_views(uint32_t site);
+  void add_views(uint32_t number);
   uint32_t add_view(uint32_t site, const Point& stage, uint32_t order, std::vector<Term> operands,
                     bool is_signaled);
   void add_facts_and_hints(const Log& log);

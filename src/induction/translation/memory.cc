@@ -3,11 +3,6 @@
 #include <fmt/format.h>
 
 namespace ringcheck::induction {
-namespace {
-
-constexpr int64_t kFewInAWord = 5;
-
-}  // namespace
 
 Memory::Memory(const Values& values, const Survey& survey, const Sites& sites, const Logs& logs,
                const Errors& errors, const Regions& regions, System& system)
@@ -45,7 +40,7 @@ void Memory::add_location(uint32_t number, System& system) {
     contents.word = symbol(name, modulus);
     system.variables.push_back({.symbol = *contents.word,
                                 .initial = array.initial,
-                                .is_control = Values::has_at_most(array.type, kFewInAWord),
+                                .is_control = Values::is_small(array.type),
                                 .is_finite = modulus == 0});
     return;
   }
@@ -103,6 +98,8 @@ void Memory::put(Command& command, Cell cell, Term value, uint32_t site) const {
   guard_sources(command, cell, value, site);
   guard_early_words(command, cell, value);
   if (contents.word) {
+    if (Values::is_small(type_of(cell.location)))
+      command.assume(!values_.misfits(value, type_of(cell.location)));
     command.set(*contents.word, value);
     return;
   }

@@ -36,7 +36,7 @@ class Memory {
   void note_own(Command& command, uint32_t thread, const Cell& cell, Term value) const;
 
   // Whether the words of the site's entry in the views' fields can show before it is placed.
-  Formula can_show_early(uint32_t site) const;
+  Formula can_show_early(uint32_t number) const;
   // Whether that entry has left its thread's store buffer.
   Formula is_sent(uint32_t site) const;
 
@@ -52,7 +52,7 @@ class Memory {
   void add_location(uint32_t number, System& system);
   uint32_t store_site(uint32_t thread, uint32_t location) const;
   Formula same_slot(uint32_t location, Term one, Term other) const;
-  Formula can_fetch(uint32_t site) const;
+  Formula can_fetch(uint32_t number) const;
   void guard_sources(Command& command, const Cell& cell, Term value, uint32_t writer) const;
   void guard_early_words(Command& command, const Cell& cell, Term value) const;
 

@@ -88,6 +88,7 @@ void Path::raise(const std::string& what) {
 
 void Path::set(const std::vector<Update>& updates) {
   std::vector<Term> values;
+  values.reserve(updates.size());
   for (const auto& [variable, value] : updates) {
     values.push_back(modulus_of(variable) == 0 ? now(value) : unwrapped(now(value), modulus_of(variable)));
   }

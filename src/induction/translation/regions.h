@@ -21,9 +21,9 @@ class Regions {
           const Errors& errors, System& system);
 
   // What a post does besides appending its entry, which comes after this.
-  Command post(const Action& action, uint32_t site) const;
+  Command post(const Action& action, uint32_t number) const;
   // Whether the key of the site's entry in the views' fields lets it be placed.
-  Formula admits(uint32_t site) const;
+  Formula admits(uint32_t number) const;
   Formula is_barred(uint32_t site) const;
 
   Command begin_revoke(uint32_t region, Location where) const;

@@ -23,8 +23,10 @@ Replies::Replies(const Values& values, const Sites& sites, const Logs& logs, con
     }
     if (!site.has_result()) continue;
     const int64_t modulus = values.modulus(memory.type_of(site.words[0]));
-    Single& single = singles_[number] = {system.add_control(site.name + ".phase"), counter(".number"),
-                                         counter(".result", modulus)};
+    const bool is_small = Values::is_small(memory.type_of(site.words[0]));
+    Single& single = singles_[number] = {
+        system.add_control(site.name + ".phase"), counter(".number"),
+        is_small ? system.add_control(site.name + ".result") : counter(".result", modulus)};
     if (site.kind != SiteKey::kAtomic) continue;
     single.operand = counter(".operand");
     single.expected = site.swaps ? counter(".expected") : 0;
@@ -66,6 +68,7 @@ Command Replies::post(const Action& action, uint32_t number) const {
 
 std::vector<FabricRule> Replies::rules() const {
   std::vector<FabricRule> rules;
+  rules.reserve(bags_.size());
   for (const auto& [site, bag] : bags_) rules.push_back({"runs " + sites_.all()[site].name, site, add(site)});
   for (const auto& [site, single] : singles_) {
     const std::string& name = sites_.all()[site].name;

@@ -28,7 +28,7 @@ class Replies {
           const Regions& regions, const Memory& memory, System& system);
 
   // What the post does besides appending its entry, which comes after this.
-  Command post(const Action& action, uint32_t site) const;
+  Command post(const Action& action, uint32_t number) const;
   std::vector<FabricRule> rules() const;
 
   // Whether all requests of the end up to that point can have been acknowledged.
@@ -63,11 +63,11 @@ class Replies {
   Formula have_run(uint32_t site, const Point& point) const;
   Term landed(uint32_t site) const;
   Formula is_stopped(uint32_t site) const;
-  Command add(uint32_t site) const;
-  Command sample(uint32_t site) const;
-  Command execute(uint32_t site, bool updates) const;
-  Command update(uint32_t site) const;
-  Command land(uint32_t site) const;
+  Command add(uint32_t number) const;
+  Command sample(uint32_t number) const;
+  Command execute(uint32_t number, bool updates) const;
+  Command update(uint32_t number) const;
+  Command land(uint32_t number) const;
 
   const Values& values_;
   const Program& program_;

@@ -82,7 +82,7 @@ class Sites {
 
  private:
   std::optional<SiteKey> key_of(const Action& action) const;
-  void add_results(uint32_t read);
+  void add_results(uint32_t number);
   SiteKey::Kind kind_of(const Action& action, const SiteKey& key) const;
   std::vector<uint32_t> locations_of(const Action& action, const Address& address) const;
 

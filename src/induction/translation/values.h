@@ -34,6 +34,8 @@ class Values {
   Term messages(const Stream& stream) const;
 
   static bool has_at_most(const Type& type, int64_t values);
+  // Such a word or variable is part of the control.
+  static bool is_small(const Type& type) { return has_at_most(type, 5); }
   int64_t modulus(const Type& type) const;  // 0, unless such a cell is unwrapped.
 
   std::string at(Location where) const;  // " at FILE:LINE".
