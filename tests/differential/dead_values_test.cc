@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <mutex>
 #include <ranges>
+#include <regex>
 #include <set>
 #include <thread>
 
+#include "compiler/compile.h"
+#include "compiler/profile/counted_levels.h"
 #include "differential/dead_rules.h"
 #include "language/frontend.h"
 #include "merge/dead/thread_flow.h"
@@ -36,15 +39,21 @@ TEST(DeadValues, AFailureLeavesNothingBehind) {
   }
 }
 
-TEST(DeadValues, ALongRingKeepsItsRules) {
-  const auto dead_in = [](int slots, const auto& count) {
-    const Program program = build_program(
-        load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring", {{"SLOTS", std::to_string(slots)}}));
-    return count(Plan(program, Reductions()).dead());
+// Random variants have no long arrays. This ring uses only the last two words of its own, so it must have
+// just the states of a short one.
+TEST(DeadValues, LongArraysForgetWhatShortOnesDo) {
+  const auto states = [](int buffers, int slots) {
+    Variant ring = load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring", {{"MESSAGES", "5"}});
+    std::string& text = ring.files.at(0).text;
+    for (const auto& [name, size] : {std::pair<std::string, int>("buf", buffers), {"slot", slots}}) {
+      text = std::regex_replace(text, std::regex(name + R"(\[SLOTS)"), name + "[" + std::to_string(size));
+      text =
+          std::regex_replace(text, std::regex(name + R"(\[\w+ % SLOTS)"), "$& + " + std::to_string(size - 2));
+    }
+    return count_levels(*compile(build_program(ring)), {.work = UINT64_MAX}).states;
   };
-  EXPECT_EQ(dead_in(2000, [](const DeadValues& dead) { return dead.slots.size(); }), 1U);
-  const auto private_arrays = [](const DeadValues& dead) { return std::ranges::count(dead.arrays, true); };
-  EXPECT_EQ(dead_in(512, private_arrays), 1);
+  EXPECT_EQ(states(300, 300), states(2, 2));
+  EXPECT_EQ(states(2, 1100), states(2, 2));
 }
 
 TEST(DeadValues, NarrowVariablesAreFollowedThoughAWantedOneIsTooWide) {
