@@ -14,6 +14,9 @@
 | Beside the proof, on a timer | It costs no latency and could go on to 2% of the job. But it slows a group's leader, and what a result says would depend on timing. Not built. |
 | First of all with 100 messages and a ring or queue of 100 places; otherwise after the opening. Chosen (f4a8bedd). | The smallest copy is its own gate: a job of 5e4 to 1e6 states pays 0.1 to 0.5 s, and one that ends in its opening pays nothing. |
 
+At first that gate leaked. Seventeen of the night's jobs of 5e4 to 1e6 states took 80 s of processor time in place of 63, and one twice as long: a first copy was taken to grow by a power of 9, even with a single size.
+With 4.5 for each size, and no second copy for a job that seems to have under 5e6 states, they take 62 s in place of 61. Twenty-two smaller jobs took 30 s in place of 29. These are single runs on a busy machine, whose noise is about a tenth.
+
 Nothing else of a job runs during its hunt. A night at 4 µs a state lasts about 200 s, so 20 s for each large job would cost a tenth of it. Hence 1 ns for each estimated state: a job of 5e9 states hunts for 5 s. The cost to a whole night was not measured.
 
 On one core of a busy machine, `bench/find-bugs` then showed 23 of the 24 bugs at full size, in 0.7 to 13 s with a median of 3 s, and all 24 at some size. `replay-batch-poll` needs a batch of exactly 32 completions whose last is the only error.
@@ -38,8 +41,9 @@ The target was within 3 times for four in five large jobs. **It is missed.** The
 | A power of the sizes plus 3, through the last two copies; at most a fiftieth of the job's work | 18 of 49 jobs from 5e4 states up |
 | Sizes from 4, many laps counted as a linear factor, and up to a tenth of the estimated work, or 3 s | 21 of 34 from 2e7 up; 25 of 47 from 1e8 up |
 | With only one whole copy, an exponent of 9 and not 7 | 27 of 47 |
+| And the savings for small jobs, above | 26 of 47 |
 
 Plain powers always fall short, since the local exponent rises with the size: from 3.3 to 5.1 for `faa-revoke`, and from 4.6 to 9.6 for `shared-inbox`. An offset of 2 or 3 in each size straightens that.
 
-What stands in the way is the 3 s. It buys copies of 1e5 states, which are 1,000 to 10,000 times smaller than the job, so an error of a fifth in the exponent is a factor of 5. Where even the first copy is too large, as for `srd-reorder`, the exponent is a guess, and the error reaches 30 times.
+What stands in the way is the 3 s. It buys copies of 1e5 states, which are 1,000 to 10,000 times smaller than the job, so an error of a fifth in the exponent is a factor of 5. Where even the first copy is too large, as for `srd-reorder`, the exponent is a guess, and the error reaches 30 times. Against a true count, `faa-revoke` with 28 slots and two faults was 38 times too high.
 A copy at 2% of a job of 1e9 states would be close enough, but takes one core a minute. That needs a survey beside the proof, which steers only the scheduler.

@@ -21,18 +21,23 @@ namespace {
 constexpr uint64_t kSecond = 1'000'000'000;  // Of counted work.
 
 constexpr double kLeastShrinking = 0.3;  // As SmallerSizes::scale.
+constexpr double kShrinkingForRuns = 1;  // With less, the runs beside the job's own search do as well.
 constexpr uint64_t kWorkOfFirstCopy = kSecond;
 constexpr uint64_t kWorkOfAllCopies = 3 * kSecond;
 constexpr uint64_t kWorkOfACompile = kSecond / 5;
 constexpr uint64_t kShareOfSurvey = 10;  // Early estimates tend to be low.
 constexpr uint64_t kMostGrowthOfCopies = 30;
 constexpr uint64_t kLeastGrowthOfCopies = 3;
+constexpr double kSlack = 4;  // Beyond the work that a copy was expected to take.
+constexpr uint64_t kStatesOfATinyCopy = 2'000;
 constexpr size_t kMostCopiesTried = 8;
 // Until there are two copies. It is high, so that the second is seldom too large, or left out.
 constexpr double kLikelyExponent = 9;
 constexpr double kExponentOfAGuess = 7;  // If even the first was cut short.
+constexpr double kExponentOfASize = 4.5;
 constexpr double kLikelyExponentOfCost = 1;
-// No estimate beyond this changes anything.
+// No estimate beyond these changes anything.
+constexpr uint64_t kFewStates = 5'000'000;
 constexpr uint64_t kHopelessStates = 1'000'000'000'000;
 
 constexpr uint64_t kStatesWorthAHint = 10'000'000;
@@ -122,8 +127,7 @@ class Surveyor {
       untried = untried.subspan(*next + 1);
     }
     if (states_.empty()) return std::move(survey_);
-    survey_.states = std::max(states_.at(0, has_whole_copy_ ? kLikelyExponent : kExponentOfAGuess, repeats()),
-                              least_states_);
+    survey_.states = std::max(estimate(), least_states_);
     survey_.work_per_state = costs_.at(0, kLikelyExponentOfCost);
     if (!survey_.violation && survey_.states > kStatesWorthAHint && copies_.front().repeats > kLapsWorthAHint)
       survey_.length = length_that_may_be_any(written_, copies_.back().sizes);
@@ -133,19 +137,32 @@ class Surveyor {
  private:
   double repeats() const { return copies_.front().repeats * static_cast<double>(parts_); }
 
+  // Until there are two copies.
+  double exponent() const {
+    const auto is_size = [](const auto& size) { return !size.first.starts_with(kSettingPrefix); };
+    const auto sizes = static_cast<double>(std::ranges::count_if(copies_.front().sizes, is_size));
+    return std::min(kExponentOfASize * sizes, has_whole_copy_ ? kLikelyExponent : kExponentOfAGuess);
+  }
+
+  uint64_t estimate() const { return states_.at(0, exponent(), repeats()); }
+
   double work_at(double scale) const {
-    return static_cast<double>(states_.at(scale, kLikelyExponent)) *
+    return static_cast<double>(states_.at(scale, exponent())) *
            static_cast<double>(costs_.at(scale, kLikelyExponentOfCost));
   }
 
   // The largest that it can afford, if that would tell anything new.
   std::optional<size_t> next_of(std::span<const SmallerSizes> untried) const {
-    if (survey_.clean.size() > 1 && states_.at(0, kLikelyExponent) > kHopelessStates) return {};
-    const double left = std::min<double>(kWorkOfAllCopies, work_at(0) * repeats() / kShareOfSurvey) -
-                        static_cast<double>(work_ + kWorkOfACompile);
+    if (survey_.clean.size() > 1 && states_.at(0, exponent()) > kHopelessStates) return {};
+    // A tiny copy that is far from the job says little, and a larger one costs no more than its compile.
+    const bool is_tiny = last_states_ < kStatesOfATinyCopy && untried.front().scale <= -kShrinkingForRuns;
+    if (!is_tiny && estimate() < kFewStates) return {};
+    const double left = std::max(std::min<double>(kWorkOfAllCopies, work_at(0) * repeats() / kShareOfSurvey) -
+                                     static_cast<double>(work_ + kWorkOfACompile),
+                                 is_tiny ? kWorkOfACompile / 4.0 : 0);
     std::optional<size_t> next;
     for (size_t index = 0; index < untried.size() && work_at(untried[index].scale) <= left; ++index) {
-      const uint64_t growth = states_.at(untried[index].scale, kLikelyExponent) / last_states_;
+      const uint64_t growth = states_.at(untried[index].scale, exponent()) / last_states_;
       if (next && growth > kMostGrowthOfCopies) break;
       if (growth >= kLeastGrowthOfCopies) next = index;
     }
@@ -159,10 +176,13 @@ class Surveyor {
     const std::optional<Program> copy = program_at_sizes(written_, smaller.sizes);
     if (!copy) return true;
     const bool is_first = states_.empty();
-    const CountedCopy counted =
-        count_copy(*copy, smaller.sizes, is_first ? kWorkOfFirstCopy : kWorkOfAllCopies);
+    const CountedCopy counted = count_copy(
+        *copy, smaller.sizes,
+        is_first
+            ? kWorkOfFirstCopy
+            : static_cast<uint64_t>(std::min<double>(kWorkOfAllCopies, kSlack * work_at(smaller.scale))));
     const CountedLevels& levels = counted.levels;
-    if (levels.has_finding || (is_first && !levels.is_whole))
+    if (levels.has_finding || (is_first && !levels.is_whole && smaller.scale <= -kShrinkingForRuns))
       survey_.violation = violation_in(*copy, smaller.sizes, levels);
     work_ += levels.work + kWorkOfACompile;
     if (survey_.violation && is_accident(smaller)) {
@@ -174,7 +194,7 @@ class Surveyor {
     last_states_ = std::max<uint64_t>(levels.states, 1);
     least_states_ = std::max(least_states_, levels.states);
     // A count that was cut short is still better than a guess that it has passed.
-    if (levels.is_whole || is_first || levels.states > states_.at(smaller.scale, kLikelyExponent)) {
+    if (levels.is_whole || is_first || levels.states > states_.at(smaller.scale, exponent())) {
       states_.add(smaller.scale, last_states_);
       costs_.add(smaller.scale, levels.work / last_states_ + 1);
     }
