@@ -75,6 +75,8 @@ The scout also sizes the proof's queues. Before that, a raised bound began with 
 
 `failover-ring` with 512 slots and 1,025 messages now takes 25 s, for 275,197 states. About a third of that is the pilot and the scout, which run on states of full width.
 
+A second run of the benchmark, on states and time alone, flagged only the `striped-flush` above.
+
 ## What was not a cliff
 
 **Deferred polls.** They seemed to triple the states of `failover-ring` with 20 slots and depth 12. That was the scout's luck again. With the new scout it has 40,160 states with them and 47,773 without.
@@ -98,6 +100,16 @@ The first levels may hide a later gain, and no large job was counted to its end.
 ## What surrounds the search
 
 Twelve jobs of 1 to 6 s spend 38% of their time in child processes: 22% in LLVM, and the rest in analyses, the pilot and the scout. Each has up to nine compiles, of 0.05 to 0.3 s. The opening by levels takes a further 0.4 to 1.4 s.
+
+None of this work made them quicker. These are seconds, with all changes up to f34a114f:
+
+| command | 0.6.0 | now |
+|---|---|---|
+| `check` of `credit-ring` as it stands | 0.26 | 0.27 |
+| `check` of eleven of those jobs, together | 27.3 | 28.0 |
+| `test` of three examples | 7.2 | 6.5 |
+| `submit --wait` of `credit-ring`, wall time | 0.44 | 0.43 |
+| the same for `failover-ring` with 48 slots | 1.8 | 2.1 |
 
 We looked for one large cause and found none. No symbol of the children has 1% of the time. We had guessed that quick compiles fall back on LLVM's slow instruction selector, but that is a tenth of a compile.
 What is left is to compile fewer programs: make a bound a value that the code reads, so that the opening, its raises and the pilot share one compile. That is not built.
