@@ -9,7 +9,8 @@ namespace {
 
 // The last resort leaves out runs. So however it ends, the job has got only as far as the search that was too
 // large, and with more memory it might have met another violation.
-void recall_too_large(JobVerdict& verdict, const SearchOutcome& too_large) {
+void recall_too_large(JobVerdict& verdict, const Facts& facts) {
+  const SearchOutcome& too_large = facts.too_large;
   SearchOutcome& outcome = verdict.outcome;
   const bool is_incomplete = verdict.is(Verdict::kIncomplete);
   const bool lacked_room = too_large.cause == Cause::kNoRoom;
@@ -17,6 +18,7 @@ void recall_too_large(JobVerdict& verdict, const SearchOutcome& too_large) {
     outcome.states = too_large.states;
     outcome.depth = too_large.depth;
     verdict.is_tallied = false;
+    verdict.reductions = facts.reductions_of_too_large;
   }
   if (outcome.cause != Cause::kNone && !is_of_the_variant(outcome.cause)) return;
   if (verdict.is(Verdict::kSafe) || (!lacked_room && (!is_incomplete || outcome.cause == Cause::kMaxTime)))
@@ -133,7 +135,7 @@ void Stage::doubt_other_kinds(JobVerdict& verdict) const {
 
 JobVerdict Stage::concluded(JobVerdict verdict) const {
   SearchOutcome& outcome = verdict.outcome;
-  if (facts.phase == Facts::Phase::kLastResort) recall_too_large(verdict, facts.too_large);
+  if (facts.phase == Facts::Phase::kLastResort) recall_too_large(verdict, facts);
   if (lists_kinds() && verdict.is(Verdict::kViolation) && outcome.cause == Cause::kNone)
     doubt_other_kinds(verdict);
   if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;

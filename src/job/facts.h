@@ -61,6 +61,7 @@ struct Facts {
   Bounds waiting;     // What the last round that was safe left open. It is empty if there was none.
   // In the last resort: how far the search with more room got, and why no further.
   SearchOutcome too_large;
+  Reductions reductions_of_too_large;
 
   std::optional<Kept> kept;
   uint64_t shortening_states = 0;  // Of the searches from the one that gave the first trace.

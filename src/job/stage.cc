@@ -30,7 +30,7 @@ Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Fac
       options(options),
       facts(std::move(facts)),
       whole_(whole_search(before)),
-      round_(make_round()),
+      round_(make_round(before)),
       due_(round_->due()) {
   due_.name = with_values_of(due_.name, this->facts.room.raised);
   due_.numbered = this->facts.caution.numbered;
@@ -64,14 +64,14 @@ Search Stage::whole_search(const Stage* before) const {
   return whole;
 }
 
-std::shared_ptr<const Round> Stage::make_round() const {
+std::shared_ptr<const Round> Stage::make_round(const Stage* before) const {
   const bool has_parts = !options.exhaustive && facts.phase != Phase::kChosen;
   if (has_any_length(*job) && whole_.engine == Engine::kFast)
     return length_round(whole_, facts.round, has_parts);
   // Only the search of the whole can give the shortest violation.
   const bool may_be_safe = !facts.kept && facts.phase != Phase::kLastResort;
-  return parts_round(whole_, facts.round,
-                     has_parts && may_be_safe ? options.states_before_parts : UINT64_MAX);
+  return parts_round(whole_, facts.round, has_parts && may_be_safe ? options.states_before_parts : UINT64_MAX,
+                     before != nullptr ? &before->round() : nullptr);
 }
 
 // Only a proof in order can tell that the limit came before any violation, so one that is likely to pass the

@@ -69,7 +69,7 @@ class Stage {
  private:
   Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Facts facts, const Stage* before);
   Search whole_search(const Stage* before) const;
-  std::shared_ptr<const Round> make_round() const;
+  std::shared_ptr<const Round> make_round(const Stage* before) const;
   bool may_pass_limit() const;
   void set_stop_points();
   void set_limits();

@@ -36,9 +36,9 @@ constexpr int64_t kTidyMs = 500;
 constexpr uint64_t kProgramBytes = 100 << 20;
 
 JobPlan plan_of(const JobSpec& job) {
-  auto program = std::make_shared<const Program>(build_program(job.variant));
+  const auto program = std::make_shared<const Program>(build_program(job.variant));
   require_goal(*program);
-  return {std::move(program),
+  return {program,
           {.limits = limits_of(job.max_states, job.max_depth),
            .exhaustive = job.exhaustive,
            .shortest_trace = job.time.shortest_trace},

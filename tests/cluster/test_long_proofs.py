@@ -42,6 +42,14 @@ def test_a_long_proof_takes_the_spare_workers_and_has_no_depth(cluster, proof, c
     assert cluster.call(0, f"/jobs/{job}/progress")["levels"] == []
 
 
+def test_one_that_is_cancelled_says_that_it_was_in_a_proof(cluster):
+    job = start_on_all_workers(cluster, [*RING, "-DMESSAGES=1000000"])
+    cluster.run("cancel", job)
+    [result] = cluster.jobs("wait", job)
+    assert (result["verdict"], result["method"]) == ("incomplete", "proof")
+    assert "It ended during a proof" in " ".join(cluster.run("status", job).stdout.split())
+
+
 def test_a_long_proof_outlives_a_worker(cluster, proof, checked):
     job = start_on_all_workers(cluster, proof)
     eventually(lambda: cluster.call(0, f"/jobs/{job}")["states"] > checked[1] / 4)

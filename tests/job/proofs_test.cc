@@ -272,7 +272,7 @@ TEST(KeptViolation, LateReceivesNeedNoSecondFullSearch) {
 }
 
 // Random runs meet its violation at once, and levels after some thousands of states.
-JobVerdict verdict_with_runs(PlanOptions options) {
+JobVerdict verdict_with_runs(const PlanOptions& options) {
   const auto program = std::make_shared<const Program>(build_program({{{"t.ring", R"(fabric { cpu = sc; }
     host h { mem x[3]: 0..40; }
     process p[i in 3] on h { for (n in 1..40) { x[i] = n; } } invariant h.x[0] + h.x[1] + h.x[2] < 110;)"}}}));
@@ -322,6 +322,14 @@ TEST(Proofs, OneThatPassesTheLimitOfStatesEndsTheJob) {
   EXPECT_EQ(tries.result.at("cause"), "max_states");
   EXPECT_EQ(tries.result.at("depth"), outcome_of_due(plan).depth);
   EXPECT_GT(tries.result.at("states"), 10 * kOpening);
+}
+
+TEST(Proofs, OneThatWasTooLargeIsTheMethodAfterALastResort) {
+  const Tries tries =
+      tries_of(plan_of_ring({{"SLOTS", "8"}, {"MESSAGES", "50"}}, {.limits = {.max_states = 3'000}}));
+  EXPECT_EQ(tries.kinds.back(), "levels");
+  EXPECT_EQ(tries.result.at("cause"), "max_states");
+  EXPECT_EQ(tries.result.at("method"), "proof");
 }
 
 TEST(Proofs, ALongOneThatMayPassItsLimitIsMadeInOrderAndOnce) {

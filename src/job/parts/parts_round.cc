@@ -28,27 +28,28 @@ struct PartsProgress {
 
 class PartsRound final : public Round {
  public:
-  PartsRound(Search whole, const std::string& note, uint64_t states_before_parts)
+  PartsRound(Search whole, const std::string& note, uint64_t states_before_parts, const PartsRound* before)
       : program_(whole.program),
         states_of_job_(whole.limits.max_states),
         max_states_(whole.limits.max_states),
         progress_(wire::decode<PartsProgress>(note).value_or(PartsProgress())) {
-    if (max_states_ > states_before_parts && progress_.phase != PartsProgress::kWhole)
-      parts_ = independent_parts(*program_);
+    const bool splits = max_states_ > states_before_parts && progress_.phase != PartsProgress::kWhole;
+    if (before != nullptr && before->program_ == program_) parts_ = before->parts_;
+    if (splits && parts_ == nullptr) parts_ = std::make_shared<const Parts>(independent_parts(*program_));
     due_ = std::move(whole);
-    if (parts_.programs.empty()) {
+    if (!splits || parts_->programs.empty()) {
       progress_.phase = PartsProgress::kWhole;
     } else if (progress_.phase == PartsProgress::kShort) {
       due_.limits.max_states = states_before_parts;
     } else {
       due_.part = progress_.due.at(0);
-      due_.program = std::make_shared<const Program>(parts_.at(due_.part));
+      due_.program = std::make_shared<const Program>(parts_->at(due_.part));
       max_states_ -= progress_.proof ? progress_.proof->states : 0;
       const bool is_last = progress_.due.size() + progress_.cut.size() == 1;
       due_.limits.max_states = is_last ? max_states_ : std::min(max_states_, progress_.turn_states);
       due_.aim = Search::Aim::kProve;
       due_.name =
-          fmt::format("part {} of {}", due_.part % parts_.programs.size() + 1, parts_.programs.size());
+          fmt::format("part {} of {}", due_.part % parts_->programs.size() + 1, parts_->programs.size());
     }
   }
 
@@ -58,7 +59,7 @@ class PartsRound final : public Round {
       return Ends{verdict_of(program_, outcome)};
     PartsProgress next{.phase = PartsProgress::kParts,
                        .whole = {outcome.states, outcome.depth},
-                       .cut = std::vector<uint32_t>(parts_.programs.size()),
+                       .cut = std::vector<uint32_t>(parts_->programs.size()),
                        .turn_states = std::max<uint64_t>(due_.limits.max_states, 1)};
     std::iota(next.cut.begin(), next.cut.end(), 0);
     return go_on_with_part(std::move(next));
@@ -91,8 +92,8 @@ class PartsRound final : public Round {
   // Its `abort` may be all that is left to it once another has failed its path, and yet be put off for ever.
   void take_aborting_part(PartsProgress& next) const {
     next.aborting.push_back(due_.part);
-    if (!parts_.exposed.empty() && has_avoidable(*due_.program, Code::kAbort))
-      next.due.push_back(due_.part + parts_.programs.size());
+    if (!parts_->exposed.empty() && has_avoidable(*due_.program, Code::kAbort))
+      next.due.push_back(due_.part + parts_->programs.size());
   }
 
   // The whole has at least the states of its parts.
@@ -113,7 +114,7 @@ class PartsRound final : public Round {
     next.due.erase(next.due.begin());
     if (!is_safe) {
       next.cut.push_back(due_.part);
-    } else if (due_.part >= parts_.programs.size()) {
+    } else if (due_.part >= parts_->programs.size()) {
       add_counts(next.proof.value(), outcome);  // The sends that expose a part are not the variant's.
     } else {
       add_part(next.proof, outcome);
@@ -121,9 +122,9 @@ class PartsRound final : public Round {
     }
     if (!next.due.empty() || !next.cut.empty()) return go_on_with_part(std::move(next));
     SearchOutcome& proof = next.proof.value();
-    if (proof.coverage[Points::kDone] != 0 && !finish_together(parts_, next.aborting))
+    if (proof.coverage[Points::kDone] != 0 && !finish_together(*parts_, next.aborting))
       return go_on_with_whole();
-    settle_unknown_points(parts_, proof);
+    settle_unknown_points(*parts_, proof);
     return Ends{verdict_of(program_, proof)};
   }
 
@@ -131,13 +132,15 @@ class PartsRound final : public Round {
   uint64_t states_of_job_;
   uint64_t max_states_;  // What the proven parts have left of those.
   PartsProgress progress_;
-  Parts parts_;
+  std::shared_ptr<const Parts> parts_;  // Once a round of this program has needed them.
 };
 
 }  // namespace
 
-std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts) {
-  return std::make_unique<PartsRound>(std::move(whole), note, states_before_parts);
+std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts,
+                                   const Round* before) {
+  return std::make_unique<PartsRound>(std::move(whole), note, states_before_parts,
+                                      dynamic_cast<const PartsRound*>(before));
 }
 
 }  // namespace ringcheck

@@ -12,6 +12,7 @@ inline constexpr uint64_t kStatesBeforeParts = 50'000;
 
 // `whole` is the search of the whole program, within the job's limits. `note` is empty for the first search.
 // With UINT64_MAX states before its parts, it has none.
-std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts);
+std::unique_ptr<Round> parts_round(Search whole, const std::string& note, uint64_t states_before_parts,
+                                   const Round* before = nullptr);
 
 }  // namespace ringcheck

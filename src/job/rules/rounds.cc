@@ -89,6 +89,7 @@ Move take_last_resort(Turn& turn) {
                        .reason = fmt::format("{} with {}", large.reason, with_values_of("", now.room.raised)),
                        .states = large.states,
                        .depth = large.depth},
+         .reductions_of_too_large = turn.due.compile.reductions,
          .lead = now.lead};
   return Move::kGoOn;
 }
