@@ -158,6 +158,16 @@ TEST(CellStorms, NoCheckFailsAndTheAnswerIsThatOfLevels) {
   }
 }
 
+// In the first, a new leader had nobody to fence off. In the second, a newcomer that only the old leader knew
+// of answered late.
+TEST(CellStorms, ThoseThatOnceFailedPass) {
+  for (const uint64_t seed : {1223, 3477}) {
+    const Ending ending = prove_in_a_storm(safe_lanes(), seed);
+    expect_same_states(ending.outcome, on_one_thread(safe_lanes()));
+    EXPECT_EQ(ending.failed_checks, 0);
+  }
+}
+
 // This one must still pass when a rule of termination or recovery is removed: see tests/mutants.
 TEST(CellStorms, NoSafeIsWrong) {
   for (const LanesOptions& lanes : stormy_lanes()) {

@@ -47,6 +47,7 @@ void Leader::begin(search::Links& links) {
   tree_ = Tree(setup_.model->state_words());
   first_members_ = assignment_.members.size();
   totals_ = measured_ = {};
+  measured_us_ = setup_.now_us();
   surveyed_us_ = line_ = audited_line_ = 0;
   due_bands_ = kMostBands;
   has_new_assignment_ = has_news_ = true;
@@ -84,25 +85,35 @@ void Leader::regroup() {
   if (!takeover_ && listed.size() >= 2 * first_members_ &&
       totals_.searching_us < listed.size() * pace_.young_us)
     return start_afresh("its group has grown");
-  News news;
-  std::erase_if(hands_, [&](const auto& entry) {
-    if (listed.contains(entry.first)) return false;
-    if (entry.second.has_started()) news.lost.push_back(entry.first);
-    lost_.insert(entry.first);
-    links_->drop(entry.first);
-    return true;
-  });
+  std::vector<MemberId> unlisted;
+  std::vector<MemberId> lost;
+  for (const auto& [member, hand] : hands_) {
+    if (listed.contains(member)) continue;
+    unlisted.push_back(member);
+    if (hand.has_started()) lost.push_back(member);
+  }
+  for (const MemberId member : unlisted) dismiss(member);
   for (const MemberId member : listed) {
     if (lost_.contains(member) || !hands_.try_emplace(member).second) continue;
     order(member, takeover_ ? Order(*takeover_) : Hello{});
     links_->to(member, search::Lane::kControl).await(true);
   }
-  if (news.lost.empty() || course_ == Course::kTakingStock) return;
+  if (lost.empty() || course_ == Course::kTakingStock) return;
   ++recoveries_;
+  fence(std::move(lost));
+}
+
+void Leader::dismiss(MemberId member) {
+  hands_.erase(member);
+  lost_.insert(member);
+  links_->drop(member);
+}
+
+void Leader::fence(std::vector<MemberId> lost) {
+  note_ =
+      fmt::format("searches the cells of {} of its members again, at {} states", lost.size(), totals_.found);
   audited_line_ = 0;
-  note_ = fmt::format("searches the cells of {} of its members again, at {} states", news.lost.size(),
-                      totals_.found);
-  tell_all(std::move(news));
+  tell_all({.lost = std::move(lost)});
   course_ = Course::kFencing;
 }
 
@@ -337,8 +348,8 @@ void Leader::take(MemberId from, Report report) {
   const auto found = hands_.find(from);
   if (found == hands_.end() || !is_in_epoch()) return;
   if (report.setback) return suffer(*report.setback);
+  if (!take_stock(from, report) || !is_in_epoch()) return;
   Hand& hand = found->second;
-  if (!take_stock(hand, report) || !is_in_epoch()) return;
   try {
     for (Move& move : report.moves) {
       if (tree_.apply(move) && !lost_.contains(move.owner)) untold_.push_back(std::move(move));

@@ -82,7 +82,9 @@ class Leader {
   void tell_all(News news);
   void act();
   void regroup();
-  bool take_stock(Hand& hand, Report& report);
+  void dismiss(MemberId member);
+  void fence(std::vector<MemberId> lost);
+  bool take_stock(MemberId from, const Report& report);
   void end_takeover();
   void survey();
   void deal();

@@ -8,8 +8,9 @@ namespace ringcheck::cells {
 namespace {
 
 constexpr double kUsefulUs = 500'000;  // A member pays if it gets so much work.
-constexpr double kMostAhead = 8;       // Times the work so far.
-constexpr double kRoomShare = 0.6;     // Of a member's memory and disk, since members fill unevenly.
+constexpr double kLatelyUs = 2'000'000;
+constexpr double kMostAhead = 8;    // Times the work so far.
+constexpr double kRoomShare = 0.6;  // Of a member's memory and disk, since members fill unevenly.
 
 }  // namespace
 
@@ -29,7 +30,8 @@ void Leader::add_up() {
   }
   most_memory_bytes_ = std::max(most_memory_bytes_, totals_.memory_bytes);
   totals_.found -= std::min(totals_.found, unfound);
-  if (now_us_ - measured_us_ >= 2 * pace_.report_us) forecast(now_us_);
+  if (now_us_ - measured_us_ >= 2 * pace_.report_us && totals_.expanded != measured_.expanded)
+    forecast(now_us_);
 }
 
 void Leader::forecast(uint64_t now_us) {
@@ -37,7 +39,8 @@ void Leader::forecast(uint64_t now_us) {
   const uint64_t passed_us = now_us - std::exchange(measured_us_, now_us);
   if (totals_.expanded <= before.expanded || totals_.progress < before.progress) return;
   const auto states = static_cast<double>(totals_.expanded - before.expanded);
-  states_per_second_ = 1e6 * states / static_cast<double>(passed_us);
+  const double share = before.expanded == 0 ? 1 : std::min(1.0, static_cast<double>(passed_us) / kLatelyUs);
+  states_per_second_ += share * (1e6 * states / static_cast<double>(passed_us) - states_per_second_);
   progress_ = static_cast<double>(totals_.progress - before.progress) / states;
   const auto worked_us = static_cast<double>(totals_.searching_us);
   const auto last = static_cast<double>(setup_.config.final_progress);

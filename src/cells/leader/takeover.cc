@@ -21,16 +21,21 @@ void Leader::take_over(search::Links& links) {
   begun_us_ = setup_.now_us();
 }
 
-// False if the report is one to an earlier leader on this worker.
-bool Leader::take_stock(Hand& hand, Report& report) {
+// False if the report is to be ignored, like one to an earlier leader on this worker.
+bool Leader::take_stock(MemberId from, const Report& report) {
+  Hand& hand = hands_.at(from);
   if (!takeover_ || hand.has_told_stock) return true;
   if (!report.stock || report.stock->term != takeover_->term) return false;
   hand.has_told_stock = true;
   const Stock& stock = *report.stock;
   if (stock.deals == 0) return true;
-  if (course_ != Course::kTakingStock ? !report.moves.empty() : deals_ != 0 && deals_ != stock.deals)
-    start_afresh("its last leader left a deal half told");
-  if (course_ != Course::kTakingStock) return true;
+  if (course_ != Course::kTakingStock) {
+    // Nobody knew that it had started, so its tree may not fit the one that has been dealt since.
+    dismiss(from);
+    fence({from});
+    return false;
+  }
+  if (deals_ != 0 && deals_ != stock.deals) start_afresh("its last leader left a deal half told");
   deals_ = stock.deals;
   hand.started_at = 1;
   lost_.insert(stock.lost.begin(), stock.lost.end());
@@ -53,13 +58,10 @@ void Leader::end_takeover() {
   for (const MemberId member : involved_) {
     if (!hands_.contains(member)) lost_.insert(member);
   }
-  for (const MemberId member : lost_) {
-    hands_.erase(member);
-    links_->drop(member);
-  }
+  const std::vector<MemberId> lost(lost_.begin(), lost_.end());
+  for (const MemberId member : lost) dismiss(member);
+  fence(lost);
   note_ = "goes on with its cells under a new leader";
-  tell_all({.lost = {lost_.begin(), lost_.end()}});
-  course_ = Course::kFencing;
 }
 
 }  // namespace ringcheck::cells
