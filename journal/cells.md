@@ -67,3 +67,55 @@ A survey stops after 2,000 rounds, so the later bands of the last job have no se
 ## The question for a cluster
 
 One machine's messages are cheap, and its six cores show no tail. What do cells keep of a thread's speed on 128 workers over a real network, with TLS and the audit? Is the prototype's tail gone, does a group that grows from one worker do as well, and what does a lost machine cost?
+
+## On 128 workers
+
+Sixteen virtual machines of 8 cores, whose traffic goes through tunnels on their own cores, with TLS and the audit. Times are from submission to verdict, with 128 workers asked for. All are single runs, and both engines are of one build, which had no survey of smaller sizes yet.
+Its times were read from a file, so that they could be varied. Nothing was tuned on `locked-ring` or `stripes-flush`. Every count and digest of one job was the same in all runs.
+
+| job | states | levels | cells | searching, exchanging, moving, host, waiting | bytes sent a state | bytes held a state |
+|---|---|---|---|---|---|---|
+| `shared-inbox`, 2 clients, 11 slots | 4.08e8 | 88.0 s | 18.4 s, and 17.3 | 71, 5, 7, 6, 9% | 30 | 131 |
+| `locked-ring`, 3 producers, 6 slots | 4.95e8 | 64.0 s | 20.3 s | 79, 3, 3, 4, 3% | 11 | 63 |
+| `stripes-flush`, 10 slots, 30 messages | 7.99e8 | not run | 31.9 s | 60, 5, 5, 4, 17% | 13 | 66 |
+| `duplex-credits`, 15 slots, 30 messages | 1.59e9 | 163.6 s | 74.9 s | 78, 6, 6, 5, 3% | 29 | 70 |
+
+Bytes are those of states and gifts, without headers. The third job's waiting includes an earlier proof that met a bound and was repeated by levels.
+
+| `duplex-credits` by cells | time | over calm |
+|---|---|---|
+| A machine of 8 is cut off at 40 s, and taken for lost 13 s later | 79.4 s | 1.06 |
+| A worker is killed every 10 s, the leader among them (127 workers) | 81.3 s | 1.09 |
+| Four workers run for 5 ms in every 50; the scheduler dropped one | 84.3 s | 1.13 |
+
+**The target of 70% of a thread's speed is missed.** The baseline is `check` on one thread, over the first 20 to 90 s of the same job.
+
+| job | a thread on an idle machine | cells keep | a thread beside seven others | cells keep |
+|---|---|---|---|---|
+| `shared-inbox` | 553,000 states/s | 31% | 348,000 | 50% |
+| `duplex-credits` | 439,000 | 38% | 287,000 | 58% |
+
+Eight threads that share nothing thus keep only 63 to 65% on these machines, so no engine could reach 70% against an idle one. Of the rest, about 4 s go to opening and compiling.
+
+**The tail is gone.** In `duplex-credits`, 25 members were short of work 1.5 s before the end, and 102 half a second before it. That fits the guess about large cells, but the prototype's job of 7e9 states was not run. The slow workers added a tail of 4 s.
+
+| tried on `shared-inbox` | time | |
+|---|---|---|
+| Gifts sooner: short of work below 90 ms, in place of 19 | 19.5 s | No gain. |
+| A third as many messages, and longer slices | 18.1 s | No gain. |
+| No survey, so that the tree comes only from splits | 18.9 s | Exchanging and host fell from 229 to 113 worker-seconds, and waiting rose from 188 to 444. |
+| Grown by the scheduler from one worker, which takes no survey | 24.2 s | It had 127 workers after 6 s. It sent 0.12 states for each, against 0.33. |
+
+I had expected the survey's tree to be the better one. Splits by real states cut a third as many steps, and the survey pays only by giving all members work at once. A survey with fewer forks may get both gains.
+
+**Two held-out jobs never got to cells' strength.** `replica-chain` (28 slots) and `gpu-inbox` (48 slots) raised an alarm within a second or two. The same proof by levels then took hundreds of microseconds a state, and neither ended in its time. An alarm still costs all that levels cost.
+
+## A new leader
+
+The leader holds nothing that the members do not know, so a new one asks each for its cells and treats the rest as lost. Storms found two mistakes in the first 3,500 seeds, neither a wrong answer: a fence with nobody to fence off was never answered, and a newcomer that only the old leader knew of had a tree that no longer fitted.
+
+## Next
+
+- Checkpoints, for a power cut and for being set aside. Each member can save its cells, copies and books by itself, since one that does not come back is a loss like any other.
+- Long proofs: more bands as the line moves, with seeds for each, and copies that are freed.
+- Tables that do not fit. A cold cell could drop its table and rebuild it from its states.

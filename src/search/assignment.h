@@ -43,9 +43,9 @@ struct SearchTuning {
   uint64_t stretch_us = 1'000'000;       // About the work of a stretch, unless one value of progress is more.
   uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
 
-  // Proofs go by cells, which is two to three times as fast on a large group. It is off until cells have
-  // checkpoints, since a new leader or a power cut means a fresh start. Turn it on for wide jobs on a calm
-  // fleet. See journal/cells.md.
+  // Proofs go by cells, which is two to five times as fast on 128 workers. It is off until cells have
+  // checkpoints, since a power cut or being set aside means a fresh start. Turn it on for wide jobs that each
+  // keep their workers. See journal/cells.md.
   bool by_cells = false;
   uint64_t most_cell_progress = 512;  // A longer proof is faster by stretches, and takes less memory.
   uint32_t cell_states = 1 << 20;     // A cell that has more is split.
