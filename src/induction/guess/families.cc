@@ -24,10 +24,16 @@ Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence
       if (phase.spread(feature, 0) > 2 * scale + 2) wide_.insert(number);
     }
   }
+  const auto of_state = [&](Term feature) {
+    return member(state, std::ranges::find(state.features, feature) - state.features.begin());
+  };
+  for (const auto& [one, other] : hints.apart) {
+    const size_t first = of_state(one);
+    apart_.emplace(first, of_state(other));
+  }
   for (const Evidence& phase : evidence) {
     for (const std::vector<Term>& stages : hints.stages) {
-      const size_t posted =
-          member(state, std::ranges::find(state.features, stages[1]) - state.features.begin());
+      const size_t posted = of_state(stages[1]);
       for (size_t feature = phase.shape->first_own; feature < phase.shape->features.size(); ++feature) {
         if (std::ranges::count(stages, phase.shape->features[feature]) != 0)
           join(member(*phase.shape, feature), posted);
@@ -41,6 +47,7 @@ Families::Families(const Shape& state, int64_t scale, const std::vector<Evidence
 
 void Families::join_those_that_keep_pace(const Evidence& phase) {
   const Shape& shape = *phase.shape;
+  const bool is_fixed = state_.features[state_.length].constant().has_value();
   for (size_t one = shape.first_own; one < shape.features.size(); ++one) {
     for (size_t other = 1; other < one && one != shape.length; ++other) {
       // A view knows the spread only of its own features.
@@ -52,7 +59,8 @@ void Families::join_those_that_keep_pace(const Evidence& phase) {
       const size_t second = member(shape, other);
       if (phase.points * kRarePhase < std::min(most_points_[first], most_points_[member(shape, own)]))
         continue;
-      if (10 * spread < 3 * least) {
+      // A fixed length may be only two laps.
+      if (10 * spread < 3 * least || (is_fixed && spread <= scale_ + 4 && 5 * spread < 3 * least)) {
         join(first, second);
       } else if (shape.first_own == 0 && 2 * spread > least && root_of(first) != root_of(second)) {
         apart_.emplace(first, second);

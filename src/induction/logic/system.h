@@ -129,7 +129,9 @@ struct Hints {
     uint32_t count = 0;
   };
   std::vector<Feature> features;
-  std::vector<std::vector<Term>> stages;  // The symbols of each running sum.
+  // What goes along a log: as a field, as of the last post, and then at the other stages.
+  std::vector<std::vector<Term>> stages;
+  std::vector<std::pair<Term, Term>> apart;  // They may keep pace in some runs, but not in all.
   std::vector<Count> counts;
   std::vector<Operand> operands;
   std::vector<int64_t> sizes;

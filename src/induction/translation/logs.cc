@@ -158,10 +158,13 @@ void Logs::track(uint32_t site, Term operand, const Tracking& tracking) {
     case Tracking::kBase: {
       own.base = {system_.add_counter(name + ".base"), operand - tracking.step * sums_[count].before_entry};
       const Log& log = logs_[sites_.all()[site].log];
+      std::vector<Term>& stages = system_.hints.stages.emplace_back(1, operand);
       for (const Point* stage : {&log.posted, &log.placed, &log.polled, &log.received}) {
-        if (stage->contains(count))
-          system_.hints.features.push_back({own.base->variable + tracking.step * stage->at(count)});
+        if (!stage->contains(count)) continue;
+        stages.push_back(own.base->variable + tracking.step * stage->at(count));
+        system_.hints.features.push_back({stages.back()});
       }
+      system_.hints.apart.emplace_back(stages[1], log.posted.at(count));
       break;
     }
     case Tracking::kHighest:
