@@ -161,6 +161,7 @@ Plan::Plan(const Program& checked, Reductions asked)
       can_fail(find_failing_ends(checked, usage)),
       cuts(choose_cuts(*this, asked)),
       may_hide_hangs(cuts == Cuts::kJudged && ringcheck::may_hide_hangs(checked, asked)),
+      asks_each_duty(cuts == Cuts::kJudged || (cuts == Cuts::kDoubted && !asked.is_for_proof())),
       widths(asked.widths) {
   if (cuts == Cuts::kJudged) usage.may_pause.assign(program.threads.size(), true);
   for (EndId end = 0; end < program.ends(); ++end) {

@@ -76,6 +76,7 @@ struct Plan {
   std::vector<Direction> directions;  // For each end, as the requester.
   Cuts cuts;
   bool may_hide_hangs;  // Cuts are judged, though some fair runs are left out.
+  bool asks_each_duty;  // In each state that can be cut; see language/passes/duties.cc.
   QueueWidths widths;
   ChosenReductions reductions;
   Readers readers;

@@ -140,3 +140,20 @@ def test_an_event_that_wakes_a_thread_puts_off_none_that_fails(tmp_path):
         process poster on a { write_from(p, b.x, one); read(q, b.two, old); poll(p); }""")
     found = violation(path)
     assert (found["kind"], found["depth"], found["minimal"]) == ("range", 1, True)
+
+
+# The lane is lost with the link. The `abort` is out of reach, and the operator's end is no way out.
+BESIDE_AN_ABORT = """fabric { link_failures = 1; } may_abort link_failures > 0;
+host a { mem never: bool; mem x: 0..1; } host b { }
+qp q: a <-> b;
+process lane on a { flush(q); if (poll(q) != OK) { await (never); } }
+process operator on a { for (i in 1..12) { await (x < 2); } }
+service neighbour on a { x = 1; }
+service watchdog on a { loop { choose { when (never) { abort; } when (true) { } } } }"""
+
+
+def test_a_hang_beside_an_abort_does_not_wait_for_the_end_of_another_process(tmp_path):
+    (tmp_path / "a.ring").write_text(BESIDE_AN_ABORT)
+    found, literal = violation(tmp_path / "a.ring"), violation(tmp_path / "a.ring", "--literal")
+    assert found["kind"] == literal["kind"] == "stuck"
+    assert found["minimal"] and found["depth"] <= literal["depth"]

@@ -283,10 +283,8 @@ void compare_hasty(const Program& program, const ReferenceResult& merged, uint64
   const bool is_decided = reached && !small.is_undecided && futures != Compared::kUndecided;
   comparison.haste = is_decided ? Haste::kDecided : Haste::kUndecided;
   comparison.reached = pulled_rules_reached(*model);
-  // A hopeful search asks for one duty alone only once all ends and messages are done, as if nothing gave up.
-  const bool may_be_later = merged.traces.empty() || merged.traces[0].violation.goal != kAnyGoal;
   compare_verdicts(program, *merged_semantics(program, kHopeful), *compile(program, {kHopeful}),
-                   !merged.traces.empty(), may_be_later ? SIZE_MAX : merged.traces[0].depth(),
+                   !merged.traces.empty(), merged.traces.empty() ? 0 : merged.traces[0].depth(),
                    merged.coverage);
   const std::shared_ptr<const Model> proving = compile(program, {careful(for_proof(kHopeful))});
   const NativeSearch proof(*proving, proving->expander(), true);

@@ -393,7 +393,7 @@ void RestJudge::take_next_goal() {
   for (uint32_t id = goal_ == kAnyGoal ? 0 : goal_ + 1; id < program.goals.size(); ++id) {
     const ProgressGoal& goal = program.goals[id];
     const bool is_due = owes_nothing_ || goal.is_watched ||
-                        (plan_.cuts == Cuts::kJudged && stepper_.run(kernel.can_be_cut, state_.data()) != 0);
+                        (plan_.asks_each_duty && stepper_.run(kernel.can_be_cut, state_.data()) != 0);
     const bool is_always_owed = goal.exemption == kNone && goal.stream == kNone && !goal.is_end;
     if (is_due && (is_always_owed || stepper_.run(kernel.owes_goal, state_.data(), id) != 0))
       return begin_walk(id);

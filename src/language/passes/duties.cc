@@ -21,8 +21,9 @@
 //
 // An end that a run can put off also lets a stuck state lead to one that is not, whose fair runs are all cut.
 // merge/hang_graph.h has that rule. So each duty gets a goal there, and is asked for by itself in each state
-// whose tally allows such an end. A search that counts on no cut need not do that: if it is hopeful, the
-// later state leaves it undecided, and if all runs are finite, the hang is a deadlock.
+// whose tally allows such an end. A proof that counts on no cut need not do that: if it is hopeful, the
+// later state leaves it undecided, and if all runs are finite, the hang is a deadlock. Levels must, or the
+// hang would seem deeper than it is.
 #include <map>
 #include <set>
 
