@@ -25,8 +25,8 @@ process lane on a {
     flush(q);
     if (poll(q) != OK) { await (never); }
     if (LOST == A_MESSAGE) { deliver(messages, 1); }
-    if (LOST != A_GOAL) { return; }
     progress(work);
+    if (LOST != A_GOAL) { return; }
   }
 }
 process operator on a {
