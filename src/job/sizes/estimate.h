@@ -2,6 +2,7 @@
 // sizes, whose exponent is between 2 and 14 by protocol. Thread-safe.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
