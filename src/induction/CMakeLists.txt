@@ -1,3 +1,4 @@
 pkg_check_modules(Z3 REQUIRED IMPORTED_TARGET z3)
 ringcheck_layer(induction rc_merge PkgConfig::Z3)
-target_compile_options(rc_induction PRIVATE -fopenmp-simd)
+# For Hull::add_to_bounds().
+target_compile_options(rc_induction PRIVATE -ftree-vectorize)

@@ -74,7 +74,6 @@ bool Hull::add_to_bounds(Point point) {
     int32_t widens = is_narrow ? 0 : 1;
     const int32_t value = values[high];
     const size_t first = !is_narrow ? size : high < shape_->first_own ? shape_->first_own : 0;
-#pragma omp simd reduction(| : widens)
     for (size_t low = first; low < size; ++low) widens |= value - values[low] > row[low] ? 1 : 0;
     if (widens != 0) is_news = widen_row(high, point) || is_news;
   }
