@@ -3,6 +3,7 @@
 // time.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
