@@ -95,7 +95,7 @@ void Leader::regroup() {
   for (const MemberId member : unlisted) dismiss(member);
   for (const MemberId member : listed) {
     if (lost_.contains(member) || !hands_.try_emplace(member).second) continue;
-    order(member, takeover_ ? Order(*takeover_) : Hello{});
+    takeover_ ? order(member, *takeover_) : order(member, Hello{});
     links_->to(member, search::Lane::kControl).await(true);
   }
   if (lost.empty() || course_ == Course::kTakingStock) return;
