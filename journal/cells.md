@@ -34,7 +34,7 @@ Wrong guesses on the way:
 ## Planted removals
 
 `tests/mutants/bugs/cells.toml` removes 13 rules of termination and recovery, one at a time. Each must fail the test that allows no failed check, and pass the one that only forbids a wrong `safe`.
-With 200 to 400 storms each, none gave a wrong `safe`. Three at first failed no test at all: idleness with unsent states, untold gifts to a lost member, and still hearing a lost member. The storms lacked faults while a gift was on its way, and slow messages. With those, all 13 are caught.
+With 200 to 400 storms each, none gave a wrong `safe`. Three at first failed no test at all: idleness with unsent states, untold gifts to a lost member, and still hearing a lost member. The storms lacked faults while a gift was on its way, and slow messages. With those, all 13 were caught. Once the storms also struck leaders, three needed 296 to 1,058 seeds, so the tests name those seeds.
 
 ## Splitting
 
@@ -119,3 +119,7 @@ The leader holds nothing that the members do not know, so a new one asks each fo
 - Checkpoints, for a power cut and for being set aside. Each member can save its cells, copies and books by itself, since one that does not come back is a loss like any other.
 - Long proofs: more bands as the line moves, with seeds for each, and copies that are freed.
 - Tables that do not fit. A cold cell could drop its table and rebuild it from its states.
+
+## A second question for a cluster
+
+No job above filled its workers, and the prototype's tail came at 7e9 states. Does a job of several billion end as well, once members must keep near the line and move states to disk?

@@ -146,10 +146,19 @@ std::vector<LanesOptions> stormy_lanes() {
   return {safe_lanes(), {.lanes = 4, .length = 8, .progress_lanes = 1, .is_tree = true}};
 }
 
+// The first three meet a loss while a gift is on its way, as some planted bugs need. In the fourth, a new
+// leader has nobody to fence off. In the fifth, a newcomer that only the old leader knew of answers late.
+std::vector<uint64_t> storm_seeds() {
+  std::vector<uint64_t> seeds{296, 677, 1058, 1223, 3477};
+  for (uint64_t seed = 1; seed <= chaos_seeds(60); ++seed) seeds.push_back(seed);
+  return seeds;
+}
+
 TEST(CellStorms, NoCheckFailsAndTheAnswerIsThatOfLevels) {
   for (const LanesOptions& lanes : stormy_lanes()) {
     const SearchOutcome by_levels = on_one_thread(lanes);
-    for (uint64_t seed = 1; seed <= chaos_seeds(60) && !HasFailure(); ++seed) {
+    for (const uint64_t seed : storm_seeds()) {
+      if (HasFailure()) return;
       SCOPED_TRACE(seed);
       const Ending ending = prove_in_a_storm(lanes, seed);
       expect_same_states(ending.outcome, by_levels);
@@ -158,21 +167,11 @@ TEST(CellStorms, NoCheckFailsAndTheAnswerIsThatOfLevels) {
   }
 }
 
-// In the first, a new leader had nobody to fence off. In the second, a newcomer that only the old leader knew
-// of answered late.
-TEST(CellStorms, ThoseThatOnceFailedPass) {
-  for (const uint64_t seed : {1223, 3477}) {
-    const Ending ending = prove_in_a_storm(safe_lanes(), seed);
-    expect_same_states(ending.outcome, on_one_thread(safe_lanes()));
-    EXPECT_EQ(ending.failed_checks, 0);
-  }
-}
-
 // This one must still pass when a rule of termination or recovery is removed: see tests/mutants.
 TEST(CellStorms, NoSafeIsWrong) {
   for (const LanesOptions& lanes : stormy_lanes()) {
     const SearchOutcome by_levels = on_one_thread(lanes);
-    for (uint64_t seed = 1'001; seed <= 1'000 + chaos_seeds(60); ++seed) {
+    for (const uint64_t seed : storm_seeds()) {
       const SearchOutcome outcome = prove_in_a_storm(lanes, seed).outcome;
       EXPECT_TRUE(outcome.verdict != Verdict::kSafe ||
                   (outcome.states == by_levels.states && outcome.digest == by_levels.digest))
