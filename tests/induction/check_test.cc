@@ -12,7 +12,7 @@ using testing::HasSubstr;
 class CountingSystem : public testing::Test {
  protected:
   CountingSystem() {
-    system_.length = bounded_symbol("length", 1, 1000);
+    system_.length = bounded_symbol("length", 1);
     system_.views.push_back({.name = "ring", .fields = {index_, value_, symbol("writer")}, .slots = 4});
     system_.moves.push_back({.name = "the counter",
                              .guard = {{.holds = count_ < system_.length}},

@@ -95,6 +95,15 @@ TEST(Induction, KeepsTheLengthInEachType) {
               HasSubstr("out of range at test.ring:9"));
 }
 
+TEST(Induction, TakesTheLengthToPassAnyWord) {
+  const std::string text = R"(
+param N = 2;
+fabric { }
+host a { mem w: 0..0xFFFFFFFF; mem n: 0..N; }
+process add on a { for (i in 1..N) { cpu_fetch_add(w, 1); } })";
+  EXPECT_THAT(prove_text(text, {{"N", "any"}}).why, HasSubstr("out of range at test.ring:5"));
+}
+
 TEST(Induction, DoesNotTakeArithmeticToBeUnbounded) {
   const std::string text = R"(
 param BITS = 1;

@@ -51,7 +51,7 @@ class RandomTerms : public testing::Test {
   Effort effort_{UINT64_MAX};
   TermPool pool_{effort_};
   walking::Dice dice_{1};
-  std::vector<Term> symbols_ = {bounded_symbol("length", 1, 5), symbol("x"), symbol("y"), symbol("z")};
+  std::vector<Term> symbols_ = {bounded_symbol("length", 1), symbol("x"), symbol("y"), symbol("z")};
   std::vector<int64_t> values_;
 };
 

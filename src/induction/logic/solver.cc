@@ -96,8 +96,8 @@ class Solver::Scopes {
       const auto mentions = [&](const Scope& scope) {
         return part.node->number < std::ssize(scope.mentioned) && scope.mentioned[part.node->number];
       };
-      if (part.node->kind != TermNode::kSymbol || part.node->high != INT64_MAX ||
-          std::abs(part.factor) != 1 || std::ranges::any_of(scopes_, mentions)) {
+      if (part.node->kind != TermNode::kSymbol || part.node->low != INT64_MIN || std::abs(part.factor) != 1 ||
+          std::ranges::any_of(scopes_, mentions)) {
         continue;
       }
       int uses = 0;

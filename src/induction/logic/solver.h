@@ -19,7 +19,7 @@ class Solver {
  public:
   using Values = std::vector<int64_t>;
 
-  // `length` is the only symbol that may have bounds of its own.
+  // `length` is the only symbol that may have a bound of its own.
   Solver(Term length, Effort& effort);
   ~Solver();
 

@@ -138,14 +138,11 @@ std::optional<Formula> test_of_choice(Term term, Formula (*test)(Term, Term)) {
   return first == holds(otherwise) ? first : first.is(true) ? condition : !condition;
 }
 
-Term new_symbol(std::string name, int64_t modulus, int64_t low, int64_t high) {
+Term new_symbol(std::string name, int64_t modulus, int64_t low) {
   const int64_t index = std::ssize(pool->symbols);
   pool->symbols.push_back({std::move(name), modulus});
-  return Term(intern({.kind = TermNode::kSymbol,
-                      .number = index,
-                      .symbols = uint64_t{1} << (index % 64),
-                      .low = low,
-                      .high = high}));
+  return Term(intern(
+      {.kind = TermNode::kSymbol, .number = index, .symbols = uint64_t{1} << (index % 64), .low = low}));
 }
 
 }  // namespace
@@ -179,13 +176,9 @@ std::vector<Formula> Formula::conjuncts() const {
   return formulas;
 }
 
-Term symbol(std::string name, int64_t modulus) {
-  return new_symbol(std::move(name), modulus, INT64_MIN, INT64_MAX);
-}
+Term symbol(std::string name, int64_t modulus) { return new_symbol(std::move(name), modulus, INT64_MIN); }
 
-Term bounded_symbol(std::string name, int64_t low, int64_t high) {
-  return new_symbol(std::move(name), 0, low, high);
-}
+Term bounded_symbol(std::string name, int64_t low) { return new_symbol(std::move(name), 0, low); }
 
 uint32_t symbol_count() { return pool->symbols.size(); }
 

@@ -105,8 +105,8 @@ class Formula {
 
 // A new symbol. With a modulus it is *unwrapped*: it stands for its remainder, and may itself grow for ever.
 Term symbol(std::string name, int64_t modulus = 0);
-// One that is within these bounds wherever it stands.
-Term bounded_symbol(std::string name, int64_t low, int64_t high);
+// One that is `low` or more wherever it stands.
+Term bounded_symbol(std::string name, int64_t low);
 uint32_t symbol_count();
 int64_t modulus_of(Term symbol);
 // What the symbol stands for.

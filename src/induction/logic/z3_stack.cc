@@ -38,8 +38,7 @@ class Z3Stack::Context {
  public:
   Context(Term length, Effort& effort) : effort_(effort), bounds_(z3_.bool_val(true)) {
     if (!length.constant()) {
-      bounds_ =
-          of(length.node()) >= z3_.int_val(length->low) && of(length.node()) <= z3_.int_val(length->high);
+      bounds_ = of(length.node()) >= z3_.int_val(length->low);
     }
     solver_ = new_solver(kSimplex, kFirstTry, 0);
   }

@@ -13,7 +13,7 @@ namespace ringcheck::induction {
 
 class Z3Stack {
  public:
-  // The length's bounds always hold.
+  // The length's bound always holds.
   Z3Stack(Term length, Effort& effort);
   ~Z3Stack();
 

@@ -200,6 +200,9 @@ class Transactions {
         }
         return idle.push_back(std::move(guard));
       }
+      // The front end unrolls each, and wait_at() counts on that.
+      if (flow_[edge.to].at->in_guard && std::ranges::count(passed, edge.to) != 0)
+        refuse("a loop in a guard");
       if (begins_guard(code) || takes_entry(code) || code == Code::kDeliver ||
           std::ranges::count(passed, edge.to) != 0)
         return;

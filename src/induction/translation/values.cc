@@ -7,13 +7,13 @@
 #include "language/evaluate.h"
 #include "language/frontend.h"
 #include "language/length/length.h"
-#include "language/limits.h"
 
 namespace ringcheck::induction {
 namespace {
 
 constexpr int64_t kLargestValue = int64_t{1} << 61;
-// A count is within 2,048 of a checked one, of the length, or of what a loop counts to.
+// By language/sequences.h, a count is only moved a little, compared or reduced, so it cannot overflow. It
+// passes for a value of this size, and is checked where it becomes a plain one.
 constexpr int64_t kLargestCount = int64_t{1} << 40;
 constexpr int64_t kLeastUnwrapped = 6;
 
@@ -66,7 +66,7 @@ class Values::Evaluation {
       case Op::kConst:
         return {expr.value, magnitude(expr.value)};
       case Op::kLength:
-        return {values_.length_, limits::kMessages};
+        return {values_.length_, kLargestCount};
       case Op::kVar:
       case Op::kWord: {
         // No cell is given more than kLargestValue without an alarm.
@@ -81,6 +81,8 @@ class Values::Evaluation {
         check(when && values_.misfits(a.term, expr.range), expr);
         return a;
       case Op::kNear:
+        command_.alarm(when && values_.misfits(a.term, {-kLargestCount, kLargestCount}),
+                       "a huge difference of counts" + values_.at(expr.where));
         return a;
       case Op::kWrap:
         return {mod(a.term, expr.value), expr.value};
@@ -180,7 +182,7 @@ class Values::Evaluation {
 
 Values::Values(const Program& program) : program_(program) {
   if (has_any_length(program)) {
-    length_ = bounded_symbol(length_name(program), least_length(program), limits::kMessages);
+    length_ = bounded_symbol(length_name(program), least_length(program));
   }
   for (const Array& array : program.arrays) {
     if (array.type.low < -kLargestValue || array.type.high > kLargestValue)

@@ -1,8 +1,8 @@
 // A program's types and expressions, as terms.
 //
-// A length of `any` is a symbol, which the front end has kept in each type and constant that depends on it.
-// Terms have no bound, whereas the program's arithmetic wraps at 64 bits. So a value beyond 2^61 is an alarm,
-// wherever the types allow one.
+// A length of `any` is a symbol with no upper bound, which the front end has kept in each type and constant
+// that depends on it. Terms have no bound, whereas the program's arithmetic wraps at 64 bits. So a value
+// beyond 2^61 is an alarm, wherever the types allow one.
 //
 // A cell whose type is 0..m - 1, for an m by which the program reduces what it stores, is kept *unwrapped*:
 // its symbol holds any number with the right remainder. That is exact, and turns a cursor into a counter.
