@@ -54,3 +54,15 @@ Each is the median of three runs, with the worst, and the two builds took turns.
 It did not get cheaper. On twelve middling jobs the expander's time is 18% playing the tape, 12% blanking, 18% other generated code, 5% copies, and then nothing over 3%.
 Over half of playing is three dependent loads that miss the cache: a fork's slot, its place's number, and that operation. Keeping the outcome in the slot would save one, or some 2% in all, which this machine could not measure.
 States as ids of components were not tried.
+
+Middling jobs were to take half the time, and that was missed. These are processor seconds on one thread of a quiet machine: the median of three runs in turn, with the worst. The later build is cc5c4236, with all its other changes.
+
+| not profiled | 0.6.0 | now |
+|---|---|---|
+| `claimed-tasks`, 9.7 million states | 20.8 (21.3) | 19.6 (19.7) |
+| `gpu-inbox`, 1.6 million | 9.4 (10.8) | 7.4 (7.7) |
+| `locked-ring`, 3.1 million | 11.5 (16.1) | 11.2 (11.5) |
+| `mirrored-log`, 21,000 | 2.0 (2.1) | 1.2 (1.3) |
+| `replica-chain`, 3.2 million and now 2.4 | 12.3 (13.0) | 9.6 (9.9) |
+
+`shared-credits` ended on neither within 40 s. Of the profiled ones, `fetch-add-tail` at 52 slots ended after 17 s, and on 0.6.0 not within 40.

@@ -49,4 +49,13 @@ These are the µs of a state late in a proof, by `state_costs`, on protocols tha
 | `replica-chain` | 3.7 (3.9) | 57 (60) | 4.0 (4.8) | 4.2 (6.3) |
 | `locked-ring` | 3.6 (4.6) | 147 (280) | 2.6 (4.6) | 2.8 (2.8) |
 
+And these are the processor seconds of whole jobs on one thread, on a quiet machine, likewise. The later build is cc5c4236, with all its other changes. A job was stopped after 40 s.
+
+| protocol | 0.6.0, depth 16 | 1,024 | now, 16 | 1,024 |
+|---|---|---|---|---|
+| `gpu-inbox`, 16 slots | 8.6 (9.4) | stopped | 7.6 (8.1) | 8.3 (8.5) |
+| `replica-chain`, 8 slots | 7.0 (7.4) | 25.6 (26.2) | 4.7 (4.8) | 5.5 (6.0) |
+| `locked-ring`, 4 slots | 30.0 (31.8) | stopped | 10.2 (10.7) | 10.6 (11.4) |
+| `mirrored-log`, 6 slots | 0.9 (1.0) | 2.4 (2.5) | 0.7 (0.8) | 0.8 (0.8) |
+
 A depth is not always empty. `duplex-credits` sends while `has_room`, so at a depth of 256 its window is 256, and a state by levels still costs 130 µs.
