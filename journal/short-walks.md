@@ -22,6 +22,9 @@ An event loop that sets a counter from a completion's id defeats it.
 **Ranks won**, since they are checked on the run in hand. Both arguments have the same trap: a proof never takes a deferred poll, so a walk that counted one as headway would leave the hang to a state that is never stored.
 A walk that has taken a polling arm therefore goes on to its end, which is why `rtrs` gains least.
 
+**It gave a false `safe` at first.** A pulled step takes `has_completion` of a shared queue together with its `poll`, so a proof never stores the place between them. A heartbeat's walk stopped there, with a higher rank, and the proof stepped round the loop to the same state.
+2,200 random variants and the litmus files had agreed, and a first reader had found nothing. A second one asked which places a proof can store. No walk ends at such a `poll` now, and a litmus file holds that. No generator draws such a heartbeat yet.
+
 A remembered failure is that of a whole walk. If it ended a walk that might still make headway, the verdict would depend on the cache. So such a walk heeds only remembered successes.
 
 **Not built:** counting a poll that posts nothing as headway. It needs a measure of outstanding work that subsumed steps keep, and they keep the successor with more under way.

@@ -63,6 +63,7 @@ Headway::OfThread Headway::describe(const PullTable& table, uint32_t thread,
     const PullTable::OfPosition& rest = table.threads[thread].positions[facts.positions.size()];
     OfPosition& position = facts.positions.emplace_back();
     position.is_anchor = !rest.eager && rest.follows == Follows::kNever;
+    position.may_be_passed = polls_shared_queue(*rest.at);
     for (const RankedScalar& scalar : scalars) {
       position.rank.push_back(table.plan.liveness.live(thread, pc, scalar.variable)
                                   ? layout.scalars[layout.scalar_of[scalar.variable]].place()
@@ -116,6 +117,7 @@ bool Headway::raises_ranks(const uint64_t* state, const uint64_t* later) const {
     const OfPosition& from = facts.positions[facts.position.read(state)];
     const OfPosition& to = facts.positions[facts.position.read(later)];
     if (!from.is_anchor) continue;
+    if (to.may_be_passed) return false;
     const std::strong_ordering order =
         to.is_anchor ? compare(from, state, to, later) : std::strong_ordering::greater;
     if (std::is_gt(order)) return false;

@@ -47,7 +47,8 @@ class Headway {
   bool is_made(uint32_t thread, const uint64_t* state, const uint64_t* next) const {
     return for_good_.differ_in(state, next) || raises_rank(thread, state, next);
   }
-  // Whether some thread's rank has risen, and each that was at an anchor is at one of no lower rank.
+  // Whether some thread's rank has risen, and each that was at an anchor is at one of no lower rank,
+  // which no pulled step passes.
   bool raises_ranks(const uint64_t* state, const uint64_t* later) const;
   bool delivers(const uint64_t* state, const uint64_t* next) const {
     return delivered_.differ_in(state, next);
@@ -57,6 +58,8 @@ class Headway {
   struct OfPosition {
     // Only a step that begins with the thread's own action moves it from here.
     bool is_anchor = false;
+    // The `poll` of a shared queue, which a pulled step can take together with the test before it.
+    bool may_be_passed = false;
     std::vector<Place> rank;  // The most significant first.
   };
   struct OfThread {

@@ -7,6 +7,10 @@
 // that stood at an anchor at one of no lower rank. No run can do that for ever, so some rest that is stuck
 // has no such walk. Its walk fails, and it is judged in full.
 //
+// The proof must stop where the walk does. So no thread may end at a step that a pulled step can take
+// together with the one before: one that follows at once, which is no anchor, or the `poll` of a shared
+// queue.
+//
 // A proof does not follow a poll that it defers, so a walk that has taken a polling arm goes on to its end.
 // Beside an avoidable end a hang can have steps that leave it, so there each walk does. For one thread at a
 // time.
