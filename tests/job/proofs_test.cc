@@ -326,7 +326,7 @@ TEST(Proofs, OneThatPassesTheLimitOfStatesEndsTheJob) {
 
 TEST(Proofs, OneThatWasTooLargeIsTheMethodAfterALastResort) {
   const Tries tries =
-      tries_of(plan_of_ring({{"SLOTS", "8"}, {"MESSAGES", "50"}}, {.limits = {.max_states = 3'000}}));
+      tries_of(plan_of_ring({{"SLOTS", "8"}, {"MESSAGES", "5000"}}, {.limits = {.max_states = 3'000}}));
   EXPECT_EQ(tries.kinds.back(), "levels");
   EXPECT_EQ(tries.result.at("cause"), "max_states");
   EXPECT_EQ(tries.result.at("method"), "proof");
