@@ -21,9 +21,10 @@ TEST(Errors, AskForSomethingThatHasToHappen) {
   const auto refusal = [](const std::string& more) {
     return refusal_of([&] { require_goal(build("fabric { } host h { }\n" + more)); });
   };
-  for (const char* idle : {"", "service s on h { }", "stream m: 0;", "fn unused() { progress; }"}) {
+  for (const char* idle : {"", "service s on h { }", "stream m: 0;"}) {
     EXPECT_THAT(refusal(idle), HasSubstr("add 'progress;'")) << idle;
   }
+  EXPECT_THAT(refusal("fn unused() { progress; }"), HasSubstr("nothing calls"));
   for (const char* goal : {"process p on h { }", "stream m: 1;", "service s on h { progress; }"}) {
     EXPECT_EQ(refusal(goal), "accepted") << goal;
   }

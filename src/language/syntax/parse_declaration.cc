@@ -90,10 +90,7 @@ Declaration Parser::declaration() {
       result.name = accept(",") ? string() : Name{};
       break;
     case Declaration::kStream:
-      array_head(result);
-      expect(":");
-      result.value = expression();
-      result.unordered = accept("unordered");
+      stream(result);
       break;
     case Declaration::kCover:
       result.name = string();
@@ -111,10 +108,7 @@ Declaration Parser::declaration() {
       timer(result);
       break;
     case Declaration::kMayAbort:
-      if (at(";"))
-        refuse(keyword.where, "'may_abort' says after which faults, as in `may_abort link_failures > 1;`");
-      result.value = expression();
-      while (accept(result.threads.empty() ? "in" : ",")) result.threads.push_back(element());
+      permission(result);
       break;
     case Declaration::kExempt:
       exemption(result);
@@ -136,6 +130,20 @@ void Parser::parameter(Declaration& declaration) {
   expect("=");
   binding.value = expression();
   declaration.bindings.push_back(std::move(binding));
+}
+
+void Parser::stream(Declaration& declaration) {
+  array_head(declaration);
+  expect(":");
+  declaration.value = expression();
+  declaration.unordered = accept("unordered");
+}
+
+void Parser::permission(Declaration& declaration) {
+  if (at(";"))
+    refuse(declaration.where, "'may_abort' says after which faults, as in `may_abort link_failures > 1;`");
+  declaration.value = expression();
+  while (accept(declaration.threads.empty() ? "in" : ",")) declaration.threads.push_back(element());
 }
 
 void Parser::shared_queue(Declaration& declaration) {

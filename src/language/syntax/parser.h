@@ -59,6 +59,8 @@ class Parser {
   // Declarations.
   Declaration declaration();
   void parameter(Declaration& declaration);
+  void stream(Declaration& declaration);
+  void permission(Declaration& declaration);
   void shared_queue(Declaration& declaration);
   void timer(Declaration& declaration);
   void exemption(Declaration& declaration);
