@@ -1,6 +1,7 @@
 """Holds the results of a night against what each job must give."""
 
 import functools
+import json
 import os
 import subprocess
 import tempfile
@@ -35,11 +36,20 @@ class Judgement:
 
 
 @functools.cache
-def replays(trace: str) -> bool:
+def replayed(trace: str) -> Json:
+    """The result of its replay, which is empty if that fails."""
     with tempfile.NamedTemporaryFile(suffix=".trace") as file:
         file.write(trace.encode())
         file.flush()
-        return subprocess.run([local.RINGCHECK, "replay", file.name], capture_output=True).returncode == 1
+        done = subprocess.run([local.RINGCHECK, "replay", "--json", file.name], capture_output=True)
+    return dict(json.loads(done.stdout)) if done.returncode == 1 else {}
+
+
+def shows_its_violation(done: Finished) -> bool:
+    replay, result = replayed(done.trace), done.result
+    return (bool(replay) and replay["file"] == done.job.path.name
+            and result["params"].items() <= replay["params"].items()
+            and replay["violation"]["kind"] == result["violation"]["kind"])
 
 
 def faults_of(done: Finished) -> Iterator[str]:
@@ -49,8 +59,8 @@ def faults_of(done: Finished) -> Iterator[str]:
             yield f"is {result['verdict']} ({result['reason'] or result['violation']}), not {job.verdict}"
     elif job.kind and result["violation"]["kind"] not in job.kind.split("|"):
         yield f"has a violation of the kind {result['violation']['kind']}, not {job.kind}"
-    elif job.verdict == "violation" and not replays(done.trace):
-        yield "has a trace that does not replay"
+    elif job.verdict == "violation" and not shows_its_violation(done):
+        yield "has a trace that does not replay, or is of another variant or violation"
     if result["reused_from"] is not None:
         yield "was not searched, but reused"
 
@@ -65,7 +75,7 @@ def check_count(done: Finished, twin: Finished, elder: Finished | None) -> tuple
     if elder and given == local.answer(elder.result):  # Another build may rightly count otherwise.
         return "another build", None
     if done.result["states"] > MOST_STATES_COUNTED_AGAIN:
-        return "nothing", None
+        return "nothing, being unlike another build's" if elder else "nothing", None
     options = [f"--trace={done.job.trace}"] if done.job.trace else []
     due = local.answer(local.check(done.job.path, done.job.defines, "--workers=1", *options).result)
     return "a local search", None if given == due else f"gives {given}, but a local search {due}"

@@ -6,6 +6,7 @@
 
 #include "scheduler/candidates.h"
 #include "scheduler/repair.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -48,7 +49,7 @@ void start_afresh(State& state, JobEntry& job, WorkerEntry& leader, const std::s
   job.note.finding.clear();
   job.note.fit = {};
   job.note.walk.clear();
-  job.progress = {};
+  note_lost_work(job, std::exchange(job.progress, {}).states);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "scheduler/revoking.h"
 #include "scheduler/roster.h"
 #include "scheduler/searches.h"
+#include "scheduler/work_ahead.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -54,6 +55,7 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.closed_levels = before.closed_levels;
     job.progress.states = before.states;
   }
+  note_lost_work(job, before.states);
   note.had_stretches |= status.by_stretches;
   // Fewer members would only have fewer stretches open.
   const uint64_t needed_bytes =

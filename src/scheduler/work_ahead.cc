@@ -8,7 +8,14 @@ constexpr uint64_t kLeastTimedStates = 1000;
 }  // namespace
 
 double work_done_s(const JobEntry& job) {
-  return static_cast<double>(job.note.activities.us[static_cast<size_t>(Activity::kSearching)]) / 1e6;
+  return static_cast<double>(job.note.activities.us[static_cast<size_t>(Activity::kSearching)]) / 1e6 -
+         job.note.lost_work_s;
+}
+
+void note_lost_work(JobEntry& job, uint64_t states_before) {
+  if (job.progress.states >= states_before) return;
+  const double kept = static_cast<double>(job.progress.states) / static_cast<double>(states_before);
+  job.note.lost_work_s += (1 - kept) * work_done_s(job);
 }
 
 // A search's own forecast is too low until it has a range.

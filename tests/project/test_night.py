@@ -51,6 +51,15 @@ def test_a_small_count_is_held_against_a_local_search():
     assert "a local search" in judge([Finished(job, {**RIGHT, "states": 7})], []).wrong[0]
 
 
+@pytest.mark.parametrize("slots", [2, 3])
+def test_a_trace_must_be_of_its_own_variant(tmp_path, slots):
+    job = Job("wide-night/credit-ring.ring", {"BUG": "TAIL_FIRST", "SLOTS": 2}, "violation")
+    local.check(job.path, {**job.defines, "SLOTS": slots}, f"--trace-out={tmp_path / 'trace'}")
+    result = {**local.check(job.path, job.defines).result, "job": "1", "reused_from": None}
+    wrong = judge([Finished(job, result, (tmp_path / "trace").read_text())], []).wrong
+    assert ["another variant" in line for line in wrong] == [True] * (slots != 2)
+
+
 def test_the_kernels_account_is_of_the_night_alone(tmp_path):
     lines = [f"{at} cpu {3 * at} 0 {at} {at * at} 0 0 {at} 0 0 0\n" for at in range(9)]
     (tmp_path / "stat").write_text("".join(lines))

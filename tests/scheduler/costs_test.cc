@@ -32,6 +32,17 @@ TEST_F(Costs, AResultHasTheTimeOfEachSearchAndActivity) {
   EXPECT_NEAR(cost.idle_s, 2 * cost.total_s(), 0.01);
 }
 
+TEST_F(Costs, WorkThatWasLostDoesNotMakeAStateSeemDearer) {
+  add_workers({4});
+  submit();
+  go_on({.expected_states = 1'001'000});
+  task().outgrown = true;
+  reach({.phase = MemberPhase::kSearching, .states = 600'000});
+  spend(Activity::kSearching, 600'000);
+  reach({.phase = MemberPhase::kSearching, .states = 1000});
+  EXPECT_THAT(scheduler->status(job)->outlook, testing::HasSubstr("at least 16 min"));
+}
+
 TEST_F(Costs, ANewSchedulerGoesOnFromTheLastMinute) {
   add_workers({4});
   submit();
