@@ -17,6 +17,7 @@ constexpr double kShortLevelS = 0.1;
 constexpr int64_t kLongCompileMs = 10'000;
 // A level can take hours. A job that keeps others waiting for its end this long goes back to its checkpoint.
 constexpr int64_t kLongestLeavingMs = 120'000;
+constexpr int64_t kLongLeavingMs = 10'000;
 
 // Stable. It finds each key once, in the order that the items had.
 template <typename Item>
@@ -32,6 +33,15 @@ void sort_by_key(std::vector<Item>& items, const auto& key_of) {
 
 uint32_t short_of(const JobEntry& job, uint32_t workers) {
   return workers - std::min<uint32_t>(workers, job.size() + job.recruits.size());
+}
+
+// The job's workers that were told to leave some time ago, and are still in a long level or stretch.
+uint32_t lingering_in(const State& state, const JobEntry& job) {
+  if (job.progress.phase != MemberPhase::kSearching) return 0;
+  return std::ranges::count_if(job.members, [&](const MemberEntry& member) {
+    return member.leaving && !member.guest && !member.drains() &&
+           state.now_ms - member.stayed_ms > kLongLeavingMs;
+  });
 }
 
 // Whether a job that is gathering its holders counts on this one.
@@ -88,6 +98,7 @@ class Resizer {
   Resizer(State& state, const std::vector<Allotment>& shares) : state_(state) {
     for (const Allotment& share : shares) {
       JobEntry& job = *share.job;
+      if (share.need == 0) job.lacking_ms.reset();
       if (job.phase == Phase::kBorrowing && !share.borrows) state.enter(job, Phase::kOutgrown);
       if (job.phase == Phase::kConcluding) {
         if (share.need == 0) state.keep_only_leader(job);
@@ -122,7 +133,6 @@ class Resizer {
       meet_need(running_[place]);
       make_way(place);
     }
-    if (lacking_ <= free_.size()) state_.supplied_ms = state_.now_ms;
     sort_by_key(running_,
                 [](const Allotment& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Allotment& share : running_) grow(share);
@@ -131,6 +141,7 @@ class Resizer {
     });
     for (const Allotment& share : running_) {
       shrink(share);
+      stand_in(share);
       refill_reserve(share);
       replace_slow(share);
       enlist(*share.job);
@@ -231,10 +242,12 @@ class Resizer {
   void meet_need(const Allotment& share) {
     JobEntry& job = *share.job;
     coming_ += std::ranges::count_if(
-                   job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->drains(); }) -
-               lingering_in(state_, job);
+        job.members, [](const auto& m) { return m.leaving && !m.guest && !m.worker->drains(); });
+    lingering_ += lingering_in(state_, job);
     const uint32_t lack = short_of(job, share.need);
-    if (lack == 0) return;
+    if (lack == 0) return job.lacking_ms.reset();
+    job.lacking_ms = job.lacking_ms.value_or(state_.now_ms);
+    has_waited_ |= state_.now_ms - *job.lacking_ms > kLongestLeavingMs;
     if (lack <= spare() || (is_stopped(job) && job.size() > 0)) {
       if (!job.runs()) stopped_.insert(job.id());
       // It is cheapest to go on where its states are, even if that is on more workers than it needs.
@@ -303,6 +316,16 @@ class Resizer {
     // One whose leavers' work is lost gives up no more than it must.
     const size_t most = job.progress.by_cells && !is_cheap ? std::min<size_t>(lacking_ - supply, size) : size;
     coming_ += release_down_to(job, std::max<uint32_t>(share.target, size - most));
+  }
+
+  // No job waits for leavers that linger while a quicker group has more than it needs.
+  void stand_in(const Allotment& share) {
+    JobEntry& job = *share.job;
+    const uint32_t soon = free_.size() + coming_ - lingering_;
+    if (lacking_ <= soon || job.size() <= share.need || !job.is_steady() || lingering_in(state_, job) > 0)
+      return;
+    coming_ +=
+        release_down_to(job, job.size() - std::min({lacking_ - soon, lingering_, job.size() - share.need}));
   }
 
   // Proofs give up members at little cost, so half comes from them. The rest waits for a job to end.
@@ -376,8 +399,7 @@ class Resizer {
       if (spared && !std::exchange(member.leaving, true)) job.mark_changed();
     }
     const auto blocks = [](const MemberEntry& member) { return member.leaving && !member.guest; };
-    if (state_.now_ms - state_.supplied_ms > kLongestLeavingMs && overdue(job) &&
-        std::ranges::any_of(job.members, blocks)) {
+    if (has_waited_ && lacking_ > free_.size() && overdue(job) && std::ranges::any_of(job.members, blocks)) {
       state_.host.log(fmt::format("job {} has not finished its level in time to give up workers", job.id()));
       state_.remove_members(job);
     }
@@ -388,6 +410,8 @@ class Resizer {
   std::set<JobId> stopped_;         // The jobs whose searches this plan stops anyway.
   std::vector<WorkerEntry*> free_;  // The best are first.
   uint32_t coming_ = 0;             // Workers that are leaving their groups.
+  uint32_t lingering_ = 0;          // Those of them that may take long.
+  bool has_waited_ = false;         // Some job has lacked workers for kLongestLeavingMs.
   uint32_t lacking_ = 0;            // Workers that jobs need and have not got.
   uint32_t wished_ = 0;             // Workers that groups far below their target could use.
 };

@@ -13,7 +13,6 @@
 namespace ringcheck::fleet {
 namespace {
 
-constexpr int64_t kLongLeavingMs = 10'000;
 constexpr int64_t kNewMs = 4000;
 constexpr int64_t kSettledMs = 20'000;
 constexpr double kLevelWeight = 200;
@@ -214,20 +213,11 @@ void divide_rest(std::vector<Allotment>& shares, uint32_t left) {
 
 }  // namespace
 
-uint32_t lingering_in(const State& state, const JobEntry& job) {
-  if (job.progress.phase != MemberPhase::kSearching) return 0;
-  return std::ranges::count_if(job.members, [&](const MemberEntry& member) {
-    return member.leaving && !member.guest && !member.drains() &&
-           state.now_ms - member.stayed_ms > kLongLeavingMs;
-  });
-}
-
 std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& large) {
   std::vector<Allotment> shares;
   uint32_t left = state.in_service;
   uint32_t promised = 0;  // Those of them that the jobs so far may soon want, or cannot cheaply give up.
   uint64_t usable = 0;    // How many workers those jobs could keep busy.
-  uint32_t lingering = 0;
   bool blocked = false;
   for (JobEntry* job : line_up(state, large)) {
     const uint32_t need = job->need();
@@ -251,11 +241,10 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     promised += std::min(std::max(need + need / 2, kept), most) - granted;
     left -= granted;
     usable += most;
-    lingering += lingering_in(state, *job);
     shares.push_back({job, granted, most, granted});
   }
   state.foremost = shares.empty() ? 0 : shares.front().job->id();
-  divide_rest(shares, left - std::min(left, state.reserve() + lingering));
+  divide_rest(shares, left - std::min(left, state.reserve()));
   choose_borrowers(state, shares);
   return shares;
 }

@@ -28,8 +28,4 @@ struct Allotment {
 // `large` is by ascending id, and the result is in the order of the line. Says what each job would wait for.
 std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& large);
 
-// The job's workers that were told to leave some time ago, and are still in a long level or stretch. They are
-// nobody's spares, and no job waits for them while other groups have some.
-uint32_t lingering_in(const State& state, const JobEntry& job);
-
 }  // namespace ringcheck::fleet

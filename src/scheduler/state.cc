@@ -82,7 +82,6 @@ State::State(SchedulerHost& host, const SchedulerOptions& options, uint32_t toke
       options(options),
       token(token),
       now_ms(host.now_ms()),
-      supplied_ms(now_ms),
       started_ms(now_ms),
       regrouping_since_ms(now_ms),
       registered_ms(now_ms),

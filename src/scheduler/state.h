@@ -277,6 +277,7 @@ struct JobEntry : SearchEntry {
   std::shared_ptr<TimeAccount> account;  // Null unless it shares its `max_time`.
   std::optional<int64_t> time_up_ms;     // Since when it has been past a limit on time.
   std::optional<int64_t> blocked_ms;  // Since when its trial has lacked room on as many workers as it wants.
+  std::optional<int64_t> lacking_ms;  // Since when it has been admitted, and short of its need.
   int64_t formed_ms = 0;
   int64_t recruited_ms = 0;
   int64_t assigned_ms = 0;
@@ -367,7 +368,6 @@ struct State {
   uint64_t memory_bytes = 0;  // The mean of theirs.
   bool unequal = false;       // Some that are present have over twice the memory of others.
   int64_t line_moved_ms = 0;  // When a job was last admitted.
-  int64_t supplied_ms;        // When every admitted job last had the workers that it needs.
   JobId foremost = 0;         // The first in the line.
   JobId last_job = 0;         // The newest that it knows to be saved.
   const int64_t started_ms;

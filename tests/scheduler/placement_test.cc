@@ -94,6 +94,17 @@ TEST(Placement, NewcomersDoNotCostAProofWithLongStretchesItsGroup) {
   EXPECT_EQ(fleet.searches[1].assignment.leader, leader);
 }
 
+TEST(Placement, LeaversThatLingerMakeNoMoreLeave) {
+  ModelFleet fleet(64);
+  ModelJob slow = proof_of(1e9);
+  slow.stretch_s = 1000;
+  fleet.submit(slow);
+  fleet.run_for(20);
+  fleet.submit(proof_of(2e9));
+  fleet.run_for(100);
+  EXPECT_GE(fleet.searches[1].active, 16);
+}
+
 TEST(Placement, AProofByCellsGivesUpOnlyTheWorkersThatAnotherNeeds) {
   ModelFleet fleet(32);
   ModelJob cells = proof_of(1e9);
