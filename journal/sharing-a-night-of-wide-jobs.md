@@ -13,7 +13,7 @@ Nothing counted this: `recoveries` stayed 0. It showed only when I listed each j
 
 ## What changed
 
-- The lack must last two minutes. Leavers that linger are nobody's spares, so other groups give way, and the lack ends.
+- One job's lack must last two minutes. While leavers linger, a quicker group gives up what that job needs.
 - A proof with no forecast counts by its work so far.
 - Work ahead is at least the estimate from smaller sizes, times the members' measured time for a state.
 - Jobs with neither count on average as half as large as the others, at least.
@@ -37,6 +37,13 @@ Cells are seconds and changes of groups, as means of six seeds. **The model has 
 Estimates are what keeps groups still: a quarter to two fifths of the changes. They cost the mean job its early verdict, 450 s in place of 270, since all large jobs now end together.
 Real estimates turned out worse than that: three in five are within three times, and one was 38 times too high. `estimated-128` now has such errors, and **the gain in time is gone**: 1,249 s, with 65 changes. Raising estimates to the power 0.7, 0.5 or 0.3 about their mean gave 1,245, 1,218 and 1,231 s, with more changes, so I left them linear.
 Larger steps of growth, longer gaps between moves, and more slack before shrinking each changed the time by under 4% either way, but for one night that longer gaps slowed by a fifth. I left them.
+
+## A fix that made it worse
+
+At first I took lingering leavers out of the spare workers, so that other groups would be over their shares. But that lowered the share of their own job too, which released more, who lingered too. On real machines a group of 65 went down to 3 in steps of 10 s, within one level, and then grew again.
+The model had not shown it, since its levels end at once. I had also timed the lack for the fleet and not for one job, so a stream of small jobs still ended two groups. The first has a test now.
+
+A reader found that a search which had begun again divided all its time by its few new states, and so claimed every spare worker. Lost work is now left out.
 
 ## Wrong guesses
 

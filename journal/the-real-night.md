@@ -66,3 +66,27 @@ The large jobs that ended took 5 to 35 µs a state. So this night differs from t
 ## The eighth at the first landing
 
 The question for the same 128 machines: with cheaper states, sized bounds, a limit on the search for a shorter trace, and a scheduler that keeps its groups, does the eighth end, with the baseline's answers, and what is then its largest part?
+
+This is one run of bf8c6371, with default options and so without cells or induction, on other machines of the same kind. The activities are the results' own.
+
+| | |
+|---|---|
+| Time | **Stopped at 912 s**, with 2 of 38 jobs left and 4.19e9 states: **27.9 µs** each. I stopped it before its limit of 1,680 s, since neither job would have ended by then. |
+| The limit | 6.2 s |
+| Jobs ended | half at 8 s, and 90% at 585 s. The 33 that 0.6.0 ended took 585 s in place of 1,534. |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 910: half within 0.89 s, and 99% within 4.5 s |
+| By activity | searching 41%, **moving 29%, forming 12%**, idle 7.6%, waiting 6.1%, host 1.9%, saving 1.3%, compiling 0.4%, concluding 0.4% |
+| By search | proofs 88.5%, shorter traces 10.5%, openings 0.8%, smaller sizes and random runs 0.2% |
+| The kernel | idle 45%, user 42%, system 7.4%, taken by the host 5.7%, waiting for the disk 0.3% |
+| Answers | None of 948 was wrong, and all 418 traces replayed. Every verdict that both runs gave is the same, as are the kind and depth of each shortest trace. |
+
+Of the 33 jobs that both runs ended, 19 have the same count and digest. Eight more have the same count and another digest, which I put down to the new layout of queues. Four have fewer states, and two small ones have up to a tenth more.
+Three of the five that 0.6.0 left now end: the two of `fetch-add-tail`, with 3.7e7 and 2.3e6 states, and `gpu-inbox`.
+
+| the last jobs | share of the night | µs a state, and of that searching | why |
+|---|---|---|---|
+| `replica-chain`, depth 256 | 52% | 2,000 and 510 | Its states are dear, its levels took minutes, and its group changed all the time. It had a tenth of its estimated states. |
+| `duplex-credits` with a bug, depth 256 | 9% | 430 and 120 | Its depth is its window. A limit of 1e8 states on the search for a shorter trace is hours at that cost. |
+
+The other 36 jobs took 9.9 µs a state. The changes of group were [my own new bug](sharing-a-night-of-wide-jobs.md#a-fix-that-made-it-worse).
