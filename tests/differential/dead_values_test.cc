@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -46,9 +47,10 @@ TEST(DeadValues, LongArraysForgetWhatShortOnesDo) {
     Variant ring = load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring", {{"MESSAGES", "5"}});
     std::string& text = ring.files.at(0).text;
     for (const auto& [name, size] : {std::pair<std::string, int>("buf", buffers), {"slot", slots}}) {
-      text = std::regex_replace(text, std::regex(name + R"(\[SLOTS)"), name + "[" + std::to_string(size));
-      text =
-          std::regex_replace(text, std::regex(name + R"(\[\w+ % SLOTS)"), "$& + " + std::to_string(size - 2));
+      text = std::regex_replace(text, std::regex(fmt::format(R"({}\[SLOTS)", name)),
+                                fmt::format("{}[{}", name, size));
+      text = std::regex_replace(text, std::regex(fmt::format(R"({}\[\w+ % SLOTS)", name)),
+                                fmt::format("$& + {}", size - 2));
     }
     return count_levels(*compile(build_program(ring)), {.work = UINT64_MAX}).states;
   };
