@@ -2,7 +2,7 @@
 from cli_support import run, run_json
 
 # The receiver waits for an event that nothing raises. What follows has every order of the datagrams.
-DATAGRAMS = """param WINDOW = 5; fabric { transport = ud; loss = 1; notices = WINDOW + 1; }
+DATAGRAMS = """param WINDOW = 6; fabric { transport = ud; loss = 1; notices = WINDOW + 1; }
     host tx { } host rx { mem done: bool; } qp link: tx <-> rx; qp bell: tx <-> rx;
     service sender on tx {
       var sent: 0..WINDOW;
@@ -19,8 +19,7 @@ DATAGRAMS = """param WINDOW = 5; fabric { transport = ud; loss = 1; notices = WI
         while (has_notice(link)) { if (recv(link) == 1) { progress; } }
         get_event(bell, notices);
       }
-    }
-    %s"""
+    }"""
 
 WRAP = """param WRAP = 20000; fabric { cpu = sc; } host h { mem tail: mod WRAP; mem taken: mod WRAP; }
     service producer on h { loop { await (tail == taken); tail += 1; } }
@@ -32,18 +31,11 @@ def check(folder, text, *options, status):
     return run_json("check", folder / "a.ring", "--workers=1", *options, status=status)[0]
 
 
-def test_a_hang_among_many_datagrams_replays_within_a_limit(tmp_path):
+def test_a_hang_among_many_datagrams_replays(tmp_path):
     trace = tmp_path / "a.trace"
-    result = check(tmp_path, DATAGRAMS % "", "-DWINDOW=6", "--max-time=20s", "--trace-out", trace, status=1)
+    result = check(tmp_path, DATAGRAMS, "--trace-out", trace, status=1)
     assert result["violation"]["kind"] == "stuck"
     run("replay", trace, status=1)
-
-
-def test_a_replay_that_outlasts_the_limit_leaves_an_incomplete_that_names_the_find(tmp_path):
-    """Beside an `exempt` on words, every state of the hang must be listed."""
-    text = DATAGRAMS % "process idle on rx { await (done); } exempt idle when !rx.done;"
-    result = check(tmp_path, text, "-DWINDOW=6", "--max-time=6s", "--exhaustive", status=3)
-    assert result["cause"] == "max_time" and "found a violation (stuck)" in result["reason"]
 
 
 def test_a_wrap_past_100_000_steps_gets_its_trace(tmp_path):

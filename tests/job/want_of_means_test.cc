@@ -75,6 +75,30 @@ TEST(LastResort, ItsViolationIsNotFinalIfRoomRanOut) {
   }
 }
 
+TEST(Replay, OneThatOutlastsTheLimitLeavesAnIncompleteThatNamesTheFind) {
+  const JobPlan plan = plan_of_text("fabric { } host h { mem go: bool; } process p on h { await (go); }");
+  const Errands late(ChildControl{.alone = true, .overtime = Overtime{-1, Cause::kMaxTime}});
+  SearchOutcome outcome = searched(plan);
+  for (const Cause cause : {Cause::kNone, Cause::kMaxTime}) {  // The search had ended, or was stopped too.
+    outcome.cause = cause;
+    const auto verdict = std::get<JobVerdict>(plan.next(outcome, late));
+    EXPECT_TRUE(verdict.is(Verdict::kIncomplete));
+    EXPECT_EQ(verdict.outcome.cause, Cause::kMaxTime);
+    EXPECT_THAT(verdict.outcome.reason, HasSubstr("found a violation (stuck)"));
+  }
+}
+
+TEST(Replay, ItMayPassTheLimitByAsMuchAgainWithinBounds) {
+  const auto ms_of = [](const TimeLimits& limits, int64_t elapsed_ms) {
+    return limits.for_replay(elapsed_ms, 0).value_or(Overtime{-1}).ms;
+  };
+  EXPECT_EQ(ms_of({}, 0), -1);
+  EXPECT_EQ(ms_of({.max_ms = 10'000}, 4'000), 16'000);
+  EXPECT_EQ(ms_of({.max_ms = 100}, 500), 3'000);
+  EXPECT_EQ(ms_of({.max_ms = 3'600'000}, 3'600'000), 60'000);
+  EXPECT_EQ(ms_of({.finish_by_ms = 5'000}, 0), 65'000);
+}
+
 TEST(LookForProgress, OneThatIsStoppedGivesNoVerdict) {
   const JobPlan plan = plan_of_text(R"(fabric { crashes = 1; } host h crashes { }
       fn work() { loop { mfence; progress(served); } }
