@@ -23,7 +23,7 @@ An event loop that sets a counter from a completion's id defeats it.
 A walk that has taken a polling arm therefore goes on to its end, which is why `rtrs` gains least.
 
 **It gave a false `safe` at first.** A pulled step takes `has_completion` of a shared queue together with its `poll`, so a proof never stores the place between them. A heartbeat's walk stopped there, with a higher rank, and the proof stepped round the loop to the same state.
-2,200 random variants and the litmus files had agreed, and a first reader had found nothing. A second one asked which places a proof can store. No walk ends at such a `poll` now, and a litmus file holds that. No generator draws such a heartbeat yet.
+2,200 random variants and the litmus files had agreed, and a first reader had found nothing. A second one asked which places a proof can store. No walk ends at such a `poll` now, and a litmus file holds that. The variants of `--heartbeats` also have the other steps that a proof joins or defers, and 18 of the first 150 show the bug.
 
 A remembered failure is that of a whole walk. If it ended a walk that might still make headway, the verdict would depend on the cache. So such a walk heeds only remembered successes.
 

@@ -115,6 +115,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--failures", random_failure, "the completions and the words of failed requests"},
     {"--consumers", random_consumers, "deliveries that only seem due"},
     {"--gates", random_gates, "commits that only seem gated"},
+    {"--heartbeats", random_heartbeats, "hangs beside steps that a proof joins or defers"},
     {"--idlers", random_idlers, "hangs in which threads go on moving"},
     {"--quitters", random_quitters, "loops that may or may not put off an `abort`"},
     {"--last-writes", random_last_writes, "ways out that depend on the order of racing writes"},

@@ -45,6 +45,14 @@ TEST(PulledRules, ProofsMeetTheHangsOfIdlers) {
   }
 }
 
+TEST(PulledRules, AProofFindsTheHangBesideEachHeartbeat) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    const Comparison proof = compare_first_proof(build_program(random_heartbeats(seed)), 5'000);
+    EXPECT_EQ(proof.disagreement, "") << seed;
+    EXPECT_FALSE(proof.safe) << seed;
+  }
+}
+
 TEST(PulledRules, DueDeliveriesPutOffNoViolation) {
   for (int seed = 1; seed <= 30; ++seed) {
     EXPECT_EQ(compare_pulled_steps(build_program(random_consumers(seed)), 5'000).disagreement, "") << seed;

@@ -94,7 +94,59 @@ std::string idling_poster(Dice& dice) {
                                      "write(p, a.x, 1); k = x; y = k + 1;"})}))});
 }
 
+// Steps that follow at once in all states or in some, and counters that move either way.
+std::string heartbeats_local_step(Dice& dice) {
+  return dice.one_of({"", "", "", "c += 1;", "c -= 1;", "k = any(0, 1);", "k = 1 - k;",
+                      "own = c; c = own + 1;", "if (w == 0) { c += 2; }"});
+}
+
+std::string heartbeat_loop(Dice& dice, const std::string& post, const std::string& queue) {
+  const std::string wait =
+      fill(dice.one_of({"poll($1);", "await (has_completion($1)); $2 poll($1);",
+                        "choose { when (has_completion($1)) { poll($1); $2 } when (w == 3) { poll($1); } }",
+                        "while (!has_completion($1)) { } poll($1);",
+                        "await (w != 3 && has_completion($1)); poll($1);"}),
+           {queue, heartbeats_local_step(dice)});
+  return fill(dice.one_of({"$1 loop { $3 $2 $4 $1 }", "loop { $3 $1 $4 $2 }",
+                           ("var open: 0..2; loop { choose { when (open < 2) { $1 open += 1; $3 } "
+                            "when (has_completion($5)) { poll($5); open -= 1; } } }"),
+                           "loop { $1 $2 await (w == c); c += 1; }", "loop { $1 $2 recv(e); }"}),
+              {post, wait, heartbeats_local_step(dice), heartbeats_local_step(dice), queue});
+}
+
 }  // namespace
+
+Variant random_heartbeats(uint64_t seed) {
+  Dice dice(seed);
+  const bool shares_queue = dice.chance(50);
+  const bool notifies = dice.chance(40);
+  const bool has_pool = notifies && dice.chance(60);
+  const std::string post = notifies ? dice.one_of({"send(q, c);", "write(q, b.x, 1, imm = 1);"})
+                                    : dice.one_of({"write(q, b.x, 1);", "write(q, b.x, c);",
+                                                   "fetch_add(q, b.x, 1, own);", "read(q, b.x, own);"});
+  const std::string listens =
+      notifies
+          ? fill(dice.one_of({"recv(q); $1", "await (has_notice(q)); recv(q); $1",
+                              "choose { when (has_notice(q)) { recv(q); $1 } when (x == 3) { d -= 1; } }"}),
+                 {has_pool ? "post_recv(p);" : ""})
+          : dice.one_of({"await (x != d); d = x;", "await (x == 3);", "await (x == 1 || x == 2); d += 1;"});
+  const std::string text = fill(
+      "fabric { cpu = $1; $2 }\n"
+      "host a { mem own: mod 4; mem w: mod 4; }\nhost b { mem x: mod 4; mem go: bool; }\n"
+      "$8\n"
+      "qp q: a <-> b { depth = 2; unplaced = 2; $3 $4 }\n"
+      "qp e: b <-> a { path = 1; reliable = true; depth = 1; unplaced = 1; notices = 1; }\n"
+      "service beat on a { var c: mod 4; var k: 0..1; $5 }\n"
+      "service echo on b { var d: mod 4; loop { $6 $7 } }\n"
+      "stream s: 1;\nprocess waiter on b { await (go); deliver(s, 1); }\n",
+      {dice.one_of({"sc", "tso", "tso", "arm"}), dice.maybe(25, "loss = 1;"),
+       shares_queue ? "completions = cq;" : "", has_pool ? "receives = p;" : "notices = 2;",
+       heartbeat_loop(dice, post, shares_queue ? "cq" : "q"), listens,
+       dice.one_of({"", "", "write(e, a.w, d); poll(e);", "send(e, 1); poll(e);"}),
+       std::string(shares_queue ? "completions cq on a: 8; " : "") +
+           (has_pool ? "receives p on b: 2;" : "")});
+  return {{{"random.ring", text}}, {}};
+}
 
 Variant random_idlers(uint64_t seed) {
   Dice dice(seed);
