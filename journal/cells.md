@@ -123,3 +123,7 @@ The leader holds nothing that the members do not know, so a new one asks each fo
 ## A second question for a cluster
 
 No job above filled its workers, and the prototype's tail came at 7e9 states. Does a job of several billion end as well, once members must keep near the line and move states to disk?
+
+## The simulator's reach
+
+Its proofs are short, and no ambush aimed at cells. So only about 2 nights in 100 had cells inherited, and after a change elsewhere none of the test's 120 did. Those nights now also have three ambushes on a report from a busy member, and 12 in 100 do.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cells/common/messages.h"
 #include "language/length/length.h"
 #include "report/result.h"
 #include "search/links/frame.h"
@@ -28,6 +29,12 @@ bool is_finding_of(const Specimen& specimen, const std::string& finding) {
     return search.limits.traces && right && mentions(finding, name_of(right->kind)) &&
            finding.ends_with(fmt::format(" depth {}", right->depth));
   });
+}
+
+bool is_report_of_busy_cells(std::string_view payload) {
+  const std::optional<cells::Letter> letter = search::decode<cells::Letter>(payload);
+  const auto* report = letter ? std::get_if<cells::Report>(&*letter) : nullptr;
+  return report != nullptr && report->found > 0 && !report->is_idle;
 }
 
 bool leaves_out(const Assignment& now, const Assignment& before) {
@@ -106,7 +113,10 @@ void Judge::see_frame(Node from, JobId job, std::string_view frame) {
   if (header.lane == search::Lane::kLoans)
     return world_.count(frame.size() > sizeof header + 8 ? "loans of states" : "other words about loans");
   if (header.kind != search::FrameKind::kData || header.lane == search::Lane::kLevels) return;
-  if (header.lane == search::Lane::kControl) return on_moment(Moment::kSurvey, from, job);
+  if (header.lane == search::Lane::kControl) {
+    const bool is_of_cells = world_.options.cells && is_report_of_busy_cells(frame.substr(sizeof header));
+    return on_moment(is_of_cells ? Moment::kCells : Moment::kSurvey, from, job);
+  }
   // The last fragment of a long payload is taken for one of copying.
   const bool moved =
       static_cast<search::PieceMessage>(frame.at(sizeof header)) == search::PieceMessage::kMoved;

@@ -22,12 +22,13 @@ enum class Moment : uint8_t {
   kLastLevels,
   kTraceWalk,
   kResult,     // A worker has it, and the store does not.
+  kCells,      // A member reports from amid its cells. Only the nights of cells wait for it.
   kSecondTry,  // For room. No ambush waits for it.
 };
-inline constexpr std::array<std::string_view, 11> kMomentNames = {
+inline constexpr std::array<std::string_view, 12> kMomentNames = {
     "ambush: a job's start",   "ambush: a recovery",     "ambush: a change of group", "ambush: a survey",
     "ambush: a move",          "ambush: a copy",         "ambush: a checkpoint",      "ambush: full memory",
-    "ambush: the last levels", "ambush: the trace walk", "ambush: an unsaved result"};
+    "ambush: the last levels", "ambush: the trace walk", "ambush: an unsaved result", "ambush: busy cells"};
 
 // A job's machines as of its latest assignment, the leader first.
 using Roster = std::vector<Node>;

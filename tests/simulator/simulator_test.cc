@@ -90,7 +90,8 @@ TEST(Simulator, ProofsByCellsGiveTheAnswersOfLevelsUnderEveryFault) {
                                      .keep_going = true,
                                      .options = {.proofs = true, .cells = true}});
   EXPECT_THAT(summary.failures, testing::IsEmpty());
-  for (const char* what : {"proofs by cells", "alarms of cells", "cells inherited", "cells out of memory"})
+  for (const char* what :
+       {"proofs by cells", "alarms of cells", "cells inherited", "cells taken over", "cells out of memory"})
     EXPECT_GT(summary.total.counts[what], 0) << what;
 }
 

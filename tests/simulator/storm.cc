@@ -14,11 +14,15 @@ Storm::Storm(Cluster& cluster) : cluster_(cluster), world_(cluster.world), dice_
       faults_.insert(faults_.end(), dice_.chance(50) ? fault.weight : 0, &fault);
   }
   for (int left = cluster.scenario.ambushes; left > 0; --left) {
-    const auto moment = world_.options.walks ? Moment::kTraceWalk
-                                             : static_cast<Moment>(dice_.between(0, kMomentNames.size() - 1));
+    const auto moment = world_.options.walks
+                            ? Moment::kTraceWalk
+                            : static_cast<Moment>(dice_.between(0, static_cast<int>(Moment::kResult)));
     const bool frequent = moment >= Moment::kSurvey && moment <= Moment::kCheckpoint;
     ambushes_.push_back({moment, spread(dice_, 1, frequent ? 128 : 3) - 1});
   }
+  // A search by cells is a small part of its night, which other faults seldom hit.
+  for (int left = world_.options.cells ? 3 : 0; left > 0; --left)
+    ambushes_.push_back({Moment::kCells, spread(dice_, 1, 32) - 1});
   cluster.judge.on_moment = [this](Moment moment, Node node, JobId job) {
     spring(moment, node, job);
     crash_large_group(moment, job);
