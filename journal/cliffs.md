@@ -73,7 +73,7 @@ The rules that replace values loop over an array, and never needed the limit. Th
 Each compile of a proof scouted again, on each worker. The job now scouts once and hands on the result: 512 slots of `credit-ring` went from 12.3 s to 8.9.
 The scout also sizes the proof's queues. Before that, a raised bound began with bits for 32 entries, and every wide ring outgrew them and was measured again, for 3 to 6 s.
 
-`failover-ring` with 512 slots and 1,025 messages now takes 25 s, for 275,197 states. About a third of that is the pilot and the scout, which run on states of full width.
+`failover-ring` with 512 slots and 1,025 messages now takes 25 s, for 275,197 states, and 32 s beside 20 busy cores. In that second run, 41 smaller sizes from 19 slots up were all proved within 30 s. About a third of that is the pilot and the scout, which run on states of full width.
 
 A second run of the benchmark, on states and time alone, flagged only the `striped-flush` above.
 
@@ -118,5 +118,5 @@ What is left is to compile fewer programs: make a bound a value that the code re
 
 - `stores` cannot pass 255. A consumer that stores its position for each of 256 slots, with no fence, leaves the job undecided.
 - An array of over 1,024 words, or a thread's array of over 64, is not followed word by word. We saw 1.4 times at most for the first.
-- `failover-ring` has 1.3 times the states at 512 slots that the smaller sizes promise. That is what a fiftieth of the budget for dead values costs it, so the flow has probably given up its cursor.
+- `failover-ring` has, from about 400 slots, 1.3 times the states that the smaller sizes promise. That is what a fiftieth of the budget for dead values costs it, so the flow has probably given up its cursor.
 - A race that the scout misses still costs all marks, since an alarm does not name its array.
