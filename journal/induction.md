@@ -97,10 +97,34 @@ It needs no verdict and no solver, so it tests the translation on variants that 
 | trial | variants | translated | outcome |
 |---|---|---|---|
 | litmus violations, with only z3 to reject them | 1,059 | 319 | none proved |
-| mutants of litmus tests, against the reference checker | 12,000 | 2,485 | 620 proved, and none of the 1,601 with a violation |
-| the deep bugs, at production size | 24 | | none proved |
-| runs of mutants of litmus tests | 20,000 | 4,185 | 167,000 runs, 12% excused, none lost |
-| runs of random statements | 3,000 | 2,902 | 115,000 runs, 8% excused, none lost |
+| the deep bugs, at production size | 24 | 15 | none proved; one ran out of effort |
+| mutants of litmus tests, against the reference checker | 20,000 | 5,007 | 1,294 proved; 3,159 violations rejected, and none proved |
+| runs of mutants of litmus tests | 10,000 | 2,418 | 96,720 runs, 13% excused, none lost |
+| runs of random statements | 2,500 | 2,273 | 89,977 runs, 9% excused, 40 undecided, none lost |
 
-The last two and the second ran on 9fd82a74. One run seemed lost, because the test compared a word past its array's end.
-The generator of `tests/random` takes most of a second for a variant, and few of those are translated, so mutants and `fragment_variants.h` take its place.
+The last three ran on 0b7d2df3. An earlier run seemed lost, because the test compared a word past its array's end.
+The generator of `tests/random` is slow, since it explores each draft, so mutants and `fragment_variants.h` take its place. None of its variants has been tried on that commit.
+
+Ten bugs were planted in the rules, one at a time, such as "no notice is delayed" and "a shared load can be moved". The mapping's CI tests caught nine. The tenth, a `revoke` that cannot deny an earlier post, now has a test of its own.
+
+**One wrong proof was found, by reading.** The length's symbol ended at 10⁹, while `any` had come to mean up to 2⁶². So a loop that adds to a 32-bit word was proved for every length. The symbol now has no upper bound (0b7d2df3).
+The mapping could not have shown it: it runs one program at one length. It is as blind to raised default bounds and to the ranking of cycles, which only verdicts test.
+That reading left out `logs`, `memory`, `replies`, `regions`, `flow` and `logic/`.
+
+## What stands in the way
+
+With 2·10⁸ units each, about 40 s, it proved none of the six held-out protocols. Three were refused, one had a source that changes while it is sent, and two ran out of effort. Nothing was tuned on them.
+
+| protocol | where it stops |
+|---|---|
+| `faa-revoke` with a fault | 370 to 550 control states. After 100 s, and again with more splits, a false `overflow` on the standby. Runs seldom go far on the standby, so chance equations stand in for true ones, and z3's counterexamples then take the true ones along. A third try, with 2,000 control states, was stopped. |
+| `duplex-credits` | Out of effort after 67 s. Its pool probably needs a fact that no template has: credits that are sent alone are at most one for each `LAZY` messages. |
+| `stripes-flush`, `derecho-sst` | A loop with no step whose rounds no small variable counts. It needs a place of its own, and a rank that counts on no fairness. |
+| `rsocket-credits` | Too many places, as each variable of up to five values is part of one. |
+
+The commonest other refusals are unordered streams, `progress`, `reset` and loopbacks. Next, in the order of likely gain:
+
+1. Check only the facts that the hazards need, from z3's unsatisfiable cores. Nearly all that is weakened is never used.
+2. Start a standby's facts from the primary's, by renaming, since it runs the same code.
+3. Fetch a single-word source in a move of its own. A tail that is sent with `write_from` while it grows is now an alarm.
+4. Long `var` arrays as rings, requests for several slots, `fence`, and `progress`, which needs a rank for a cursor that another one bounds.

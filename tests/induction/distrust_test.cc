@@ -66,6 +66,23 @@ TEST_P(Part, RunsOfRandomVariantsAreMapped) {
   EXPECT_GE(trials_.runs[MappedRun::kWhole], 500);
 }
 
+// Few random runs have the post, the `revoke`, the accept and the poll in that order.
+TEST(Distrust, RunsInWhichARevokeDeniesAnEarlierPostAreMapped) {
+  Trials trials;
+  map_runs({{{"denied.ring", R"(
+fabric { }
+host tx { }
+host rx { mem x: bool; mem posted: bool; }
+region r on rx { x }
+qp q: tx <-> rx;
+qp p: tx <-> rx;
+process sender on tx { write(q, rx.x, 1); write(p, rx.posted, 1); if (poll(q) != OK) { write(p, rx.posted, 0); } }
+process owner on rx { var seen: bool = posted; if (seen) { revoke(r); } })"}}},
+           3000, trials);
+  EXPECT_THAT(trials.failures, IsEmpty());
+  EXPECT_GE(trials.runs[MappedRun::kWhole], 2000);
+}
+
 INSTANTIATE_TEST_SUITE_P(Distrust, Part, testing::Range(0, kPartsThatRun));
 
 }  // namespace
