@@ -45,5 +45,6 @@ The target was within 3 times for four in five large jobs. **It is missed.** The
 
 Plain powers always fall short, since the local exponent rises with the size: from 3.3 to 5.1 for `faa-revoke`, and from 4.6 to 9.6 for `shared-inbox`. An offset of 2 or 3 in each size straightens that.
 
-What stands in the way is the 3 s. It buys copies of 1e5 states, which are 1,000 to 10,000 times smaller than the job, so an error of a fifth in the exponent is a factor of 5. Where even the first copy is too large, as for `srd-reorder`, the exponent is a guess, and the error reaches 30 times. Against a true count, `faa-revoke` with 28 slots and two faults was 38 times too high.
+What stands in the way is the 3 s. It buys copies of 1e5 states, which are 1,000 to 10,000 times smaller than the job, so an error of a fifth in the exponent is a factor of 5. Where even the first copy is too large, as for `srd-reorder`, the exponent is a guess, and the error reaches 30 times.
+Against true counts it is worse. Of four large jobs that a cluster ran, none was within 3 times: `srd-reorder` was 60 times too high and `faa-revoke` 30, while `duplex-credits` was 5 times too low and `stripes-flush` 4.
 A copy at 2% of a job of 1e9 states would be close enough, but takes one core a minute. That needs a survey beside the proof, which steers only the scheduler.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "report/words.h"
@@ -75,9 +76,12 @@ std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_viol
         "of {}. Rarer bugs exist.",
         counted(runs, "random run"), with_commas(runs / 3)));
   }
-  if (const nlohmann::json& states = survey.at("estimated_states"); !states.is_null() && found.is_null())
-    paragraphs.push_back(fmt::format("A rough guess from smaller sizes is that a proof needs {:.0e} states.",
-                                     states.get<double>()));
+  if (const nlohmann::json& states = survey.at("estimated_states"); !states.is_null() && found.is_null()) {
+    constexpr uint64_t kMostTold = 1'000'000'000'000;
+    paragraphs.push_back(fmt::format("A rough guess from smaller sizes is that a proof needs {}{}.",
+                                     states.get<uint64_t>() > kMostTold ? "over " : "",
+                                     counted(std::min(states.get<uint64_t>(), kMostTold), "state")));
+  }
   if (survey.contains("may_be_any")) paragraphs.push_back(hint_of_length(survey.at("may_be_any")));
   return paragraphs;
 }
