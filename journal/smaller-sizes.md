@@ -19,7 +19,15 @@ With 4.5 for each size, and no second copy for a job that seems to have under 5e
 
 Nothing else of a job runs during its hunt. A night at 4 µs a state lasts about 200 s, so 20 s for each large job would cost a tenth of it. Hence 1 ns for each estimated state: a job of 5e9 states hunts for 5 s. The cost to a whole night was not measured.
 
-On one core of a busy machine, `bench/find-bugs` then showed 23 of the 24 bugs at full size, in 0.7 to 13 s with a median of 3 s, and all 24 at some size. `replay-batch-poll` needs a batch of exactly 32 completions whose last is the only error.
+`bench/find-bugs` gives each job one core and 15 s. It ran three times on each of two commits, alternately, on a quiet machine of 32 cores, with 31 jobs at a time.
+
+| commit | at full size, of 24 | at any size | twins accused, of 19 | the slowest find |
+|---|---|---|---|---|
+| The new runs, only beside a search (1463d91d) | 10, 10, 10 | the same | 0 | |
+| With the survey and the hunt (cc5c4236) | 23, 23, 23 | 24 | 0 | 12.2, 14.4 and 13.8 s; the median is about 4 s |
+
+Eight of those ten bugs now show later at full size, by up to 3 s, since the survey and a longer shrinking come first.
+`replay-batch-poll` needs a batch of exactly 32 completions whose last is the only error.
 These are the bugs that the sampler was designed on.
 
 ## How a copy is searched

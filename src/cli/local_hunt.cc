@@ -83,7 +83,7 @@ void LocalHunt::tell(const std::optional<Survey>& survey) const {
   std::string text;
   for (const std::string& paragraph : paragraphs)
     text += TextStyle().paragraph(text.empty() ? "" : "  ", paragraph);
-  print_note(text + "The search goes on at your sizes.");
+  print_note(text + "Your own sizes come next.");
 }
 
 bool LocalHunt::has_shown() const {
