@@ -90,3 +90,30 @@ Three of the five that 0.6.0 left now end: the two of `fetch-add-tail`, with 3.7
 | `duplex-credits` with a bug, depth 256 | 9% | 430 and 120 | Its depth is its window. A limit of 1e8 states on the search for a shorter trace is hours at that cost. |
 
 The other 36 jobs took 9.9 µs a state. The changes of group were [my own new bug](sharing-a-night-of-wide-jobs.md#a-fix-that-made-it-worse).
+
+## The same, with the scheduler mended
+
+The same machines then ran bf8c6371 with the two fixes to the scheduler, once. It asks whether they end the moving.
+
+| | |
+|---|---|
+| Time | **Stopped at 800 s**, with the same 2 jobs left and 4.23e9 states: **24.2 µs** each |
+| The limit | 6.3 s |
+| Jobs ended | half at 8 s, 90% at 567 s, and all but those two at 759 s |
+| Workers finished | None, so the tail was not reached. |
+| Small jobs | 799: half within 0.93 s, and 99% within 5.1 s |
+| By activity | searching 64%, moving 10%, waiting 9.6%, forming 6.1%, idle 4.0%, host 3.0%, saving 1.7%, compiling 0.5%, concluding 0.5% |
+| The kernel | user 64%, idle 21%, system 9.1%, taken by the host 5.7%, waiting for the disk 0.2% |
+| Answers | None of 837 was wrong. No group was thrown away, and no worker was lost. |
+
+The two last jobs got about twice as far in less time. `stripes-flush` paid for that: its estimate was a quarter of its size, and it ended at 759 s in place of 552.
+
+## What stands in the way
+
+The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.
+
+- **A few jobs' states are dear.** `replica-chain` at depth 256 spent 625 µs of searching on each, and 42% of the night. It is held out, so the cause must be found on other protocols. `faa-revoke` at 28 slots takes 20 µs.
+- **The limit on the search for a shorter trace counts states,** and so is no limit where they are dear. Counted work would be.
+- **Levels of minutes make every change of a group dear.** Newcomers wait for the level's end, and a small job that needs one worker can take it from a group of 76. The group reported 7 s of work for a level that took about 200, so moves are priced wrongly too. Cells would remove this for proofs.
+- **Estimates are poor for the largest jobs:** 4 and 5 times too low, and 30 and over 60 times too high, for four that ended.
+- **A quarter of the small jobs took over 2 s each time** on 0.6.0, the slowest of them at production depths. That target needs cheaper small searches, and not only scheduling.
