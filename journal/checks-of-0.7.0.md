@@ -5,6 +5,7 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 | part | found | by |
 |---|---|---|
 | [Short walks](short-walks.md) | **A false `safe`**: a walk could end at the `poll` of a shared queue, where no proof stops. | The second reader. The first, the litmus files and 2,200 random variants had passed it. |
+| Rests that try no time-out | **A second false `safe`** of the search. A drain of device memory counted as sure to happen, and pulled in a write that could be lost, whose notice woke the receiver. In small jobs the second search of literal steps caught it. | One of 7,400 random variants. Two readers had passed it. |
 | [Stated intent](stated-intent.md) | **A false `minimal`**: depth 13 where literal steps need 3. | A comparison had failed and was loosened. A reader refused that, and the author then found the variant. |
 | | Two ways in which a goal vanished: an empty `when`, and a routine that nothing calls. 0.6.0 has no such goal either. | 39 broken variants. 15 more on exemptions beside pulled steps, and another reader's 27, found nothing. |
 | [Induction](../docs/design/induction.md) | **A wrong proof** for every length, which it took to end at 1e9. | Two of about 160 broken variants. |
@@ -16,6 +17,6 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 **What we learnt.** One reader is too few for an argument about where a proof stops: the first checked that ranks cannot rise for ever, and not that the proof stores the state at which a walk ends.
 And a comparison that fails only on a depth has still found something.
 
-**Not read by anyone else:** the scouts and the weighing of marks, the shortening rules of the plan, the atomics that run behind an event, and about half of the prover.
+**Not read by anyone else:** the scouts and the weighing of marks, the shortening rules of the plan, the fix for device memory, and about half of the prover.
 
 **Builds in batches hid three errors.** Compiling eight files as one unit halves the processor time of a build, which mattered with many working at once. It hid two missing includes and a false warning of g++, which only the ordinary build showed.
