@@ -12,4 +12,4 @@ State: open
 
 **Cost.** None.
 
-**Test.** None. `compare_variants 5034722 1` fails, and takes over two million literal states. So does `compare_variants 7000217 1 --consumers`, in 0.6.0 too, with an atomic on device memory. Its verdict is right as well.
+**Test.** None. `compare_variants 5034722 1` fails, and takes over two million literal states.

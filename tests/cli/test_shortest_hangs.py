@@ -157,3 +157,42 @@ def test_a_hang_beside_an_abort_does_not_wait_for_the_end_of_another_process(tmp
     found, literal = violation(tmp_path / "a.ring"), violation(tmp_path / "a.ring", "--literal")
     assert found["kind"] == literal["kind"] == "stuck"
     assert found["minimal"] and found["depth"] <= literal["depth"]
+
+
+BEHIND_A_DRAIN = """
+fabric { loss = 1; cpu = arm; }
+host a { mem s[2]: mod 3 = 1; mem t: mod 3; }
+host b { mem x: mod 3 device; mem m[2]: mod 3 device; }
+qp p: a <-> b { path = 0; depth = 4; placement = any; arrival = ordered; frees = ack; atomics = ordered; }
+qp q: a <-> b { path = 0; depth = 4; placement = word; frees = ack; atomics = ordered; reuse = fresh; }
+stream messages: 1;
+process first on a {
+  var u: 0..4;
+  var v: 0..4;
+  var w: 0..4;
+  write(p, b.x, 1, imm = 1, fence = true);
+  u = any(0, 1);
+  reset(q);
+  close(q);
+  w = any(0, 1);
+  fetch_add(p, b.x, 1, a.s[0], signaled = false);
+  choose { when (u + 5 * v + 25 * w != 77) { } }
+}
+process watcher on b {
+  var u: 0..4;
+  var v: 0..4;
+  var w: 0..4;
+  w = has_notice(q);
+  await (b.m[1] != 1);
+  choose { when (u + 5 * v + 25 * w != 2) { } }
+  await (b.x != 1);
+  deliver(messages, 1);
+}
+"""
+
+
+def test_a_hang_behind_a_write_to_device_memory_is_met_in_its_first_level(tmp_path):
+    (tmp_path / "a.ring").write_text(BEHIND_A_DRAIN)
+    usual, plain = (run_json("check", tmp_path / "a.ring", *options, status=1)[0]["violation"]
+                    for options in ([], ["--without", "due-deliveries"]))
+    assert usual["minimal"] and usual["depth"] == plain["depth"]
