@@ -6,7 +6,7 @@ Each new argument of soundness was read, and each new part tried, by someone (a 
 |---|---|---|
 | [Short walks](short-walks.md) | **A false `safe`**: a walk could end at the `poll` of a shared queue, where no proof stops. | The second reader. The first, the litmus files and 2,200 random variants had passed it. |
 | Rests that try no time-out | **A second false `safe`** of the search. A drain of device memory counted as sure to happen, and pulled in a write that could be lost, whose notice woke the receiver. In small jobs the second search of literal steps caught it. | One of 7,400 random variants. Two readers had passed it. |
-| Due deliveries, as in 0.6.0 | **A false `minimal`**: a hang behind a write to device memory at depth 7, where it is at 6. Three seeds showed such a state, all with device memory. The cause is not traced, so the reduction is now off for such variants. Their proofs agree. | Three of 28,600 random variants. |
+| Due deliveries, as in 0.6.0 | **A false `minimal`**: a hang behind a write to device memory at depth 7, where it is at 6. Three seeds showed such a state, all with device memory. A pending atomic made the write visible, so no pull tried the load after it; an error then dropped the atomic, and the write was an event of a rest. The reduction was first turned off for device memory, which was too narrow, since a short pool or an explicit queue pair can do the same. It is now refused wherever an error can follow such a step. A proof meets that hang behind the visible step, so there was no false `safe`. | Three of 28,600 random variants. |
 | [Stated intent](stated-intent.md) | **A false `minimal`**: depth 13 where literal steps need 3. | A comparison had failed and was loosened. A reader refused that, and the author then found the variant. |
 | | Two ways in which a goal vanished: an empty `when`, and a routine that nothing calls. 0.6.0 has no such goal either. | 39 broken variants. 15 more on exemptions beside pulled steps, and another reader's 27, found nothing. |
 | [Induction](../docs/design/induction.md) | **A wrong proof** for every length, which it took to end at 1e9. | Two of about 160 broken variants. |

@@ -142,9 +142,6 @@ Gaps of_outrun_values(const Plan& plan) {
 }
 
 Gaps of_due_deliveries(const Plan& plan) {
-  // A hang or a failing event behind a drain would show a level late. See journal/checks-of-0.7.0.md.
-  if (!plan.program.streams.empty() && std::ranges::any_of(plan.program.arrays, &Array::device))
-    return {{"the variant has device memory"}};
   const auto is_exempt = [](const Stream& stream) { return stream.exemption != kNone; };
   if (std::ranges::any_of(plan.program.streams, is_exempt)) return {{"a stream can be exempt"}};
   return plan.program.streams.empty() ? Gaps() : of_sure_steps(plan);

@@ -88,8 +88,18 @@ bool Puller::passes_at_rest(const Move& move, State state) {
          holds_after(notice, state, [&](State raised) { return passes(move, raised); });
 }
 
+// Whether an error could make an event of what is now a step of its own.
+bool Puller::may_gain_events() const {
+  return (!backlog_.visible().empty() || !backlog_.explicit_queue_pairs().empty()) &&
+         std::ranges::any_of(table_.used_ends, [&](EndId end) {
+           const Lanes& lanes = backlog_.shape(end).lanes;
+           return lanes.time_out != kNone || lanes.vanish != kNone;
+         });
+}
+
 // After the pull for an action, which gave the steps from `first_step` on.
 void Puller::note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state) {
+  if (!headway_ && may_gain_events()) return;
   for (size_t step = first_step; step < tape_.steps.size(); ++step) {
     if (tape_.steps.status(step) != kTaken || !deliveries_->delivers_or_binds(state, tape_.steps.state(step)))
       return;

@@ -13,6 +13,11 @@
 // - Or it loads a word that has only plain writes, of which one is inevitable, and it passes after each that
 //   can be the last.
 //
+// No pull tries an action after a step that is visible or explicit. An error can make an event of such a
+// step, as when it drops the atomic that made device memory visible, and a quiet successor can then have it.
+// A hang there is also one of the state behind that step, which is enough for a proof. Any other search takes
+// no action's delivery for due in such a state, since it would meet the hang a level late.
+//
 // A state that is done, or has a timer, keeps its quiet successors. In one that gets none, the events are
 // taken only if one of them might fail: an atomic on a type that does not wrap, a copy to a smaller type, or
 // a late receive.

@@ -14,7 +14,8 @@
 // headway, or a thread waits in `settle`. Suppose that one of them is stuck, for some goal. The action is no
 // fault there, so that goal stays out of reach, and a successor of the state leads by events to the same
 // hang. Follow such steps, and those by which the fabric comes to rest. The latter move no thread whose rank
-// has been raised. So the run ends, in a state that is judged.
+// has been raised. So the run ends, in a state that is judged. That also covers a quiet successor which has a
+// step that was visible or explicit before an error, and which no pull tried: follow that step first.
 //
 // Likewise a time-out is left out of the way to quiet successors if a thread *heeds* it. That thread waits at
 // an eager `poll` of the end, or has an action that begins with `poll`, `has_completion` or `failed` there,

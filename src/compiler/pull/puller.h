@@ -125,7 +125,8 @@ class Puller final : private Histories::Listener {
   void take_in_turn(std::span<const EventId> ids, State state, Histories::Then then);
   void pull_awaited_words(const Move& move, uint32_t region, int64_t revoke_bit);
 
-  // Due deliveries (due_deliveries.cc). The first two are no part of a pull.
+  // Due deliveries (due_deliveries.cc). The first three are no part of a pull.
+  bool may_gain_events() const;
   void note_delivery(const Move& move, size_t first_step, bool is_sure, const uint64_t* state);
   bool awaits_due_delivery();
   bool passes_at_rest(const Move& move, State state);
