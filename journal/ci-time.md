@@ -112,3 +112,19 @@ Together they took the stage from 10,975 CPU seconds to 7,276, though the second
 - `faa-revoke` at any length became too small to start three threads, so that test has four slots.
 - Random runs needed about 25,000 tries for a new litmus case, and get 20,000. Making a second fault likelier soon after a first gained nothing. The case now tries its guard 24 times, needs about 1,300, and still catches its planted bug.
 - The test that every instruction is generated lacked the source of timers and events.
+
+## A disk for the tests
+
+A run of 4fff9e74 took 38 minutes, with every stage half as slow again as an hour before, and 25 cluster tests failed. All were in the files that start first, and all had the same symptom, in six clusters at once:
+no etcd answered, and the coordinators said that a disk had stalled. That is the right answer to a stalled disk, but none of those tests had planned one. The nodes' logs had been rotated away, so the cause is inferred and not shown.
+
+The tests shared their file system with three builds. On an idle machine, one write of 3 GB held a 4 KB `fdatasync` up for 0.54 s, which is more than etcd's election time-out. A slower disk under the builds' gigabytes would do the rest.
+
+| option | why not, or why |
+|---|---|
+| Longer waits in the tests | It hides real stalls. |
+| Cluster tests after all else | About five minutes more, and a stall of the host's disk would still fail them. |
+| `TMPDIR` on tmpfs | Tried first. Workers and `check` rightly refuse to overflow there, so the tests would run another path. |
+| **ext4 on an image in memory** | The tests see a real file system that nothing else uses. It needs root for one `mount`. |
+
+No test's limits, timing, workload or seed changed. The nodes' logs are now kept in `build/logs/nodes.tgz`.

@@ -15,7 +15,7 @@ declare -A packages=(
            libgmock-dev libz3-dev etcd-server ccache"
   [lint]="git clang-format-19 clang-tidy-19 libclang-rt-19-dev flake8 mypy shellcheck eslint"
   [test]="python3 python3-pytest python3-pytest-xdist python3-selenium chromium chromium-driver
-    iproute2 nftables openssl libnss3-tools llvm-19-dev clang-19 libclang-rt-19-dev"
+    e2fsprogs iproute2 nftables openssl libnss3-tools llvm-19-dev clang-19 libclang-rt-19-dev"
   [package]="dpkg-dev file zlib1g-dev libncurses-dev"
   [bench]="python3 python3-selenium chromium chromium-driver libnss3-tools spin gcc"
 )
