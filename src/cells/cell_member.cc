@@ -85,7 +85,7 @@ bool CellMember::work_as_owner() {
     give_up({Setback::kFailedCheck, error.what()});
     failed_own_check_ = error.what();
   } catch (const ScratchError& error) {
-    give_up({Setback::kNoRoom, error.what()});
+    give_up({Setback::kFailedCheck, error.what()});
   } catch (const std::bad_alloc&) {
     give_up({Setback::kNoRoom, "a member's cells outgrew its memory"});
   }

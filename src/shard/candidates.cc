@@ -56,7 +56,10 @@ std::span<const Probe> Candidates::decide() {
   for (; next_ < end; ++next_) {
     const Entry& entry = sorted_.entries[next_];
     Slice* slice = entry.partition->visited.slice_for(entry.progress, entry.fingerprint);
-    if (slice->run->holds(entry.fingerprint)) continue;
+    if (slice->run->holds(entry.fingerprint)) {
+      repeats_ += entry.fingerprint.tally(entry.progress);
+      continue;
+    }
     absent_.push_back({entry.fingerprint, entry.progress, slice, entry.partition,
                        &sorted_.records[entry.record * record_words_]});
   }

@@ -8,6 +8,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "shard/partition.h"
@@ -57,6 +58,9 @@ class Candidates {
   // their tables before anything is spilled.
   std::span<const Probe> decide();
 
+  // The tally of those that were on disk, since the last call.
+  Tally take_repeats() { return std::exchange(repeats_, {}); }
+
   void clear();
 
  private:
@@ -84,6 +88,7 @@ class Candidates {
   size_t next_ = 0;    // Of sorted_.entries, to decide,
   size_t unread_ = 0;  // and to read ahead.
   std::vector<Probe> absent_;
+  Tally repeats_;
 };
 
 }  // namespace ringcheck::shard

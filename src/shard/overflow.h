@@ -23,6 +23,8 @@ class Overflow {
   // Does a few milliseconds of splitting slices or of moving states to disk, if any is due. True if it did.
   bool make_room(std::span<Partition* const> partitions);
 
+  // After some of the disk has been freed.
+  void try_again() { pause_ = 0; }
   // Needed before any slice is destroyed.
   void forget_slices() { victims_.clear(); }
 

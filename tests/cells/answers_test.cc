@@ -102,49 +102,6 @@ TEST(CellAnswers, AProofThatIsStoppedTellsHowFarItGot) {
   EXPECT_THAT(outcome.states, testing::AllOf(testing::Gt(2'000), testing::Lt(13'824)));
 }
 
-TEST(CellMemory, StatesGoToDiskAndTablesStay) {
-  const LanesOptions lanes{.lanes = 5, .length = 9, .back_edges = true, .padding_words = 120};
-  MemberConfig config = cells_config(lanes);
-  config.memory_bytes = 3'000'000;
-  config.tuning.cell_states = 1 << 18;
-  config.tuning.slice_states = 64;
-  TestGroup group(lanes_model(lanes), config);
-  group.scratch = std::make_unique<MemoryScratch>();
-  begin_with(group, 2);
-  expect_same_proof(group.finish(), on_one_thread(lanes));
-  EXPECT_TRUE(group.leader().status().by_cells);
-  EXPECT_GT(group.scratch->written_bytes, 0);
-}
-
-TEST(CellMemory, TheBandsThatAreBehindAreFreed) {
-  const LanesOptions lanes{.lanes = 4, .length = 16, .progress_lanes = 1, .back_edges = true};
-  const auto peak_bytes = [&](uint64_t memory_bytes, uint64_t final_progress) {
-    MemberConfig config = cells_config(lanes);
-    config.memory_bytes = memory_bytes;
-    config.final_progress = final_progress;
-    config.tuning.slice_states = 64;
-    TestGroup group(lanes_model(lanes), config);
-    begin_with(group, 3);
-    uint64_t peak = 0;
-    group.run_until([&] { return peak = std::max(peak, group.leader().status().group_memory_bytes), false; });
-    expect_same_proof(group.finish(), on_one_thread(lanes));
-    EXPECT_TRUE(group.leader().status().by_cells);
-    return peak;
-  };
-  const uint64_t in_one_band = peak_bytes(256 << 20, 0);
-  EXPECT_LT(peak_bytes(in_one_band / 5, 15), in_one_band / 2);
-}
-
-TEST(CellMemory, AProofThatOutgrowsItsCellsGoesOnByLevels) {
-  MemberConfig config = cells_config();
-  config.memory_bytes = 120'000;
-  config.final_progress = 0;
-  TestGroup group(lanes_model(long_lanes()), config);
-  begin_with(group, 2);
-  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
-  EXPECT_FALSE(group.leader().status().by_cells);
-}
-
 TEST(CellChecks, AFlippedBitIsNoticedAndChangesNoAnswer) {
   for (const Flip flip : {Flip::kInState, Flip::kInSuccessor, Flip::kInCode}) {
     const std::shared_ptr<const Model> real = lanes_model(long_lanes());

@@ -8,12 +8,6 @@ bool run_to_states(TestGroup& group, uint64_t states) {
   return group.run_until([&] { return group.leader().status().states >= states; });
 }
 
-MemberId any_follower(TestGroup& group) {
-  MemberId member = group.any_member();
-  while (member == group.assignment.leader) member = group.any_member();
-  return member;
-}
-
 TEST(CellFaults, ALossCostsLittleMoreThanThatMembersShare) {
   const SearchOutcome by_levels = on_one_thread(long_lanes());
   TestGroup group(lanes_model(long_lanes()), cells_config());

@@ -24,6 +24,12 @@ inline void expect_same_states(SearchOutcome got, const SearchOutcome& by_levels
   expect_same_proof(got, by_levels);
 }
 
+inline MemberId any_follower(TestGroup& group) {
+  MemberId member = group.any_member();
+  while (member == group.assignment.leader) member = group.any_member();
+  return member;
+}
+
 inline uint64_t searching_us(SearchMember& member) { return member.time_spent()[Activity::kSearching]; }
 
 }  // namespace ringcheck

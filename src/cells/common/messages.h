@@ -89,7 +89,7 @@ struct Report {
   uint64_t orders = 0;      // That it has taken and carried out.
   bool is_idle = false;     // It has nothing to send, and nothing to expand in the bands that are due.
   uint32_t least_band = 0;  // In which it has any work.
-  bool is_short_of_memory = false;
+  double fill = 0;          // As Room::fill().
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
   // are left out.
   uint64_t in_transit = 0;

@@ -10,6 +10,7 @@ namespace {
 constexpr double kUsefulUs = 500'000;  // A member pays if it gets so much work.
 constexpr double kLatelyUs = 2'000'000;
 constexpr double kMostAhead = 8;    // Times the work so far.
+constexpr double kShortFill = 0.5;  // As Report::fill.
 constexpr double kRoomShare = 0.6;  // Of a member's memory and disk, since members fill unevenly.
 
 }  // namespace
@@ -26,7 +27,7 @@ void Leader::add_up() {
     totals_.backlog_us += hand.report.backlog_us;
     totals_.memory_bytes += hand.report.memory_bytes;
     if (hand.has_started()) totals_.least_band = std::min(totals_.least_band, hand.report.least_band);
-    totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.is_short_of_memory;
+    totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.fill > kShortFill;
   }
   most_memory_bytes_ = std::max(most_memory_bytes_, totals_.memory_bytes);
   totals_.found -= std::min(totals_.found, unfound);

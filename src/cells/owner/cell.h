@@ -7,16 +7,13 @@
 #include <utility>
 
 #include "base/failed_check.h"
-#include "cells/owner/store.h"
+#include "cells/owner/pile.h"
 #include "cells/tree/tree.h"
 
 namespace ringcheck::cells {
 
 // Its number is its leaf. New states go to `found`, are read from `frontier`, and end in `done`.
 struct Cell : shard::Partition {
-  // A frontier of so many joins `done` as it is. The blocks of smaller ones would be half empty.
-  static constexpr uint64_t kWholeFrontierStates = 2048;
-
   Cell(Node leaf, Region region, uint32_t band, Store& store)
       : Partition(leaf, store.arena, store.file, store.words),
         region(std::move(region)),
@@ -26,8 +23,6 @@ struct Cell : shard::Partition {
   uint64_t unread() const { return frontier.tally().count - expanded; }
   uint64_t backlog() const { return unread() + found.tally().count; }
   Tally tally() const { return visited.live() + visited.retired(); }
-  // If not, each state that is read must be added to `done`.
-  bool keeps_frontier() const { return frontier.tally().count >= kWholeFrontierStates; }
 
   // Removes some states that wait. There must be one.
   std::span<uint64_t> read(std::span<uint64_t> room, size_t words) {
@@ -46,20 +41,26 @@ struct Cell : shard::Partition {
     passed += tally;
     if (unread() > 0) return;
     check_own_work(passed == frontier.tally(), shard::kChangedState);
-    if (keeps_frontier()) done.take(frontier);
+    if (!is_pinned) done.take(frontier);
     forget_frontier();
   }
 
   void forget_frontier() {
     frontier.clear();
+    reader = {};
     expanded = 0;
     passed = {};
+  }
+
+  void pin() {
+    done.clear();
+    is_pinned = true;
   }
 
   // Frees all but the tally.
   void retire() {
     visited.retire(UINT32_MAX);
-    done.clear();
+    pin();
     is_retired = true;
   }
 
@@ -70,7 +71,9 @@ struct Cell : shard::Partition {
   Tally passed;  // Of `frontier`.
   uint64_t states = 0;
   uint64_t states_at_birth = 0;
+  uint64_t last_turn = 0;  // Higher if it was expanded later.
   bool is_queued = false;
+  bool is_pinned = false;    // It keeps no `done`, so it can be neither split nor given away.
   bool was_audited = false;  // The last statement counted it.
   bool is_retired = false;   // An audit has shown that it had every reachable state of its region.
 };

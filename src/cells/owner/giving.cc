@@ -36,7 +36,7 @@ Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_state
         offer.backlog += offers[tree.child(node, side)].backlog;
       }
     } else if (const Cell* cell = holdings.cell_at(node)) {
-      offer.states = cell->is_retired ? most_states + 1 : cell->states;
+      offer.states = cell->is_pinned ? most_states + 1 : cell->states;
       offer.backlog = cell->band < holdings.due_bands ? cell->backlog() : 0;
     } else if (!holdings.owns(node)) {
       offer.states = most_states + 1;
@@ -49,15 +49,15 @@ Offer best_offer(const Holdings& holdings, uint64_t wanted, uint64_t fixed_state
   return best;
 }
 
-Cell& fullest_cell(const Holdings& holdings) {
+// Null if none can move.
+Cell* fullest_cell(const Holdings& holdings) {
   Cell* fullest = nullptr;
   for (Node node = 0; node < holdings.tree().size(); ++node) {
     Cell* cell = holdings.cell_at(node);
-    if (cell == nullptr || cell->band >= holdings.due_bands) continue;
+    if (cell == nullptr || cell->is_pinned || cell->band >= holdings.due_bands) continue;
     if (fullest == nullptr || cell->backlog() > fullest->backlog()) fullest = cell;
   }
-  check_own_work(fullest != nullptr, shard::kChangedState);
-  return *fullest;
+  return fullest;
 }
 
 }  // namespace
@@ -70,7 +70,9 @@ void share_work(Holdings& holdings, Peer& to, uint64_t fixed_states) {
     const auto costs_over = [&](double price) {
       return offer.gain == 0 || static_cast<double>(offer.states) > price * static_cast<double>(offer.gain);
     };
-    Cell& fullest = fullest_cell(holdings);
+    Cell* const movable = fullest_cell(holdings);
+    if (movable == nullptr) return;
+    Cell& fullest = *movable;
     const bool is_lumpy = fullest.backlog() > half - given && 4 * offer.gain < half - given;
     const bool has_aged = fullest.states > 2 * fullest.states_at_birth && costs_over(kGoodPrice);
     const bool is_too_large =

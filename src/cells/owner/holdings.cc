@@ -10,7 +10,10 @@ namespace {
 constexpr uint64_t kLeastCellStates = 8;
 constexpr uint64_t kUsualStateBytes = 48;  // In a cell. A wider state takes about a byte for each word.
 constexpr uint64_t kCellsPerMemory = 64;
+constexpr uint64_t kLeastCellBytes = 2 << 20;  // The open blocks of smaller ones would fill the memory.
+constexpr uint64_t kCellsPerSmallMemory = 8;
 constexpr uint64_t kTurnStates = 8192;
+constexpr size_t kMostCandidateBytes = 4 << 20;  // settle() takes them all in one call.
 constexpr size_t kMostSentLately = 1 << 17;
 constexpr uint64_t kMemoryPerSentLately = 4096;
 
@@ -21,8 +24,9 @@ constexpr size_t kPartsBySize = 4;
 constexpr size_t kPartsByBacklog = 3;
 
 uint64_t cell_states_for(const MemberConfig& config, size_t words) {
-  const uint64_t bytes =
-      std::min(config.tuning.cell_states * kUsualStateBytes, config.memory_bytes / kCellsPerMemory);
+  const uint64_t share = std::max(config.memory_bytes / kCellsPerMemory,
+                                  std::min(config.memory_bytes / kCellsPerSmallMemory, kLeastCellBytes));
+  const uint64_t bytes = std::min(config.tuning.cell_states * kUsualStateBytes, share);
   return std::max(kLeastCellStates, bytes / std::max<uint64_t>(kUsualStateBytes, words));
 }
 
@@ -37,7 +41,9 @@ Holdings::Holdings(const search::MemberSetup& setup, search::Steps& steps, Books
       books_(books),
       store_(store),
       post_(post),
-      tree_(steps.words) {
+      tree_(steps.words),
+      candidates_(store.file, steps.words,
+                  std::min(setup.shard_options().candidate_bytes, kMostCandidateBytes)) {
   sent_lately_.start_level(std::min(most_cell_states_, setup.config.memory_bytes / kMemoryPerSentLately),
                            kMostSentLately);
 }
@@ -52,6 +58,16 @@ std::vector<Node> Holdings::leaves_in(uint32_t band) {
   std::erase_if(leaves, [&](Node leaf) { return !owns(leaf); });
   return leaves;
 }
+
+std::vector<Cell*> Holdings::live_cells() const {
+  std::vector<Cell*> cells;
+  for (const std::unique_ptr<Cell>& cell : cells_) {
+    if (cell && !cell->is_retired) cells.push_back(cell.get());
+  }
+  return cells;
+}
+
+bool Holdings::has_all_logs() const { return std::ranges::none_of(live_cells(), &Cell::is_pinned); }
 
 uint64_t Holdings::backlog() const {
   return std::reduce(backlogs_.begin(), backlogs_.begin() + std::min(due_bands, bands_.count));
@@ -118,6 +134,7 @@ void Holdings::resolve(Node leaf) {
   if (!cells_[leaf]) {
     const Region region(tree_.path_to(leaf));
     cells_[leaf] = std::make_unique<Cell>(leaf, region, bands_.of(region.least_progress()), store_);
+    cells_[leaf]->last_turn = turns_;
   }
   places_[leaf].cell = cells_[leaf].get();
 }
@@ -128,6 +145,29 @@ void Holdings::resolve(Node leaf) {
   if (cell.is_queued) return;
   cell.is_queued = true;
   queues_[cell.band].push_back(cell.number);
+}
+
+[[gnu::always_inline]] inline void Holdings::insert(const shard::Probe& probe) {
+  auto& cell = static_cast<Cell&>(*probe.partition);
+  const shard::Insertion insertion = probe.slice->table.insert(probe.fingerprint);
+  if (insertion == shard::Insertion::kPresent) return;
+  if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
+  books_.inserted.of_band[cell.band] += probe.fingerprint.tally(probe.progress);
+  add_waiting(cell, probe);
+  if (++cell.states == std::max(most_cell_states_, cell.states_at_birth * 3 / 2))
+    large_.push_back(cell.number);
+}
+
+void Holdings::settle() {
+  Tally decided;
+  while (!candidates_.empty()) {
+    for (const shard::Probe& probe : candidates_.decide()) {
+      insert(probe);
+      decided += probe.fingerprint.tally(probe.progress);
+    }
+  }
+  check_own_work(decided + candidates_.take_repeats() == unsettled_.total(), shard::kChangedState);
+  books_.probed += std::exchange(unsettled_, {});
 }
 
 void Holdings::probe(Sums* spared) {
@@ -147,18 +187,16 @@ void Holdings::probe(Sums* spared) {
   for (const uint32_t index : leaving) sent_lately_.prefetch(probes_[index].fingerprint);
   for (const uint32_t index : std::span(here).first(staying)) {
     const shard::Probe& probe = probes_[index];
-    auto& cell = static_cast<Cell&>(*probe.partition);
-    const shard::Insertion insertion =
-        cell.is_retired ? shard::Insertion::kPresent : probe.slice->table.insert(probe.fingerprint);
-    const Tally tally = probe.fingerprint.tally(probe.progress);
-    books_.probed.of_band[cell.band] += tally;
-    if (insertion == shard::Insertion::kPresent) continue;
-    if (insertion == shard::Insertion::kNoRoom) throw std::bad_alloc();
-    books_.inserted.of_band[cell.band] += tally;
-    add_waiting(cell, probe);
-    if (++cell.states == std::max(most_cell_states_, cell.states_at_birth * 3 / 2))
-      large_.push_back(cell.number);
+    const bool is_retired = static_cast<Cell&>(*probe.partition).is_retired;
+    if (!is_retired && probe.may_be_on_disk()) [[unlikely]] {
+      candidates_.add(probe);
+      unsettled_.of_band[bands_of_[index]] += probe.fingerprint.tally(probe.progress);
+      continue;
+    }
+    books_.probed.of_band[bands_of_[index]] += probe.fingerprint.tally(probe.progress);
+    if (!is_retired) insert(probe);
   }
+  if (candidates_.due()) settle();
   for (const uint32_t index : leaving) {
     const shard::Probe& probe = probes_[index];
     if (spared != nullptr && sent_lately_.holds(probe.fingerprint)) {
@@ -205,23 +243,21 @@ Cell& Holdings::next_cell() {
 std::span<uint64_t> Holdings::begin_batch(Cell& cell, std::span<uint64_t> room) {
   const std::span<uint64_t> records = cell.read(room, steps_.words);
   backlogs_[cell.band] -= records.size() / steps_.words;
+  cell.last_turn = ++turns_;
   turn_states_ += records.size() / steps_.words;
   return records;
 }
 
 void Holdings::end_batch(Cell& cell, std::span<const uint64_t> records) {
   const Sums sums = in_rounds(records, [&] {
-    for (const shard::Probe& probe : std::span(probes_).first(count_)) {
-      if (!cell.keeps_frontier()) cell.done.add(probe);
-      expanded_progress_ += probe.progress;
-    }
+    for (const shard::Probe& probe : std::span(probes_).first(count_)) expanded_progress_ += probe.progress;
   });
   cell.end_reading(sums.total());
   books_.expanded += sums;
 }
 
 // For the states of a cell that was split or given, which are all new here.
-Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies) {
+Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done) {
   return in_rounds(records, [&] {
     route(below, nullptr);
     for (size_t index = 0; index < count_; ++index) {
@@ -235,8 +271,7 @@ Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_do
       check_own_work(insertion == shard::Insertion::kNew, "a cell has had a state twice");
       auto& cell = static_cast<Cell&>(*probe.partition);
       cell.states_at_birth = ++cell.states;
-      is_done ? cell.done.add(probe) : add_waiting(cell, probe);
-      if (copies != nullptr) copies->add(probe);
+      is_done ? cell.done.add(probe.record) : add_waiting(cell, probe);
     }
   });
 }
@@ -248,8 +283,10 @@ void Holdings::read(const shard::LevelStates& states, const auto& visit) const {
   for (auto records = reader.read(room); !records.empty(); records = reader.read(room)) visit(records);
 }
 
-void Holdings::read(const Pile& pile, const auto& visit) const {
-  for (const auto& lot : pile.lots()) read(*lot, visit);
+void Holdings::read(Pile& pile, const auto& visit) const {
+  pile.seal();
+  std::string run;
+  for (Pile::Place at; pile.read_run(at, run);) for_records(run, steps_.words, visit);
 }
 
 // Afterwards each state is in `found` or in `done`.
@@ -260,8 +297,8 @@ void Holdings::rewind(Cell& cell) {
       for (const shard::Probe& probe : std::span(probes_).first(count_)) {
         if (before++ >= cell.expanded) {
           add_state(cell.found, probe);
-        } else if (cell.keeps_frontier()) {
-          cell.done.add(probe);
+        } else {
+          cell.done.add(probe.record);
         }
       }
     });
@@ -270,15 +307,16 @@ void Holdings::rewind(Cell& cell) {
 }
 
 std::unique_ptr<Cell> Holdings::remove(Cell& cell) {
+  overflow_.forget_slices();
   backlogs_[cell.band] -= cell.backlog();
   places_[cell.number] = {};
   return std::move(cells_[cell.number]);
 }
 
 // The states that wait stand for those to come, so they have at least half of the places.
-Sample Holdings::sample_of(const Cell& cell, bool by_backlog) {
+Sample Holdings::sample_of(Cell& cell, bool by_backlog) {
   std::vector<std::pair<uint64_t, std::vector<uint64_t>>> chosen;
-  const auto choose = [&](const auto& states, uint64_t stride) {
+  const auto choose = [&](auto& states, uint64_t stride) {
     uint64_t next = 0;
     read(states, [&](std::span<const uint64_t> records) {
       for (; next < records.size(); next += stride * steps_.words) {
@@ -304,7 +342,15 @@ Sample Holdings::sample_of(const Cell& cell, bool by_backlog) {
   return sample;
 }
 
+// What is not sealed is outside the arena.
+void Holdings::seal_logs(Node below) {
+  for (const Node leaf : tree_.leaves_of(below)) {
+    if (Cell* cell = cell_at(leaf)) cell->done.seal();
+  }
+}
+
 void Holdings::split(Cell& cell, bool by_backlog) {
+  settle();
   rewind(cell);
   const Sample sample = sample_of(cell, by_backlog);
   const std::vector<Plot> plots =
@@ -314,21 +360,31 @@ void Holdings::split(Cell& cell, bool by_backlog) {
   const std::unique_ptr<Cell> old = remove(cell);
   for (const Plot& plot : plots) tree_.follow(old->number, plot.path);
   places_.resize(tree_.size());
+  const Tally before = old->tally();
+  old->visited.retire(UINT32_MAX);
   Sums states;
   read(old->done, [&](auto records) { states += restore(records, old->number, true); });
   read(old->found, [&](auto records) { states += restore(records, old->number, false); });
-  check_own_work(states.total() == old->tally(), shard::kChangedState);
+  check_own_work(states.total() == before, shard::kChangedState);
+  seal_logs(old->number);
 }
 
 bool Holdings::split_a_large_cell() {
   if (large_.empty()) return false;
   Cell* cell = cell_at(large_.back());
   large_.pop_back();
-  if (cell != nullptr && !cell->is_retired) split(*cell, false);
+  if (cell != nullptr && !cell->is_pinned) split(*cell, false);
   return true;
 }
 
+void Holdings::retire(Cell& cell) {
+  settle();
+  overflow_.forget_slices();
+  cell.retire();
+}
+
 void Holdings::give(Node node, Peer& to) {
+  settle();
   Gift gift{{tree_.path_to(node), to.id}};
   for (const Node leaf : tree_.leaves_of(node)) {
     const Path path = tree_.path_to(leaf);
@@ -337,14 +393,14 @@ void Holdings::give(Node node, Peer& to) {
     if (cell_at(leaf) == nullptr) continue;
     rewind(*cell_at(leaf));
     const std::unique_ptr<Cell> cell = remove(*cell_at(leaf));
-    const auto pack = [](const shard::LevelStates& states, std::vector<std::string>& runs) {
-      for (size_t piece = 0; piece < states.pieces(); ++piece) states.encode(piece, runs.emplace_back());
-      return states.tally();
-    };
-    Tally done;
-    for (const auto& lot : cell->done.lots()) done += pack(*lot, gift.done);
-    const Tally states = done + pack(cell->found, gift.waiting);
-    check_own_work(states == cell->tally(), shard::kChangedState);
+    cell->done.seal();
+    std::string run;
+    for (Pile::Place at; cell->done.read_run(at, run);) gift.done.push_back(run);
+    for (size_t piece = 0; piece < cell->found.pieces(); ++piece)
+      cell->found.encode(piece, gift.waiting.emplace_back());
+    const Tally states = cell->tally();
+    const Tally done = states - cell->found.tally();
+    check_own_work(done.count == cell->done.size(), shard::kChangedState);
     gift.states += states;
     to.account.out.done.of_band[cell->band] += done;
     to.account.out.cells.of_band[cell->band] += states;
@@ -365,16 +421,16 @@ Move Holdings::accept(const Gift& gift, Peer& from) {
   const auto restore_all = [&](const std::vector<std::string>& runs, bool is_done) {
     Sums total;
     for (const std::string& run : runs) {
-      shard::RecordReader(run, steps_.words).read([&](std::span<const uint64_t> records) {
-        total += restore(records, node, is_done, is_done && post_.keeps() ? &from.trusted : nullptr);
-        return true;
-      });
+      const uint64_t before = total.total().count;
+      for_records(run, steps_.words, [&](auto records) { total += restore(records, node, is_done); });
+      if (is_done && post_.keeps()) from.trusted.add(run, total.total().count - before);
     }
     return total;
   };
   const Sums done = restore_all(gift.done, true);
   Sums states = restore_all(gift.waiting, false);
   states += done;
+  seal_logs(node);
   if (states.total() != gift.states)
     throw search::Setback{search::Setback::kFailedCheck, "a gift has changed"};
   from.gifts_in_transit -= link_weight(from.id, self_);

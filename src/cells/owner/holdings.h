@@ -16,6 +16,7 @@
 #include "cells/owner/post.h"
 #include "cells/tree/bands.h"
 #include "cells/tree/sample.h"
+#include "shard/overflow.h"
 #include "shard/recent_states.h"
 
 namespace ringcheck::cells {
@@ -28,6 +29,9 @@ class Holdings {
   bool owns(Node leaf) const { return tree_.owner(leaf) == self_; }
   // Null if it is another's, or has no states.
   Cell* cell_at(Node leaf) const { return leaf < cells_.size() ? cells_[leaf].get() : nullptr; }
+  std::vector<Cell*> live_cells() const;
+  bool has_all_logs() const;  // No live cell is pinned.
+  shard::Overflow& overflow() { return overflow_; }
   const Bands& bands() const { return bands_; }
   // The leaves that it owns in a band.
   std::vector<Node> leaves_in(uint32_t band);
@@ -42,6 +46,11 @@ class Holdings {
   // to the caller to say where they came from. Most successors of a cell's states are in it again.
   Sums file_successors(std::span<const uint64_t> records, const Cell* from);
   Sums file(std::span<const uint64_t> records);
+
+  // A state that may be in a table on disk waits to be looked up with others, and is not yet entered as
+  // probed.
+  bool is_settled() const { return candidates_.empty(); }
+  void settle();
 
   // The cell whose turn it is. There must be a backlog.
   Cell& next_cell();
@@ -58,6 +67,7 @@ class Holdings {
   // Into a few, by all its states, or else so as to share out those that wait.
   void split(Cell& cell, bool by_backlog);
 
+  void retire(Cell& cell);
   void give(Node node, Peer& to);
   // Returns the move that it makes.
   Move accept(const Gift& gift, Peer& from);
@@ -76,13 +86,15 @@ class Holdings {
   void route(Node from, const Cell* likely);
   void resolve(Node leaf);
   void probe(Sums* spared);  // It spares none if that is null.
+  void insert(const shard::Probe& probe);
   void add_waiting(Cell& cell, const shard::Probe& probe);
-  Sums restore(std::span<const uint64_t> records, Node below, bool is_done, Pile* copies = nullptr);
+  Sums restore(std::span<const uint64_t> records, Node below, bool is_done);
   void read(const shard::LevelStates& states, const auto& visit) const;
-  void read(const Pile& pile, const auto& visit) const;
+  void read(Pile& pile, const auto& visit) const;
+  void seal_logs(Node below);
   void rewind(Cell& cell);
   std::unique_ptr<Cell> remove(Cell& cell);
-  Sample sample_of(const Cell& cell, bool by_backlog);
+  Sample sample_of(Cell& cell, bool by_backlog);
 
   const MemberId self_;
   const Bands bands_;
@@ -95,11 +107,15 @@ class Holdings {
   Tree tree_;
   std::vector<std::unique_ptr<Cell>> cells_;  // These two are by node.
   std::vector<Place> places_;
+  shard::Overflow overflow_{store_.arena, store_.file};
+  shard::Candidates candidates_;
+  Sums unsettled_;
   shard::RecentStates sent_lately_;
   std::array<uint64_t, kMostBands> backlogs_{};
   uint64_t expanded_progress_ = 0;
   std::array<std::deque<Node>, kMostBands> queues_;  // Some of their cells may be gone.
   uint64_t turn_states_ = 0;                         // That the first cell has had in its turn.
+  uint64_t turns_ = 0;
   std::vector<Node> large_;
 
   // The round in hand.

@@ -16,10 +16,6 @@ namespace {
 constexpr double kUsualStateUs = 2;
 constexpr double kRecentStates = 100'000;
 constexpr uint64_t kSlicesOfFiling = 4;  // Arrivals come first, but cannot keep it from all else.
-constexpr uint64_t kSpillBytes = 2 << 20;
-// As Arena::fill(). Above the first, what only a loss would read goes to disk.
-constexpr double kAmpleFill = 0.4;
-constexpr double kShortFill = 0.6;
 // While it is busy, a link waits so many times SearchTuning::probe_after_us for its peer's own next message.
 constexpr uint64_t kBusyIntervals = 25;
 
@@ -32,9 +28,7 @@ Owner::Owner(const search::MemberSetup& setup, search::Links& links, MemberId le
       links_(links),
       leader_(leader),
       time_(time),
-      now_us_(setup.now_us()) {
-  store_.arena.can_spill = store_.file.exists();
-}
+      now_us_(setup.now_us()) {}
 
 void Owner::charge(Activity activity) { time_.charge(activity, now_us_ = setup_.now_us()); }
 
@@ -139,6 +133,7 @@ bool Owner::for_audited_cells(const auto& act) {
 // Tables are read through when they are retired, and so only the last audit reads any.
 bool Owner::obey(const AuditOrder& order) {
   if (next_audited_ == 0) {
+    holdings_.settle();
     Tally tables;
     uint64_t territory = 0;
     for (uint32_t band = 0; band < holdings_.bands().count; ++band) {
@@ -164,7 +159,7 @@ bool Owner::obey(const AuditOrder& order) {
 }
 
 bool Owner::obey(const RetireOrder& /*order*/) {
-  return for_audited_cells([](Cell& cell) { cell.retire(); });
+  return for_audited_cells([&](Cell& cell) { holdings_.retire(cell); });
 }
 
 void Owner::take_parcel(Peer& from, std::string_view payload) {
@@ -205,45 +200,6 @@ bool Owner::take_parcels() {
     took = has_traffic_ = true;
   }
   return took;
-}
-
-uint64_t Owner::spill_copies(uint64_t kept_bytes) {
-  uint64_t moved = 0;
-  for (auto& [id, peer] : post_.peers()) {
-    for (Pile* pile : {&peer.kept, &peer.trusted})
-      moved += moved < kSpillBytes ? pile->spill(kSpillBytes - moved, kept_bytes) : 0;
-  }
-  return moved;
-}
-
-// The states that wait go last.
-uint64_t Owner::spill_cells(uint64_t kept_bytes) {
-  uint64_t moved = 0;
-  const auto spill = [&](auto part) {
-    for (Node node = 0; node < holdings_.tree().size() && moved < kSpillBytes; ++node) {
-      if (Cell* cell = holdings_.cell_at(node))
-        moved += (cell->*part).spill(kSpillBytes - moved, cell->is_queued ? kept_bytes : 0);
-    }
-  };
-  spill(&Cell::done);
-  spill(&Cell::found);
-  spill(&Cell::frontier);
-  return moved;
-}
-
-// At first, whatever is still filling keeps its last block. With no room on disk, a fresh start after a loss
-// is better than one now.
-bool Owner::make_room() {
-  if (now_us_ < next_spill_us_ || store_.arena.fill() < kAmpleFill) return false;
-  const bool is_crowded = store_.arena.crowded();
-  store_.file.forget_refusals();
-  const bool has_moved =
-      spill_copies(shard::kSegmentBytes) > 0 ||
-      (is_crowded && (spill_cells(shard::kSegmentBytes) > 0 || spill_copies(0) + spill_cells(0) > 0));
-  if (!has_moved) next_spill_us_ = now_us_ + pace_.slice_us;
-  if (is_crowded && !has_moved && post_.keeps()) post_.stop_keeping();
-  charge(Activity::kSaving);
-  return has_moved;
 }
 
 void Owner::expand() {
@@ -293,10 +249,17 @@ bool Owner::work() {
   now_us_ = setup_.now_us();
   bool worked = obey();
   if (has_started()) {
-    worked = make_room() || worked;
+    if (space_.make(now_us_)) {
+      charge(Activity::kSaving);
+      worked = true;
+    }
     worked = take_parcels() || worked;
     while (!steps_.is_midway() && holdings_.split_a_large_cell()) charge(Activity::kMoving);
     worked = search() || worked;
+    if (backlog() == 0 && !holdings_.is_settled()) {
+      holdings_.settle();
+      worked = has_traffic_ = true;
+    }
     const bool had_post = !post_.is_empty();
     worked = post_.flush(now_us_, backlog_us()) || worked;
     has_traffic_ = has_traffic_ || had_post;
@@ -336,7 +299,7 @@ void Owner::report() {
   next_ = {.orders = report.orders, .answers = report.answers, .searching_us = report.searching_us};
   report.is_idle = is_idle();
   report.least_band = to_file_.size() + to_expand_.size() > 0 ? 0 : holdings_.least_band();
-  report.is_short_of_memory = store_.arena.fill() > kShortFill;
+  report.fill = space_.fill();
   report.backlog_us = backlog_us();
   report.found = books_.inserted.total().count;
   report.expanded = expanded_;

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "cells/owner/holdings.h"
+#include "cells/owner/room.h"
 #include "cells/tree/survey.h"
 #include "search/common/time_account.h"
 
@@ -48,9 +49,6 @@ class Owner {
   void lose(MemberId member);
   bool take_parcels();
   void take_parcel(Peer& from, std::string_view payload);
-  bool make_room();
-  uint64_t spill_copies(uint64_t kept_bytes);
-  uint64_t spill_cells(uint64_t kept_bytes);
   bool search();
   void expand();
 
@@ -72,6 +70,7 @@ class Owner {
   Store store_{setup_.shard_options(), steps_.words};
   Post post_{setup_, links_, books_, store_};
   Holdings holdings_{setup_, steps_, books_, store_, post_};
+  Room space_{setup_, store_, post_, holdings_};
   Pile to_file_{store_};  // These two are owed for a loss.
   Pile to_expand_{store_};
 
@@ -90,7 +89,6 @@ class Owner {
   uint64_t transitions_ = 0;
   double recent_us_ = 0;  // What so many states have lately taken.
   double recent_states_ = 0;
-  uint64_t next_spill_us_ = 0;
   uint64_t worked_us_ = 0;  // When it last searched,
   bool is_busy_ = false;    // and whether it could then have gone on.
 

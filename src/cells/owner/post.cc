@@ -1,7 +1,7 @@
 #include "cells/owner/post.h"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 namespace ringcheck::cells {
 namespace {
@@ -31,8 +31,14 @@ void Post::send(Peer& to, std::string_view head, std::string_view body) {
 }
 
 void Post::send_outlet(Peer& to) {
-  send(to, search::encode(Parcel::kStates, std::exchange(to.unsent, {})), to.outlet.bytes());
-  to.outlet = shard::RecordWriter(store_.words);
+  send(to, search::encode(Parcel::kStates, to.unsent), to.outlet.bytes());
+  empty_outlet(to);
+}
+
+void Post::empty_outlet(Peer& peer) {
+  if (keeps_) peer.kept.add(peer.outlet.bytes(), peer.unsent.count);
+  peer.unsent = {};
+  peer.outlet = shard::RecordWriter(store_.words);
 }
 
 // Messages are paced, and the outlet that has waited most, by its bytes and its age, goes first. A member
@@ -70,18 +76,19 @@ bool Post::flush(uint64_t now_us, uint64_t backlog_us) {
 
 void Post::lose(Peer& peer) {
   peer.is_lost = true;
-  peer.outlet = shard::RecordWriter(store_.words);
+  empty_outlet(peer);
   std::erase(waiting_, &peer);
   links_.drop(peer.id);
 }
 
-void Post::stop_keeping() {
-  keeps_ = false;
+bool Post::stop_keeping() {
+  if (!std::exchange(keeps_, false)) return false;
   for (auto& [id, peer] : peers_) {
     if (peer.is_lost) continue;
     peer.kept.clear();
     peer.trusted.clear();
   }
+  return true;
 }
 
 void Post::describe(Report& report) const {

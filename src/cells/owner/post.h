@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cells/common/messages.h"
-#include "cells/owner/store.h"
+#include "cells/owner/pile.h"
 #include "search/links/links.h"
 #include "shard/encoding/record_stream.h"
 
@@ -29,7 +29,7 @@ struct Peer {
   Tally unsent;
   uint64_t since_us = 0;  // When the first of those came.
 
-  Pile kept;     // All that it was sent or given.
+  Pile kept;     // All that it was sent or given, but for the outlet.
   Pile trusted;  // All that it gave as done.
 };
 
@@ -44,9 +44,8 @@ class Post {
   void add(Peer& to, const shard::Probe& probe, uint32_t band) {
     const Tally tally = probe.fingerprint.tally(probe.progress);
     to.account.out.successors.of_band[band] += tally;
-    if (keeps_ || to.is_lost) to.kept.add(probe);
     if (to.is_lost) [[unlikely]] {
-      return;
+      return to.kept.add(probe.record);
     }
     if (to.unsent.count == 0) {
       to.since_us = now_us_;
@@ -67,12 +66,13 @@ class Post {
   void describe(Report& report) const;
 
   bool keeps() const { return keeps_; }
-  // Frees the copies, and makes no more.
-  void stop_keeping();
+  // Frees the copies, and makes no more. False if it has already.
+  bool stop_keeping();
 
  private:
   search::PeerLane& lane_to(const Peer& peer) { return links_.to(peer.id, search::Lane::kLevels); }
   void send_outlet(Peer& to);
+  void empty_outlet(Peer& peer);
 
   bool keeps_;
   const MemberId self_;

@@ -1,0 +1,40 @@
+// Decides what a member gives up when its memory is short, from the cheapest to the dearest:
+//
+//   1. The logs of its cells and its copies go to disk. Only a split, a gift or a loss reads them.
+//   2. The states that wait go there, and then the coldest tables, as by levels.
+//   3. With the disk full too, the coldest cells drop their logs. They are then pinned to this member.
+//   4. It drops its copies, so that a loss sends the group back.
+//
+// None of that can hide a state. What comes back from disk has its checksum, and the books still count what
+// is dropped: a gift or a recovery that lacks it fails the audit. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cells/owner/holdings.h"
+
+namespace ringcheck::cells {
+
+class Room {
+ public:
+  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings)
+      : setup_(setup), store_(store), post_(post), holdings_(holdings) {}
+
+  // Does a few milliseconds of that, if any is due. True if it did.
+  bool make(uint64_t now_us);
+  // How much is in use of what it can hold without going past step 1.
+  double fill() const;
+
+ private:
+  bool spill_piles(const std::vector<Cell*>& cells);
+  bool pin_cold_cells(std::vector<Cell*> cells) const;
+
+  const search::MemberSetup& setup_;
+  Store& store_;
+  Post& post_;
+  Holdings& holdings_;
+  uint64_t next_try_us_ = 0;
+};
+
+}  // namespace ringcheck::cells

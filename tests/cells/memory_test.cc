@@ -1,0 +1,118 @@
+// A proof by cells that outgrows its memory, and then its disk.
+#include "cells/proofs.h"
+
+namespace ringcheck {
+namespace {
+
+TEST(CellMemory, StatesGoToDiskAndTablesStay) {
+  const LanesOptions lanes{.lanes = 5, .length = 9, .back_edges = true, .padding_words = 120};
+  MemberConfig config = cells_config(lanes);
+  config.memory_bytes = 3'000'000;
+  config.tuning.cell_states = 1 << 18;
+  config.tuning.slice_states = 64;
+  TestGroup group(lanes_model(lanes), config);
+  group.scratch = std::make_unique<MemoryScratch>();
+  begin_with(group, 2);
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+  EXPECT_TRUE(group.leader().status().by_cells);
+  EXPECT_GT(group.scratch->written_bytes, 0);
+}
+
+TEST(CellMemory, TheBandsThatAreBehindAreFreed) {
+  const LanesOptions lanes{.lanes = 4, .length = 16, .progress_lanes = 1, .back_edges = true};
+  const auto peak_bytes = [&](uint64_t memory_bytes, uint64_t final_progress) {
+    MemberConfig config = cells_config(lanes);
+    config.memory_bytes = memory_bytes;
+    config.final_progress = final_progress;
+    config.tuning.slice_states = 64;
+    TestGroup group(lanes_model(lanes), config);
+    begin_with(group, 3);
+    uint64_t peak = 0;
+    group.run_until([&] { return peak = std::max(peak, group.leader().status().group_memory_bytes), false; });
+    expect_same_proof(group.finish(), on_one_thread(lanes));
+    EXPECT_TRUE(group.leader().status().by_cells);
+    return peak;
+  };
+  const uint64_t in_one_band = peak_bytes(256 << 20, 0);
+  EXPECT_LT(peak_bytes(in_one_band / 5, 15), in_one_band / 2);
+}
+
+TEST(CellMemory, AProofThatOutgrowsItsCellsGoesOnByLevels) {
+  MemberConfig config = cells_config();
+  config.memory_bytes = 120'000;
+  config.final_progress = 0;
+  TestGroup group(lanes_model(long_lanes()), config);
+  begin_with(group, 2);
+  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+  EXPECT_FALSE(group.leader().status().by_cells);
+}
+
+// 117,649 states in one band, so that none is ever freed.
+class CellOverflow : public testing::Test {
+ protected:
+  static constexpr uint64_t kStates = 117'649;
+  static constexpr uint64_t kMembers = 3;
+  const LanesOptions lanes{.lanes = 6, .length = 7, .back_edges = true, .padding_words = 6};
+
+  void begin(uint64_t memory_bytes_a_state, uint64_t disk_bytes_a_state) {
+    group.config.memory_bytes = memory_bytes_a_state * kStates / kMembers;
+    group.config.disk_bytes = disk_bytes_a_state * kStates / kMembers;
+    group.config.tuning.cell_states = 1 << 18;
+    group.config.tuning.slice_states = 64;
+    group.config.tuning.window_bytes = 16 << 10;
+    group.scratch = std::make_unique<MemoryScratch>(disk_bytes_a_state * kStates);
+    begin_with(group, kMembers);
+  }
+
+  SearchOutcome finish() {
+    static const SearchOutcome by_levels = on_one_thread(lanes);
+    const SearchOutcome outcome = group.finish();
+    expect_same_states(outcome, by_levels);
+    EXPECT_TRUE(group.leader().status().by_cells);
+    return outcome;
+  }
+
+  TestGroup group{lanes_model(lanes), cells_config(lanes)};
+};
+
+TEST_F(CellOverflow, TablesGoToDiskToo) {
+  begin(12, 400);
+  EXPECT_EQ(finish().recoveries, 0);
+}
+
+TEST_F(CellOverflow, WithNoDiskOnlyTablesStay) {
+  begin(40, 0);
+  EXPECT_EQ(finish().recoveries, 0);
+}
+
+TEST_F(CellOverflow, LogsMakeWayForTablesOnAFullDisk) {
+  begin(20, 30);
+  EXPECT_EQ(finish().recoveries, 0);
+  EXPECT_GT(group.scratch->refusals, 0);
+}
+
+TEST_F(CellOverflow, ALossCostsOnlyThatMembersShare) {
+  begin(12, 400);
+  for (const uint64_t states : {kStates / 2, kStates * 3 / 4}) {
+    group.run_until([&] { return group.leader().status().states > states; });
+    group.kill(any_follower(group));
+    begin_with(group, 1);
+    uint64_t least = UINT64_MAX;
+    const uint64_t end_us = group.now_us + 50'000;
+    group.run_until(
+        [&] { return least = std::min(least, group.leader().status().states), group.now_us > end_us; });
+    EXPECT_GT(least, states / 3);
+  }
+  finish();
+  EXPECT_EQ(group.leader().status().failed_checks, 0);
+}
+
+TEST_F(CellOverflow, ADamagedPageChangesNoAnswer) {
+  begin(12, 400);
+  group.scratch->damaged_read = 200;
+  finish();
+  EXPECT_GT(group.scratch->reads, group.scratch->damaged_read);
+}
+
+}  // namespace
+}  // namespace ringcheck
