@@ -76,7 +76,7 @@ class CellOverflow : public testing::Test {
 };
 
 TEST_F(CellOverflow, TablesGoToDiskToo) {
-  begin(12, 400);
+  begin(18, 400);
   EXPECT_EQ(finish().recoveries, 0);
 }
 
@@ -92,7 +92,7 @@ TEST_F(CellOverflow, LogsMakeWayForTablesOnAFullDisk) {
 }
 
 TEST_F(CellOverflow, ALossCostsOnlyThatMembersShare) {
-  begin(12, 400);
+  begin(18, 400);
   for (const uint64_t states : {kStates / 2, kStates * 3 / 4}) {
     group.run_until([&] { return group.leader().status().states > states; });
     group.kill(any_follower(group));
@@ -108,7 +108,7 @@ TEST_F(CellOverflow, ALossCostsOnlyThatMembersShare) {
 }
 
 TEST_F(CellOverflow, ADamagedPageChangesNoAnswer) {
-  begin(12, 400);
+  begin(18, 400);
   group.scratch->damaged_read = 200;
   finish();
   EXPECT_GT(group.scratch->reads, group.scratch->damaged_read);

@@ -28,8 +28,11 @@ struct Pile::Reading {
 // The last page doubles until it is a segment, so that small piles stay small.
 void Pile::append(std::string_view bytes) {
   while (!bytes.empty()) {
-    if (pages_.empty() || pages_.back().data == nullptr || pages_.back().used == shard::kSegmentBytes)
+    if (pages_.empty() || pages_.back().data == nullptr || pages_.back().used == shard::kSegmentBytes) {
+      // A split or a gift fills it faster than Room is asked.
+      if (!pages_.empty() && store_.arena.crowded()) spill(UINT64_MAX, true);
       pages_.emplace_back();
+    }
     Page& page = pages_.back();
     const size_t used = std::min(page.used + bytes.size(), shard::kSegmentBytes);
     if (used > page.bytes) {

@@ -34,7 +34,9 @@ struct Store {
 };
 
 inline void add_state(shard::LevelStates& states, const shard::Probe& probe) {
-  if (!states.add(probe.record, probe.fingerprint, probe.progress)) throw std::bad_alloc();
+  while (!states.add(probe.record, probe.fingerprint, probe.progress)) [[unlikely]] {
+    if (states.spill(UINT64_MAX, 0) == 0) throw std::bad_alloc();
+  }
 }
 
 }  // namespace ringcheck::cells
