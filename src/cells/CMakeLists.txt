@@ -1,1 +1,1 @@
-ringcheck_layer(cells rc_search)
+ringcheck_layer(cells rc_stretch)

@@ -114,7 +114,7 @@ MemberStatus CellMember::status() const {
   MemberStatus status;
   status.phase = owner_ && owner_->has_started() ? MemberPhase::kSearching : MemberPhase::kForming;
   status.term = group_.links() != nullptr ? group_.assignment().term : 0;
-  status.by_stretches = status.by_cells = true;
+  status.by = SearchBy::kCells;
   if (owner_) {
     status.memory_bytes = owner_->memory_bytes();
     status.disk_bytes = owner_->disk_bytes();

@@ -89,10 +89,10 @@ class SearchProgress {
 };
 
 std::string search_progress(uint64_t states, uint64_t depth, uint64_t width, double states_per_s,
-                            const std::optional<StateRange>& expected = {}, bool by_stretches = false) {
+                            const std::optional<StateRange>& expected = {}, bool is_unordered = false) {
   return fmt::format("{}{}, {} {}, {} wide, {} states/s", counted(states, "state"),
                      expected ? of_expected(expected->least, expected->most) : "",
-                     by_stretches ? "message" : "depth", depth, with_commas(width),
+                     is_unordered ? "message" : "depth", depth, with_commas(width),
                      with_commas(static_cast<uint64_t>(states_per_s)));
 }
 
@@ -160,7 +160,7 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
             ? fmt::format("found a violation; {} of its trace so far", counted(status.traced_steps, "step"))
             : fmt::format("{}{}, {} MiB", name,
                           search_progress(status.states, status.level, status.width, status.states_per_second,
-                                          status.expected_states, status.by_stretches),
+                                          status.expected_states, status.is_unordered()),
                           with_commas(status.group_memory_bytes >> 20)));
   };
   model = compile_search(due, {alarm.token(), children.alone});

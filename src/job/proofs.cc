@@ -1,9 +1,9 @@
 #include "job/proofs.h"
 
+#include "cells/make_member.h"
 #include "job/final_progress.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
-#include "stretch/make_member.h"
 
 namespace ringcheck {
 namespace {

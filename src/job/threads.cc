@@ -12,7 +12,7 @@
 
 #include "base/memory_limit.h"
 #include "base/work_time.h"
-#include "stretch/make_member.h"
+#include "cells/make_member.h"
 
 namespace ringcheck {
 namespace {
@@ -172,7 +172,6 @@ class ThreadGroup {
     config.tuning.partitions = kPartitionsPerThread * threads_;
     config.tuning.direct_members = kDirectThreads;
     config.tuning.message_us = kMessageUs;
-    config.tuning.by_cells |= are_cells_switched_on();
     const uint64_t link_bytes = options_.memory_bytes / kLinksShare / threads_ / threads_;
     config.tuning.window_bytes =
         std::min<uint64_t>(config.tuning.window_bytes, std::max<uint64_t>(link_bytes, 16 << 10));

@@ -173,7 +173,8 @@ void check_fit(State& state, JobEntry& job) {
   const double filled = static_cast<double>(job.progress.group_memory_bytes) /
                         (kMemoryFill * static_cast<double>(std::max<uint64_t>(state.memory_bytes, 1)));
   // A proof with fewer members would only have fewer stretches open.
-  const uint32_t in_memory = state.in_service == 0 || job.progress.by_stretches ? 1 : std::ceil(filled);
+  const uint32_t in_memory =
+      state.in_service == 0 || job.progress.by == SearchBy::kStretches ? 1 : std::ceil(filled);
   // A need grows by half at least, since each step costs a move.
   uint32_t& peak = job.note.peak_need;
   if (const uint32_t need = std::max(job.progress.needed_members, in_memory); need > peak)
@@ -190,7 +191,7 @@ void check_fit(State& state, JobEntry& job) {
   };
   if (std::ranges::any_of(job.members, is_crowded)) {
     job.crowded_until_ms = state.now_ms + kCrowdedMs;
-    job.crowded_stretches |= job.progress.by_stretches;
+    job.crowded_stretches |= job.progress.is_unordered();
   }
   if (job.is_in(MemberPhase::kNeedsRoom) && job.phase != Phase::kSuspending && !job.found) {
     take_shortage(state, job);

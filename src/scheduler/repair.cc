@@ -100,7 +100,7 @@ std::vector<Accusation> accusations(const State& state, JobEntry& job) {
 // But it also shows where the cut runs. This gives the members on the smaller side.
 std::set<MemberId> lesser_side(JobEntry& job, const std::vector<Accusation>& open) {
   const auto is_leaders = [&](const Accusation& a) { return a.first == job.leader; };
-  const bool speaks_to_all = job.progress.by_stretches || job.progress.phase == MemberPhase::kForming;
+  const bool speaks_to_all = job.progress.is_unordered() || job.progress.phase == MemberPhase::kForming;
   if (std::ranges::none_of(open, is_leaders) || !(speaks_to_all || std::ranges::all_of(open, is_leaders)))
     return {};
   const std::vector<MemberId>& suspects = job.member(job.leader)->report.status.suspects;

@@ -56,25 +56,26 @@ void take_progress(State& state, JobEntry& job, const MemberStatus& status) {
     job.progress.states = before.states;
   }
   note_lost_work(job, before.states);
-  note.had_stretches |= status.by_stretches;
+  note.had_stretches |= status.is_unordered();
   // Fewer members would only have fewer stretches open.
   const uint64_t needed_bytes =
-      status.group_memory_bytes / (status.by_stretches && !status.by_cells ? job.members.size() : 1);
+      status.group_memory_bytes / (status.by == SearchBy::kStretches ? job.members.size() : 1);
   if (std::bit_width(needed_bytes) > std::bit_width(note.peak_bytes) && note.large)
     state.unsaved.insert({Record::kNote, job.id()});
   note.peak_bytes = std::max(note.peak_bytes, needed_bytes);
   // Until it has caught up with the search before, that one is the better guide.
-  const bool is_blind = status.by_stretches ? status.width == 0
-                                            : status.level_work_s == 0 || status.states < job.earlier_states;
+  const bool is_blind = status.is_unordered()
+                            ? status.width == 0
+                            : status.level_work_s == 0 || status.states < job.earlier_states;
   if (is_blind) {
     job.progress.level_work_s = std::max(status.level_work_s, before.level_work_s);
     job.progress.ahead_s = before.ahead_s;
     job.progress.useful_members = std::max(status.useful_members, before.useful_members);
   }
-  if (!status.by_stretches) sample_level(job, status);
+  if (!status.is_unordered()) sample_level(job, status);
   if (job.progress_term != job.term || job.changed()) return;
   // Members of a search by stretches are released one by one, and most of them soon.
-  if (status.by_stretches && state.now_ms - job.assigned_ms < state.move_ms(job, job.size()) &&
+  if (status.is_unordered() && state.now_ms - job.assigned_ms < state.move_ms(job, job.size()) &&
       2 * std::ssize(status.released) <= std::ranges::count_if(job.members, &MemberEntry::leaving))
     return;
   for (const MemberId id : status.released) {

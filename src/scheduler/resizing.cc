@@ -57,7 +57,7 @@ bool is_counted_on(const State& state, const WorkerEntry& worker) {
 bool growth_pays(const State& state, const Allotment& share, uint32_t more) {
   const JobEntry& job = *share.job;
   const bool is_little = kLeastGrowth * more < job.size();
-  if (job.progress.by_stretches)
+  if (job.progress.is_unordered())
     return state.now_ms - job.assigned_ms >= state.move_ms(job, job.size()) / (is_little ? 1 : kLeastGrowth);
   if (!job.is_steady() || (is_little && more < short_of(job, share.most))) return false;
   const uint32_t size = std::max(job.size(), 1U);
@@ -137,7 +137,8 @@ class Resizer {
                 [](const Allotment& s) { return std::pair(1.0 * s.job->size() / s.target, s.job->id()); });
     for (const Allotment& share : running_) grow(share);
     sort_by_key(running_, [&](const Allotment& s) {
-      return std::tuple(s.job->progress.by_cells, state_.move_ms(*s.job, s.target), s.job->id());
+      return std::tuple(s.job->progress.by == SearchBy::kCells, state_.move_ms(*s.job, s.target),
+                        s.job->id());
     });
     for (const Allotment& share : running_) {
       shrink(share);
@@ -168,7 +169,7 @@ class Resizer {
     std::erase_if(free_, [&](WorkerEntry* worker) {
       if (count == 0 || !state_.suits(job, *worker) || !suits(*worker)) return false;
       // In a search by stretches, nobody waits for a member that compiles.
-      const bool joins_now = is_forming(job) || job.progress.by_stretches || has_part(job, *worker);
+      const bool joins_now = is_forming(job) || job.progress.is_unordered() || has_part(job, *worker);
       joins_now ? state_.settle(job, *worker) : state_.recruit(job, *worker);
       --count;
       return true;
@@ -314,7 +315,8 @@ class Resizer {
       state_.dismiss_recruits(job);
     }
     // One whose leavers' work is lost gives up no more than it must.
-    const size_t most = job.progress.by_cells && !is_cheap ? std::min<size_t>(lacking_ - supply, size) : size;
+    const size_t most =
+        job.progress.by == SearchBy::kCells && !is_cheap ? std::min<size_t>(lacking_ - supply, size) : size;
     coming_ += release_down_to(job, std::max<uint32_t>(share.target, size - most));
   }
 
@@ -333,7 +335,7 @@ class Resizer {
     JobEntry& job = *share.job;
     const uint32_t supply = free_.size() + coming_;
     const uint32_t wanted = lacking_ + (state_.reserve() + 1) / 2;
-    if (supply >= wanted || !job.progress.by_stretches || job.progress.by_cells || !job.is_steady() ||
+    if (supply >= wanted || job.progress.by != SearchBy::kStretches || !job.is_steady() ||
         job.size() <= share.target)
       return;
     coming_ += release_down_to(job, job.size() - std::min(wanted - supply, job.size() - share.target));
@@ -343,7 +345,7 @@ class Resizer {
   void replace_slow(const Allotment& share) {
     JobEntry& job = *share.job;
     if (!job.is_in(MemberPhase::kSearching) || job.progress.term != job.term) return;
-    if (job.progress.by_stretches) return;                       // It is dealt less, and nobody waits for it.
+    if (job.progress.is_unordered()) return;                     // It is dealt less, and nobody waits for it.
     if (job.progress.slow.size() > 2 + job.size() / 16) return;  // So many are noise.
     for (const MemberId id : job.progress.slow) {
       if (job.member(id) == nullptr || !job.member(id)->stays() || !job.member(id)->worker->guests.empty())

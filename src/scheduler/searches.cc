@@ -19,7 +19,7 @@ void trim_group(State& state, JobEntry& job) {
   if (job.phase == Phase::kDescribing && job.spec->workers > 1) state.remove_members(job);
   for (const MemberEntry& member : std::vector(job.members.rbegin(), job.members.rend())) {
     // The next search may go by levels, which so many would only slow.
-    const bool is_spare = job.progress.by_stretches && member.id != job.leader && job.size() > job.need();
+    const bool is_spare = job.progress.is_unordered() && member.id != job.leader && job.size() > job.need();
     if ((member.leaving || is_spare) && !member.drains()) state.remove_member(job, *member.worker);
   }
   for (const auto& [name, holder] : std::map(job.holders)) {
@@ -59,7 +59,7 @@ JobNote lasting_part(JobNote note) {
 
 void begin_search(State& state, JobEntry& job, std::vector<uint8_t> stage, std::string purpose) {
   trim_group(state, job);
-  if (job.progress.by_stretches) job.progress = {};
+  if (job.progress.is_unordered()) job.progress = {};
   job.note = lasting_part(std::move(job.note));
   ++job.note.searches;
   job.note.purpose = std::move(purpose);

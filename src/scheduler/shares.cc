@@ -42,7 +42,7 @@ bool has_had_its_turn(const State& state, const JobEntry& job) {
   const bool ends_soon = job.found || !job.note.finding.empty() ||
                          (ahead_ms > 0 && ahead_ms < 2 * static_cast<double>(elapsed_ms));
   const auto lacks_disk = [](const MemberEntry& member) { return member.worker->disk_fill() > 0.5; };
-  return !ends_soon && job.note.admitted != 1 && !job.progress.by_cells &&
+  return !ends_soon && job.note.admitted != 1 && job.progress.by != SearchBy::kCells &&
          std::ranges::none_of(job.members, lacks_disk);
 }
 
@@ -174,8 +174,8 @@ std::vector<double> work_of(const std::vector<Allotment>& shares) {
     const JobEntry& job = *share.job;
     const double ahead_s = work_ahead_s(job);
     const double sign_s = kLevelWeight * std::sqrt(job.progress.level_work_s);
-    work_s.push_back(job.progress.by_stretches ? (ahead_s > 0 ? ahead_s : work_done_s(job)) + sign_s
-                                               : ahead_s * kLevelDrag + sign_s);
+    work_s.push_back(job.progress.is_unordered() ? (ahead_s > 0 ? ahead_s : work_done_s(job)) + sign_s
+                                                 : ahead_s * kLevelDrag + sign_s);
     if (share.need == 0) continue;
     if (ahead_s > 0) {
       known_s += work_s.back();
@@ -237,7 +237,7 @@ std::vector<Allotment> share_out(State& state, const std::vector<JobEntry*>& lar
     }
     const uint32_t most =
         granted == 0 ? 0 : std::max(need, most_useful(state, *job, state.jobs.size() > large.size()));
-    const uint32_t kept = job->progress.by_cells || state.may_shrink(*job) ? 0 : job->size();
+    const uint32_t kept = job->progress.by == SearchBy::kCells || state.may_shrink(*job) ? 0 : job->size();
     promised += std::min(std::max(need + need / 2, kept), most) - granted;
     left -= granted;
     usable += most;

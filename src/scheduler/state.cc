@@ -153,7 +153,7 @@ int64_t State::elapsed_ms(const JobEntry& job) const {
 }
 
 int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
-  if (job.progress.by_stretches) return options.regroup_ms + kChangeGapMsPerMember * job.size();
+  if (job.progress.is_unordered()) return options.regroup_ms + kChangeGapMsPerMember * job.size();
   const uint64_t few = std::max(std::min(size, job.size()), 1U);
   const uint64_t many = std::max({size, job.size(), 1U});
   // Waypoints move too, and are most of what a deep job has.
@@ -163,9 +163,10 @@ int64_t State::move_ms(const JobEntry& job, uint32_t size) const {
 }
 
 bool State::may_shrink(const JobEntry& job) const {
-  if (job.progress.by_cells && kSearchPerShrink * work_done_s(job) > std::max(work_ahead_s(job), kCheapWorkS))
+  if (job.progress.by == SearchBy::kCells &&
+      kSearchPerShrink * work_done_s(job) > std::max(work_ahead_s(job), kCheapWorkS))
     return false;
-  const int64_t moves = job.progress.by_stretches ? 1 : kSearchPerShrink;
+  const int64_t moves = job.progress.is_unordered() ? 1 : kSearchPerShrink;
   return now_ms - job.assigned_ms >= moves * move_ms(job, job.size());
 }
 

@@ -29,7 +29,7 @@ bool is_full(const State& state, const WorkerEntry& worker) {
 
 // How many members wait while this worker serves a guest. In a proof, they wait only for the dealer.
 size_t held_up_on(const JobEntry& large, const WorkerEntry& worker) {
-  if (!large.progress.by_stretches) return large.members.size();
+  if (!large.progress.is_unordered()) return large.members.size();
   const auto leader = std::ranges::find(large.members, large.leader, &MemberEntry::id);
   return leader != large.members.end() && leader->worker != &worker ? 1 : large.members.size();
 }

@@ -19,7 +19,7 @@ uint64_t rate_of(const JobEntry& job) {
 }
 
 std::optional<uint32_t> depth_of(const MemberStatus& progress) {
-  return progress.by_stretches ? std::nullopt : std::optional(std::max(progress.closed_levels, 1U) - 1);
+  return progress.is_unordered() ? std::nullopt : std::optional(std::max(progress.closed_levels, 1U) - 1);
 }
 
 // What keeps the job from closing new levels, if anything.
@@ -34,7 +34,7 @@ std::string delay_of(const State& state, const JobEntry& job) {
   const bool has_logs = !job.holders.empty() && job.note.best_levels > 0 && !job.found;
   if (job.phase == Phase::kSuspending || (job.members.empty() && has_logs))
     return fmt::format("{}; it is set aside at {} {}", job.waiting,
-                       progress.by_stretches ? "message" : "depth", levels - 1);
+                       progress.is_unordered() ? "message" : "depth", levels - 1);
   if (job.members.empty()) return job.waiting;
   if (job.unsent != nullptr && state.now_ms - job.assigned_ms > kBeatMs)
     return "the store to save its workers' names";
@@ -43,7 +43,7 @@ std::string delay_of(const State& state, const JobEntry& job) {
   }
   if (progress.phase == MemberPhase::kNeedsRoom) return "more workers, as it is out of room";
   if (progress.phase != MemberPhase::kSearching || progress.level + 2 >= levels) return "";
-  return fmt::format("{} {} to {} to be searched again", progress.by_stretches ? "messages" : "levels",
+  return fmt::format("{} {} to {} to be searched again", progress.is_unordered() ? "messages" : "levels",
                      progress.level, levels - 1);
 }
 

@@ -43,10 +43,6 @@ struct SearchTuning {
   uint64_t stretch_us = 1'000'000;       // About the work of a stretch, unless one value of progress is more.
   uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
 
-  // Proofs go by cells, which is two to five times as fast on 128 workers. It is off until cells have
-  // checkpoints, since a power cut or being set aside means a fresh start. Turn it on for wide jobs that each
-  // keep their workers. See journal/cells.md.
-  bool by_cells = false;
   uint64_t most_cell_progress = 512;  // A longer proof is faster by stretches, and takes less memory.
   uint32_t cell_states = 1 << 20;     // A cell that has more is split.
   uint32_t survey_states = 80;        // That a survey takes of one band, for each member.
@@ -107,20 +103,26 @@ enum class MemberPhase : uint8_t {
   kSuspended,
 };
 
-// The leader's status speaks for the job. From the others, only `suspects`, `large` and their own use of
-// memory and disk matter.
 struct StateRange {
   uint64_t least = 0;
   uint64_t most = 0;
 };
 
+enum class SearchBy : uint8_t {
+  kLevels,
+  kStretches,  // Each member holds only the stretch that it has open.
+  kCells,      // The group holds all states, and a leaver's are searched again or handed over.
+};
+
+// The leader's status speaks for the job. From the others, only `suspects`, `large` and their own use of
+// memory and disk matter.
 struct MemberStatus {
+  // If so, members join without a stop, and the levels and widths below are values of progress.
+  bool is_unordered() const { return by != SearchBy::kLevels; }
+
   MemberPhase phase = MemberPhase::kForming;
   uint64_t term = 0;  // Of the latest assignment that has taken effect.
-  // If so, members come and go without a stop, and the levels and widths below are values of progress.
-  bool by_stretches = false;
-  // Then that is set too. But the group holds all states, and those of a leaver are searched again.
-  bool by_cells = false;
+  SearchBy by = SearchBy::kLevels;
   // The rows of the ledger: the levels ever closed. A retry is fruitless only if neither this nor
   // `traced_steps` has grown.
   uint32_t closed_levels = 0;

@@ -1,1 +1,1 @@
-ringcheck_layer(stretch rc_cells)
+ringcheck_layer(stretch rc_search)

@@ -102,7 +102,7 @@ MemberStatus StretchMember::status() const {
   const bool has_epoch = group_.links() != nullptr;
   status.phase = has_epoch ? MemberPhase::kSearching : MemberPhase::kForming;
   status.term = has_epoch ? group_.assignment().term : 0;
-  status.by_stretches = true;
+  status.by = SearchBy::kStretches;
   status.memory_bytes = owner_.memory_bytes();
   status.disk_bytes = vault_.bytes();
   status.large = effort_.is_large || effort_.searching_us >= setup_.config.tuning.large_us;

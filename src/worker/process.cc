@@ -20,7 +20,6 @@
 #include "language/frontend.h"
 #include "net/secrets.h"
 #include "report/result.h"
-#include "stretch/make_member.h"
 #include "worker/log_folder.h"
 #include "worker/own_secret.h"
 #include "worker/peer_links.h"
@@ -136,7 +135,6 @@ class Process final : public WorkerHost {
                         .is_spot = options.lifetime_s > 0,
                         .was_revoked = is_marked_revoked(dir_),
                         .former_secrets = secret_.former};
-    config.tuning.by_cells = are_cells_switched_on();
     if (options.lifetime_s > 0) config.tuning.least_losses_per_worker_s = 1.0 / options.lifetime_s;
     spdlog::info("worker {} of build {} at {}, with {} MiB of memory and {} MiB of disk", config.name,
                  build_id(), config.address, config.memory_bytes >> 20, config.disk_bytes >> 20);

@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "cells/make_member.h"
 #include "job/child_process.h"
 #include "report/result.h"
 #include "search/member.h"
-#include "stretch/make_member.h"
 
 namespace ringcheck::fleet {
 namespace {
@@ -297,7 +297,8 @@ void Task::review() {
 
 bool Task::outgrown() const {
   if (!trial() || found_.has_value()) return false;
-  if (status_.by_stretches && status_.ahead_s * 1e6 > 4 * static_cast<double>(config_.trial_us)) return true;
+  if (status_.is_unordered() && status_.ahead_s * 1e6 > 4 * static_cast<double>(config_.trial_us))
+    return true;
   return status_.states >= config_.trial_states || status_.phase == MemberPhase::kNeedsRoom ||
          status_.memory_bytes > std::max(config_.memory_bytes / kTrialShare, kLeastTrialBytes) ||
          worked_us_ > config_.trial_us || host_.now_us() - started_us_ > 5 * config_.trial_us;

@@ -95,7 +95,7 @@ TEST(CellAnswers, AProofThatIsStoppedTellsHowFarItGot) {
   TestGroup group(lanes_model(long_lanes()), cells_config());
   begin_with(group, 3);
   group.run_until([&] { return group.leader().status().states > 2'000; });
-  EXPECT_TRUE(group.leader().status().by_cells);
+  EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
   const SearchOutcome outcome = group.leader().partial_outcome("it was cancelled");
   EXPECT_EQ(outcome.verdict, Verdict::kIncomplete);
   EXPECT_EQ(outcome.cause, Cause::kStopped);
@@ -123,7 +123,7 @@ TEST(CellThreads, AnyNumberGivesTheSame) {
     const ThreadOptions options{.threads = threads,
                                 .limits = {.any_order = true},
                                 .spread_after_states = 500,
-                                .tuning = {.by_cells = true, .cell_states = 2'000},
+                                .tuning = {.cell_states = 2'000},
                                 .final_progress = 16};
     expect_same_proof(search_on_threads(lanes_model(lanes), options), on_one_thread(lanes));
   }

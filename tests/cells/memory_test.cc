@@ -14,7 +14,7 @@ TEST(CellMemory, StatesGoToDiskAndTablesStay) {
   group.scratch = std::make_unique<MemoryScratch>();
   begin_with(group, 2);
   expect_same_proof(group.finish(), on_one_thread(lanes));
-  EXPECT_TRUE(group.leader().status().by_cells);
+  EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
   EXPECT_GT(group.scratch->written_bytes, 0);
 }
 
@@ -30,7 +30,7 @@ TEST(CellMemory, TheBandsThatAreBehindAreFreed) {
     uint64_t peak = 0;
     group.run_until([&] { return peak = std::max(peak, group.leader().status().group_memory_bytes), false; });
     expect_same_proof(group.finish(), on_one_thread(lanes));
-    EXPECT_TRUE(group.leader().status().by_cells);
+    EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
     return peak;
   };
   const uint64_t in_one_band = peak_bytes(256 << 20, 0);
@@ -44,7 +44,7 @@ TEST(CellMemory, AProofThatOutgrowsItsCellsGoesOnByLevels) {
   TestGroup group(lanes_model(long_lanes()), config);
   begin_with(group, 2);
   expect_same_proof(group.finish(), on_one_thread(long_lanes()));
-  EXPECT_FALSE(group.leader().status().by_cells);
+  EXPECT_EQ(group.leader().status().by, SearchBy::kLevels);
 }
 
 // 117,649 states in one band, so that none is ever freed.
@@ -68,7 +68,7 @@ class CellOverflow : public testing::Test {
     static const SearchOutcome by_levels = on_one_thread(lanes);
     const SearchOutcome outcome = group.finish();
     expect_same_states(outcome, by_levels);
-    EXPECT_TRUE(group.leader().status().by_cells);
+    EXPECT_EQ(group.leader().status().by, SearchBy::kCells);
     return outcome;
   }
 

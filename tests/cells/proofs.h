@@ -9,7 +9,6 @@ namespace ringcheck {
 inline MemberConfig cells_config(const LanesOptions& lanes = long_lanes()) {
   MemberConfig config = proof_config(lanes);
   config.tuning.long_progress = SearchTuning().long_progress;
-  config.tuning.by_cells = true;
   config.tuning.most_cell_progress = UINT64_MAX;
   config.tuning.cell_states = 128;
   config.tuning.survey_states = 20;

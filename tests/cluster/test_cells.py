@@ -10,14 +10,12 @@ ANSWER = "verdict", "states", "digest", "coverage", "method"
 
 @pytest.fixture(scope="module")
 def three_workers(start_shared_cluster):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv("RINGCHECK_CELLS", "1")
-        return start_shared_cluster(3, "--worker-memory", "1G")
+    return start_shared_cluster(3, "--worker-memory", "1G")
 
 
 @pytest.fixture(scope="module")
 def by_levels(three_workers):
-    [result] = three_workers.jobs("check", *PROOF, "--workers=3")
+    [result] = three_workers.jobs("check", *PROOF, "--workers=3", "--max-depth=10000")
     assert result["verdict"] == "safe" and result["depth"] is not None
     return [result[key] for key in ANSWER]
 

@@ -4,7 +4,7 @@ from graphlib import TopologicalSorter
 from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
-LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "cells", "stretch",
+LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "stretch", "cells",
           "hunt", "induction", "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
 
 

@@ -1,6 +1,6 @@
 add_library(rc_model_fleet STATIC model_fleet.cc)
 target_include_directories(rc_model_fleet PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(rc_model_fleet PUBLIC rc_scheduler rc_stretch)
+target_link_libraries(rc_model_fleet PUBLIC rc_scheduler rc_cells)
 
 ringcheck_test(scheduler rc_model_fleet)
 

@@ -287,7 +287,7 @@ TEST_F(Room, TheWorkerThatEndsAJobWithNoRoomForItsTraceGetsItsWalk) {
 TEST_F(Room, AProofIsTriedOnTheLargestWorkerAloneWhateverItHeldByLevels) {
   add_workers({4, 2});
   submit();
-  reach({.by_stretches = true});
+  reach({.by = SearchBy::kStretches});
   reach({.group_memory_bytes = uint64_t{5} << 30});
   while (scheduler->status(job)->workers < 2) run_out_of_room();
   while (scheduler->status(job)->workers == 2) run_out_of_room();

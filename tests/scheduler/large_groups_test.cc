@@ -85,7 +85,7 @@ class ScriptedProof : public Scripted {
     add_workers({4, 4, 4, 4});
     submit();
     task().outgrown = true;
-    reach({.phase = MemberPhase::kSearching, .by_stretches = true, .width = 9, .useful_members = 4});
+    reach({.phase = MemberPhase::kSearching, .by = SearchBy::kStretches, .width = 9, .useful_members = 4});
   }
 };
 

@@ -373,7 +373,7 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   const double gained = std::min(job.states - search.states, cores * job.states_per_second * kStepMs / 1000);
   search.states += gained;
   search.searched += gained;
-  status.by_stretches = true;
+  status.by = job.by_cells ? SearchBy::kCells : SearchBy::kStretches;
   status.phase = search.states < job.states ? MemberPhase::kSearching : MemberPhase::kFinished;
   status.states = static_cast<uint64_t>(search.states);
   status.level = status.closed_levels = static_cast<uint32_t>(job.messages - messages_left);
@@ -382,7 +382,6 @@ void ModelFleet::deal(Search& search, const Group& group, size_t leader) {
   status.useful_members = static_cast<uint32_t>(
       std::max({1.0, std::min(messages_left / 3, status.ahead_s), std::min(messages_left, cores)}));
   status.useful_members = std::min(status.useful_members, search.spread.most_members());
-  status.by_cells = job.by_cells;
   status.released = static_cast<double>(now_ms_ - search.regrouped_ms) < 1000 * job.stretch_s
                         ? std::vector<MemberId>()
                         : group.assignment.leaving;

@@ -27,7 +27,7 @@ struct ModelJob {
   bool deadlocked = false;           // Its members all wait, until they are started afresh.
   bool lopsided = false;             // The same, for want of room.
   bool unsavable = false;            // Its checkpoints do not fit on its disks.
-  bool is_long = false;              // As in MemberStatus.
+  bool is_long = false;              // Or else by stretches.
   bool poison = false;               // It crashes its leader on reaching 1e5 states.
   double messages = 0;               // If it has any, it goes by stretches,
   double most_cores = 1e9;           // and keeps so many busy.
@@ -35,7 +35,7 @@ struct ModelJob {
   JobId weakens = 0;                 // As in JobSpec.
   bool is_wide = false;              // Its levels form a hill, and its sweep line moves only near the top.
   double stretch_s = 1;              // For so long a member that is told to leave goes on.
-  bool by_cells = false;             // As in MemberStatus.
+  bool by_cells = false;             // Or else by stretches.
   double expected_states = 0;        // As in JobResult. Only a scheduler that starts later learns of it.
 };
 

@@ -108,7 +108,7 @@ class Swarm final : private net::LinkHandler {
     worker.due_ms = worker.reported_ms + kLeaderBeatMs;
     report.outgrown = report.trial && worked_ms >= kTrialMs;
     status.phase = MemberPhase::kSearching;
-    status.by_stretches = true;
+    status.by = SearchBy::kStretches;
     status.term = report.term;
     status.states = worked_ms * kStatesPerMs;
     status.states_per_second = 1000.0 * kStatesPerMs * report.group_size;

@@ -18,12 +18,12 @@
 #include <set>
 #include <utility>
 
+#include "cells/make_member.h"
 #include "compiler/compile.h"
 #include "job/final_progress.h"
 #include "language/frontend.h"
 #include "search/links/frame.h"
 #include "search/memory_disk.h"
-#include "stretch/make_member.h"
 #include "support/meddled_model.h"
 #include "support/proof_reductions.h"
 

@@ -11,9 +11,9 @@
 #include <utility>
 #include <vector>
 
+#include "cells/make_member.h"
 #include "search/member.h"
 #include "search/memory_disk.h"
-#include "stretch/make_member.h"
 #include "support/memory_scratch.h"
 
 namespace ringcheck {

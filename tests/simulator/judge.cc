@@ -78,7 +78,7 @@ void Judge::see(Node node, const fleet::Report& report) {
     if (!status.finding.empty() && !is_finding_of(specimen_of(run.job), status.finding))
       world_.fail(fmt::format("a wrong answer: job {} reports that {}", run.job, status.finding));
     if (status.phase == MemberPhase::kSearching && !ended_searches_.contains({run.job, run.identity})) {
-      if (status.by_stretches && !status.by_cells && run.leader) see_line(run);
+      if (status.by == SearchBy::kStretches && run.leader) see_line(run);
       reached_[run.job] = std::max(reached_[run.job], status.level);
     }
     if (status.phase == MemberPhase::kSuspended) set_aside_.insert(run.job);
@@ -86,7 +86,7 @@ void Judge::see(Node node, const fleet::Report& report) {
     if (status.phase == MemberPhase::kNeedsRoom) on_moment(Moment::kNoRoom, node, run.job);
     const Search& last = specimen_of(run.job).searches.back();
     if (status.phase == MemberPhase::kSearching &&
-        status.level + kLastLevels >= (status.by_stretches ? last.final_progress : last.outcome.depth)) {
+        status.level + kLastLevels >= (status.is_unordered() ? last.final_progress : last.outcome.depth)) {
       on_moment(Moment::kLastLevels, node, run.job);
     }
   }
@@ -257,7 +257,7 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
     world_.fail(fmt::format("a wrong answer: job {} has {}", job, wrong));
   }
   if (outcome.unordered && outcome.verdict == Verdict::kSafe)
-    world_.count(scenario_.worker.tuning.by_cells ? "proofs by cells" : "proofs by stretches");
+    world_.count(scenario_.worker.tuning.most_cell_progress > 0 ? "proofs by cells" : "proofs by stretches");
   if (coarsened_.erase(job) > 0) world_.count("outcomes of a second try with fewer partitions");
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   if (!specimen.search_at(stage).limits.traces)

@@ -130,8 +130,10 @@ Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells) {
   tuning.stretch_us = spread(dice, 1, 4096);
   if (dice.chance(10)) tuning.most_value_states = spread(dice, 16, 256);
   for (Submission& job : scenario.jobs) job.spec.workers = dice.chance(30) ? 0 : job.spec.workers;
-  if (!by_cells) return scenario;
-  tuning.by_cells = true;
+  if (!by_cells) {
+    tuning.most_cell_progress = 0;
+    return scenario;
+  }
   tuning.cell_states = spread(dice, 8, 1024);
   tuning.survey_states = spread(dice, 1, 32);
   tuning.message_us = scenario.step_us / spread(dice, 32, 512) + 1;
@@ -153,7 +155,8 @@ Scenario draw_late_holder(Dice& dice) {
                             .slice_states = 8,
                             .most_lost_us = kSecond,
                             .long_progress = kLongProgress,
-                            .stretch_us = 1};
+                            .stretch_us = 1,
+                            .most_cell_progress = 0};
   const Specimen& safe_ring = specimen(Shelf::kProofs, 0);
   JobSpec spec = safe_ring.spec;
   spec.id = 1;

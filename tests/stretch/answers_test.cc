@@ -119,6 +119,7 @@ TEST(Answers, AProofWhoseValuesOutgrowTheMemoryReadsTheSame) {
   MemberConfig config = calm_config();
   config.limits.any_order = true;
   config.final_progress = config.tuning.long_progress = 5;
+  config.tuning.most_cell_progress = 0;
   config.memory_bytes = 640 << 10;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model(lanes), config);

@@ -97,13 +97,14 @@ TEST(Sizes, AValueThatIsTooMuchForOneMemberGoesToALarger) {
   MemberConfig config = calm_config();
   config.limits.any_order = true;
   config.final_progress = config.tuning.long_progress = 5;
+  config.tuning.most_cell_progress = 0;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model(lanes), config);
   group.add_members(1);
   group.config.memory_bytes = 640 << 10;
   begin_with(group, 2);
   expect_same_proof(group.finish(), on_one_thread(lanes));
-  EXPECT_TRUE(group.leader().status().by_stretches);
+  EXPECT_EQ(group.leader().status().by, SearchBy::kStretches);
 }
 
 TEST(Sizes, AShortageBesideALeftoverDoesNotEndTheStretches) {

@@ -11,6 +11,7 @@ TEST(KnownIssue, AProofKeepsItsWorkWhenAValueOutgrowsAMemberWithNoDisk) {
   MemberConfig config = calm_config();
   config.limits.any_order = true;
   config.final_progress = config.tuning.long_progress = 15;
+  config.tuning.most_cell_progress = 0;
   config.memory_bytes = 640 << 10;
   config.tuning.slice_states = 256;
   TestGroup group(lanes_model({.lanes = 7, .length = 6, .progress_lanes = 3, .back_edges = true}), config);

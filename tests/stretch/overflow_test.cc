@@ -22,6 +22,7 @@ class Outgrowing : public testing::Test {
     MemberConfig config = calm_config();
     config.limits.any_order = true;
     config.final_progress = config.tuning.long_progress = 15;
+    config.tuning.most_cell_progress = 0;
     config.memory_bytes = 640 << 10;
     config.tuning.slice_states = 256;
     return config;
@@ -53,7 +54,7 @@ TEST_F(Outgrowing, AProofKeepsItsWork) {
     return HasFailure();
   });
   EXPECT_EQ(finish().recoveries, 0);
-  EXPECT_TRUE(group.leader().status().by_stretches);
+  EXPECT_EQ(group.leader().status().by, SearchBy::kStretches);
   EXPECT_GT(group.scratch->reads, 0);
 }
 

@@ -21,6 +21,7 @@ inline MemberConfig proof_config(const LanesOptions& lanes = long_lanes()) {
   config.limits.any_order = true;
   config.final_progress = uint64_t{lanes.progress_lanes} * (lanes.length - 1);
   config.tuning.long_progress = 4;
+  config.tuning.most_cell_progress = 0;
   config.tuning.slice_states = 8;
   config.tuning.batch_bytes = 40;
   config.tuning.window_bytes = 1024;

@@ -1,8 +1,6 @@
-#include "stretch/make_member.h"
+#include "cells/make_member.h"
 
 #include <algorithm>
-#include <cstdlib>
-#include <string_view>
 #include <utility>
 
 #include "cells/cell_member.h"
@@ -130,11 +128,6 @@ class ProofMember final : public SearchMember {
 };
 
 }  // namespace
-
-bool are_cells_switched_on() {
-  const char* const value = std::getenv("RINGCHECK_CELLS");  // NOLINT(concurrency-mt-unsafe)
-  return value != nullptr && std::string_view(value) == "1";
-}
 
 std::unique_ptr<SearchMember> make_member(std::shared_ptr<const Model> model, MemberConfig config,
                                           MemberEnvironment environment) {

@@ -16,13 +16,9 @@ inline bool goes_by_stretches(const MemberConfig& config) {
 // Likewise. Unless it is long too, the outcome is `unordered` only if it is `safe` or was stopped from
 // outside.
 inline bool goes_by_cells(const MemberConfig& config) {
-  return config.tuning.by_cells && config.limits.any_order &&
-         config.final_progress <= config.tuning.most_cell_progress &&
+  return config.limits.any_order && config.final_progress <= config.tuning.most_cell_progress &&
          (goes_by_stretches(config) || !config.limits.max_depth);
 }
-
-// For SearchTuning::by_cells: whether RINGCHECK_CELLS is 1.
-bool are_cells_switched_on();
 
 std::unique_ptr<SearchMember> make_member(std::shared_ptr<const Model> model, MemberConfig config,
                                           MemberEnvironment environment);
