@@ -8,6 +8,12 @@ namespace ringcheck::cells {
 
 using search::Setback;
 
+namespace {
+
+constexpr uint64_t kWelcomesPerSuspicion = 5;
+
+}  // namespace
+
 CellMember::CellMember(std::shared_ptr<const Model> model, const MemberConfig& config,
                        MemberEnvironment environment)
     : setup_{std::move(model), config, environment, job_by_cells(config)},
@@ -15,7 +21,12 @@ CellMember::CellMember(std::shared_ptr<const Model> model, const MemberConfig& c
 
 void CellMember::assign(const Assignment& assignment) {
   if (!group_.assign(assignment)) return;
-  if (assignment.leader != setup_.config.self) leader_.reset();
+  const MemberId self = setup_.config.self;
+  // A leader that is to leave goes on until the next takes over, which may first have to be let in.
+  const bool lingers = leader_ && leader_->course() >= Leader::Course::kSearching && !outcome_ &&
+                       std::ranges::count(assignment.leaving, self) > 0;
+  if (assignment.leader != self && !lingers) leader_.reset();
+  if (assignment.leader != self) named_us_.reset();
   if (leader_) leader_->assign(assignment);
 }
 
@@ -24,13 +35,20 @@ void CellMember::enter(MemberId leader) {
   obeyed_ = {group_.links()->epoch().term, leader};
   setback_.reset();
   owner_.reset();  // Its memory is free before the next takes any.
-  owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_);
+  shelf_.tidy();
+  owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_, shelf_);
+}
+
+bool CellMember::awaits_welcome() {
+  if (leader_ || group_.assignment().leaving.empty() || (owner_ && owner_->has_started())) return false;
+  if (!named_us_) named_us_ = setup_.now_us();
+  return setup_.now_us() - *named_us_ < setup_.config.tuning.suspect_after_us / kWelcomesPerSuspicion;
 }
 
 void CellMember::lead() {
   if (!group_.leads()) return;
   search::Links* links = group_.links();
-  if (obeyed_.term > group_.assignment().term) return;
+  if (obeyed_.term > group_.assignment().term || awaits_welcome()) return;
   if (!leader_) {
     const bool has_started = owner_ && owner_->has_started();
     leader_ = std::make_unique<Leader>(setup_, has_started ? 1 : 0);
@@ -105,6 +123,10 @@ bool CellMember::work() {
   if (!leader_) return worked;
   take_letters();
   worked = leader_->work() || worked;
+  if (group_.assignment().leader != setup_.config.self && !leader_->is_in_epoch()) {
+    leader_.reset();
+    return true;
+  }
   if (leader_->course() == Leader::Course::kEnded) outcome_ = leader_->outcome();
   return worked || leader_->course() == Leader::Course::kNeedsEpoch ||
          group_.links()->ready(search::Lane::kControl) != nullptr;
@@ -117,7 +139,7 @@ MemberStatus CellMember::status() const {
   status.by = SearchBy::kCells;
   if (owner_) {
     status.memory_bytes = owner_->memory_bytes();
-    status.disk_bytes = owner_->disk_bytes();
+    status.disk_bytes = owner_->disk_bytes() + shelf_.bytes();
   }
   if (last_trouble_) {
     status.last_trouble = last_trouble_->what;

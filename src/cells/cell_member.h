@@ -34,12 +34,14 @@ class CellMember final : public SearchMember {
   std::vector<uint64_t> level_widths_from(uint32_t /*level*/) const override { return {}; }
   const std::optional<SearchOutcome>& outcome() const override { return outcome_; }
 
+  bool has_checkpoint() const { return !shelf_.is_empty(); }
   // As the leader, it has found that only a search by levels can go on.
   bool needs_levels() const { return leader_ && leader_->course() == Leader::Course::kNeedsLevels; }
 
  private:
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const override;
   void enter(MemberId leader);
+  bool awaits_welcome();
   void lead();
   void take_order(MemberId from, const Order& order);
   void take_letters();
@@ -49,9 +51,11 @@ class CellMember final : public SearchMember {
   const search::MemberSetup setup_;
   search::TimeAccount time_;
   search::Activity rest_ = search::Activity::kForming;
+  Shelf shelf_{setup_};
   search::Membership group_;
-  Takeover obeyed_;               // The leader of the epoch, or the last to take it over.
-  std::unique_ptr<Owner> owner_;  // Null after a setback, until the next epoch.
+  std::optional<uint64_t> named_us_;  // When it was first named as the leader.
+  Takeover obeyed_;                   // The leader of the epoch, or the last to take it over.
+  std::unique_ptr<Owner> owner_;      // Null after a setback, until the next epoch.
   std::unique_ptr<Leader> leader_;
   std::optional<SearchOutcome> outcome_;
   std::optional<search::Setback> setback_;  // Of this epoch.

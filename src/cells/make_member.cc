@@ -27,9 +27,6 @@ SearchOutcome as_unordered(SearchOutcome outcome, const MemberConfig& config) {
   return outcome;
 }
 
-bool has_checkpoint(const stretch::StretchMember& member) { return member.has_checkpoint(); }
-bool has_checkpoint(const cells::CellMember& /*member*/) { return false; }
-
 // A proof that goes by stretches or cells until they are too much for a member, or until a short one raises
 // an alarm. The group then searches it by levels. There is no way back, so the news needs no agreement: a
 // member changes over once it hears from one that has.
@@ -44,7 +41,7 @@ class ProofMember final : public SearchMember {
         by_first_{first_job, config_.self},
         first_(std::make_unique<First>(model_, config_, environment)) {
     const bool may_have_log =
-        environment.disk != nullptr && !has_checkpoint(*first_) && !environment.disk->list().empty();
+        environment.disk != nullptr && !first_->has_checkpoint() && !environment.disk->list().empty();
     if (model_->initial_violation() || (may_have_log && make_levels()->status().closed_levels > 0))
       change_over();
   }

@@ -45,7 +45,7 @@ uint64_t size_of(const fs::path& file) {
 // The folder that a worker is given may be somebody's, so it knows its own files by their names. A search's
 // log numbers them at random, with 64 bits, and a proof pads its numbers.
 std::vector<fs::path> own_files(const fs::path& folder) {
-  static const std::regex kOwn("(run|catalog|exits)-[0-9]{12,20}");
+  static const std::regex kOwn("(run|catalog|exits|image|piles)-[0-9]{12,20}");
   std::vector<fs::path> files = entries_of(folder);
   std::erase_if(files,
                 [](const fs::path& file) { return !std::regex_match(file.filename().string(), kOwn); });

@@ -107,10 +107,44 @@ void strike(TestGroup& group) {
   group.assign();
 }
 
+// Some disks are damaged, gone, or listed only to be read.
+void cut_the_power(TestGroup& group) {
+  for (const auto& disk : cut_power(group)) {
+    const uint64_t fate = group.random() % 12;
+    if (fate == 0) disk->damage(group.random);
+    if (fate != 1)
+      (fate < 5 ? group.assignment.leaving : group.assignment.members).push_back(group.start(disk));
+  }
+  group.add_members(group.assignment.members.empty() ? 1 : group.random() % 2);
+}
+
+void strike_at_checkpoints(TestGroup& group) {
+  Assignment& assignment = group.assignment;
+  const uint64_t kind = group.random() % 10;
+  if (kind < 4) return strike(group);
+  if (kind < 7) {
+    cut_the_power(group);
+  } else if (kind < 8) {
+    assignment.suspend = !assignment.suspend;
+  } else if (kind < 9) {
+    for (const MemberId leaver : group.leader().status().released) group.unlist(leaver);
+  } else {
+    for (uint64_t left = 1 + group.random() % assignment.members.size(); left > 0; --left) {
+      const MemberId leaver = group.any_member();
+      group.unlist(leaver);
+      assignment.leaving.push_back(leaver);
+    }
+    group.add_members(assignment.members.empty() ? 1 : 0);
+  }
+  group.assign();
+}
+
 struct Ending {
   SearchOutcome outcome;
   uint32_t failed_checks = 0;
 };
+
+constexpr uint64_t kSavingSeeds = 1'000'000;  // From here on, storms have checkpoints.
 
 Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
   TestGroup group(lanes_model(lanes), cells_config(lanes), seed);
@@ -120,11 +154,15 @@ Ending prove_in_a_storm(const LanesOptions& lanes, uint64_t seed) {
   if (group.random() % 3 == 0) group.config.memory_bytes = 60'000 << group.random() % 3;
   group.max_delay_us = group.random() % 4'000;
   group.mishap_percent = group.random() % 3 == 0 ? 3 : 0;
+  const bool saves = seed >= kSavingSeeds;
+  group.config.tuning.most_lost_us = saves ? 2'000 << group.random() % 5 : SearchTuning().most_lost_us;
+  if (saves) group.config.tuning.checkpoint_us = 100;
   begin_with(group, 1 + group.random() % 8);
   for (uint64_t strikes = group.random() % 12; strikes > 0 && !group.leader().outcome(); --strikes) {
     group.run_for(group.random() % (group.random() % 3 == 0 ? 3'000 : 50'000));
-    if (!group.leader().outcome()) strike(group);
+    if (!group.leader().outcome()) saves ? strike_at_checkpoints(group) : strike(group);
   }
+  if (std::exchange(group.assignment.suspend, false)) group.assign();
   // As a scheduler would, once the proof has gone on by levels.
   const auto needs_room = [&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; };
   while (group.run_until(needs_room) && !group.leader().outcome()) {
@@ -144,7 +182,8 @@ std::vector<LanesOptions> stormy_lanes() {
 // leader has nobody to fence off. In the fifth, a newcomer that only the old leader knew of answers late.
 std::vector<uint64_t> storm_seeds() {
   std::vector<uint64_t> seeds{296, 677, 1058, 1223, 3477};
-  for (uint64_t seed = 1; seed <= chaos_seeds(60); ++seed) seeds.push_back(seed);
+  for (uint64_t seed = 1; seed <= chaos_seeds(60); ++seed)
+    seeds.insert(seeds.end(), {seed, kSavingSeeds + seed});
   return seeds;
 }
 

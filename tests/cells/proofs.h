@@ -29,6 +29,17 @@ inline MemberId any_follower(TestGroup& group) {
   return member;
 }
 
+using Disks = std::vector<std::shared_ptr<MemoryDisk>>;
+
+// Of all that are listed.
+inline Disks cut_power(TestGroup& group) {
+  Disks disks;
+  for (const auto* list : {&group.assignment.members, &group.assignment.leaving}) {
+    while (!list->empty()) disks.emplace_back(group.kill(list->back()))->cut_power();
+  }
+  return disks;
+}
+
 inline uint64_t searching_us(SearchMember& member) { return member.time_spent()[Activity::kSearching]; }
 
 }  // namespace ringcheck

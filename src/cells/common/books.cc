@@ -36,8 +36,23 @@ void demand(Statement& statement, bool holds, const char* flaw) {
 
 uint64_t link_weight(MemberId from, MemberId to) { return search::checksum(search::encode(from, to), 0) | 1; }
 
-Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_t line,
-                       const Tally& tables) const {
+Account& Account::operator+=(const Account& other) {
+  for (const auto way : {&Account::out, &Account::in}) {
+    for (const auto kind : {&Flow::successors, &Flow::cells, &Flow::done})
+      this->*way.*kind += other.*way.*kind;
+  }
+  return *this;
+}
+
+void Books::add_own(const Books& other) {
+  for (const auto entry : {&Books::initial, &Books::made, &Books::refiled, &Books::probed, &Books::spared,
+                           &Books::inserted, &Books::expanded, &Books::expanded_again})
+    this->*entry += other.*entry;
+  retired += other.retired;
+}
+
+Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables,
+                       uint64_t retired_territory) const {
   Statement statement{.tables = tables, .initial = initial.total()};
   Part out;
   Part in;
@@ -65,6 +80,7 @@ Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_
          "a member has not filed again what it sent to one that is lost");
   demand(statement, expanded_again.below(line) == from_absent.done,
          "a member has not expanded again what it took from one that is lost");
+  demand(statement, retired == retired_territory, "a member has retired a cell that passed no audit");
   return statement;
 }
 

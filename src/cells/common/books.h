@@ -31,7 +31,10 @@
 //
 // No step lowers progress, so the same holds of the states below any line between two bands. The books are
 // kept by band, and an audit below a line may be tried at any time. If it passes, the cells that it counted
-// are complete. They are then retired: only their tallies stay, and a probe of one finds any state.
+// are complete. They are then retired: only their tallies stay, and a probe of one finds any state. So each
+// member also checks that
+//
+//   9. its retired cells are those that it was told to retire.
 //
 // As by levels, it trusts the expander, and that a table or a cache holds a fingerprint if it says so.
 #pragma once
@@ -58,6 +61,8 @@ struct Flow {
 struct Account {
   Flow out;
   Flow in;
+
+  Account& operator+=(const Account& other);
 };
 
 // What a member tells the leader of the bands below a line.
@@ -80,10 +85,14 @@ struct Books {
   Sums inserted;
   Sums expanded;
   Sums expanded_again;
+  uint64_t retired = 0;  // The territory of the cells that it has been told to retire.
   std::map<MemberId, Account> accounts;
 
-  // Checks 1 to 5. `present` is ascending.
-  Statement close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables) const;
+  // Adds all but the accounts.
+  void add_own(const Books& other);
+  // Checks 1 to 5, and 9. `present` is ascending.
+  Statement close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables,
+                  uint64_t retired_territory = 0) const;
 };
 
 // Adds up the statements of all present members, and checks 6 to 8. `territory` is that of the bands.

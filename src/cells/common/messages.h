@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cells/common/books.h"
+#include "cells/common/image.h"
 #include "cells/tree/sample.h"
 #include "search/assignment.h"
 #include "search/proof/setback.h"
@@ -31,7 +32,9 @@ struct Pace {
   uint64_t gather_us = 2000 * message_us;  // How long the first deal waits for members that compile.
 };
 
-struct Hello {};
+struct Hello {
+  bool drops_images = false;
+};
 
 // In place of Hello, from a leader that goes on with the epoch of another.
 struct Takeover {
@@ -50,6 +53,7 @@ struct News {
   std::vector<MemberId> lost;  // Nothing more goes to these, or is taken from them.
   std::vector<Move> moves;
   bool has_heirs = false;  // With these moves, no cell belongs to a member that is lost.
+  bool is_held = false;    // No cell's states are expanded.
   bool is_awaited = true;  // The leader needs a report that it has been taken.
   uint32_t members = 0;
   uint32_t deals = 0;               // How often cells have been dealt out, the first time included.
@@ -68,7 +72,32 @@ struct AuditOrder {
 // The last audit has passed.
 struct RetireOrder {};
 
-using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder>;
+// The group is held, and no state is on its way.
+struct SaveOrder {
+  uint64_t cut = 0;
+  uint32_t parts = 0;
+  uint64_t kept_cut = 0;  // The best so far.
+};
+
+// All images of this cut are synced, so the others go.
+struct KeepOrder {
+  uint64_t cut = 0;
+};
+
+struct Bequest {
+  MemberId author = 0;
+  MemberId holder = 0;
+  MemberId heir = 0;
+};
+
+// In place of a survey.
+struct RestoreOrder {
+  uint64_t cut = 0;
+  std::vector<Bequest> bequests;
+};
+
+using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder, SaveOrder,
+                           KeepOrder, RestoreOrder>;
 
 struct Surveyed {
   uint32_t band = 0;
@@ -111,6 +140,8 @@ struct Report {
   std::vector<Surveyed> surveyed;
   std::optional<Statement> statement;
   std::optional<Stock> stock;
+  std::optional<std::vector<Label>> labels;  // Of all its images.
+  uint64_t settled_cut = 0;                  // With those: its image of this is synced, or will never be.
   std::optional<search::Setback> setback;
 };
 

@@ -46,6 +46,8 @@ void Leader::begin(search::Links& links) {
   untold_.clear();
   tree_ = Tree(setup_.model->state_words());
   first_members_ = assignment_.members.size();
+  earlier_states_ = totals_.found > 0 ? totals_.found : earlier_states_;
+  saving_ = {};
   totals_ = measured_ = {};
   measured_us_ = setup_.now_us();
   surveyed_us_ = line_ = audited_line_ = 0;
@@ -59,11 +61,11 @@ void Leader::start_afresh(const std::string& why) {
   note_ = fmt::format("starts its cells afresh, at {} states: {}", totals_.found, why);
 }
 
-void Leader::order(MemberId member, const Order& order, bool is_awaited) {
+void Leader::send(MemberId member, const std::string& letter, bool is_awaited) {
   Hand& hand = hands_.at(member);
   ++hand.orders;
   if (is_awaited) hand.awaited_order = hand.orders;
-  links_->to(member, search::Lane::kControl).send(search::encode(Letter(order)));
+  links_->to(member, search::Lane::kControl).send(letter);
 }
 
 void Leader::tell_all(News news) {
@@ -72,30 +74,41 @@ void Leader::tell_all(News news) {
   news.members = hands_.size();
   news.deals = deals_;
   news.due_bands = due_bands_;
-  const Order same = std::move(news);
+  news.is_held = saving_.is_held;
+  const std::string letter = letter_of(std::move(news));
   for (const auto& [member, hand] : hands_) {
-    if (hand.has_started()) order(member, same, is_awaited);
+    if (hand.has_started()) send(member, letter, is_awaited);
   }
   told_us_ = now_us_;
 }
 
-// A member that is to leave is taken for lost at once. If it is listed again, it sits the epoch out.
+// One that was lost and is listed again sits the epoch out.
 void Leader::regroup() {
-  const std::set<MemberId> listed(assignment_.members.begin(), assignment_.members.end());
-  if (!takeover_ && listed.size() >= 2 * first_members_ &&
-      totals_.searching_us < listed.size() * pace_.young_us)
+  std::map<MemberId, bool> listed;  // Whether each is leaving.
+  for (const MemberId member : assignment_.members) listed[member] = false;
+  for (const MemberId member : assignment_.leaving) listed[member] = true;
+  const size_t stayers = assignment_.members.size();
+  if (!takeover_ && saving_.restored_states == 0 && assignment_.leader == setup_.config.self &&
+      stayers >= 2 * first_members_ && totals_.searching_us < stayers * pace_.young_us)
     return start_afresh("its group has grown");
   std::vector<MemberId> unlisted;
   std::vector<MemberId> lost;
   for (const auto& [member, hand] : hands_) {
-    if (listed.contains(member)) continue;
+    const auto entry = listed.find(member);
+    if (course_ == Course::kRestoring && hand.is_restoring &&
+        (entry == listed.end() || (entry->second && !hand.is_leaving)))
+      return start_afresh("a member has gone during a restore");
+    if (entry != listed.end()) continue;
     unlisted.push_back(member);
     if (hand.has_started()) lost.push_back(member);
   }
   for (const MemberId member : unlisted) dismiss(member);
-  for (const MemberId member : listed) {
-    if (lost_.contains(member) || !hands_.try_emplace(member).second) continue;
-    takeover_ ? order(member, *takeover_) : order(member, Hello{});
+  for (const auto& [member, is_leaving] : listed) {
+    if (lost_.contains(member)) continue;
+    const auto [hand, is_new] = hands_.try_emplace(member);
+    hand->second.is_leaving = is_leaving;
+    if (!is_new) continue;
+    takeover_ ? order(member, *takeover_) : order(member, Hello{distrusts_images_});
     links_->to(member, search::Lane::kControl).await(true);
   }
   if (lost.empty() || course_ == Course::kTakingStock) return;
@@ -113,6 +126,7 @@ void Leader::fence(std::vector<MemberId> lost) {
   note_ =
       fmt::format("searches the cells of {} of its members again, at {} states", lost.size(), totals_.found);
   audited_line_ = 0;
+  saving_.is_current = false;
   tell_all({.lost = std::move(lost)});
   course_ = Course::kFencing;
 }
@@ -128,7 +142,7 @@ void Leader::survey() {
   const auto plots =
       static_cast<uint32_t>(first_members_ * std::max(1U, kLeastPlotsForAMember / bands_.count));
   for (auto& [member, hand] : hands_) {
-    if (due.empty() || hand.band || !hand.has_obeyed()) continue;
+    if (due.empty() || hand.band || hand.is_leaving || !hand.has_obeyed()) continue;
     hand.band = due.extract(std::prev(due.end())).value();  // The last takes longest.
     order(member,
           SurveyOrder{*hand.band, std::min(plots * setup_.config.tuning.survey_states, kMostSurveyStates),
@@ -145,7 +159,7 @@ void Leader::survey() {
 void Leader::deal() {
   std::vector<MemberId> present;
   for (const auto& [member, hand] : hands_) {
-    if (hand.has_obeyed()) present.push_back(member);
+    if (hand.has_obeyed() && !hand.is_leaving) present.push_back(member);
   }
   for (const auto& [band, plots] : surveyed_) {
     uint64_t total = 1;
@@ -158,44 +172,56 @@ void Leader::deal() {
       before += plot.states;
     }
   }
+  begin_search();
+}
+
+void Leader::begin_search() {
   deals_ = 1;
+  saving_.since_us = now_us_;
   course_ = Course::kSearching;
 }
 
 void Leader::admit_newcomers() {
-  std::optional<Order> welcome;
+  std::optional<std::string> welcome;
   for (auto& [member, hand] : hands_) {
-    if (hand.has_started() || !hand.has_obeyed()) continue;
+    if (hand.has_started() || hand.is_leaving || !hand.has_obeyed()) continue;
     if (!welcome) {
       News news{.lost = {lost_.begin(), lost_.end()},
+                .has_heirs = true,
+                .is_held = saving_.is_held,
                 .members = static_cast<uint32_t>(hands_.size()),
                 .deals = deals_,
                 .due_bands = due_bands_};
       for (const Node leaf : tree_.leaves_of(kRoot)) news.moves.push_back(tree_.move_of(leaf));
-      welcome = std::move(news);
+      welcome = letter_of(std::move(news));
     }
-    order(member, *welcome);
-    hand.started_at = hand.orders;
+    send(member, *welcome, true);
+    hand.started_at = hand.resumed_at = hand.orders;
+  }
+}
+
+void Leader::share_out_orphans(std::span<const MemberId> heirs) {
+  std::vector<Node> orphans = tree_.leaves_of(kRoot);
+  std::erase_if(orphans, [&](Node leaf) { return hands_.contains(tree_.owner(leaf)); });
+  for (size_t index = 0; index < orphans.size(); ++index) {
+    Move move = tree_.move_of(orphans[index]);
+    move.owner = heirs[index * std::min(heirs.size(), orphans.size()) / orphans.size()];
+    move.version = std::max(move.version + 1, least_version_);
+    tree_.apply(move);
+    untold_.push_back(std::move(move));
   }
 }
 
 // By now each member has told of every cell that it took from the lost or gave them, and takes no more.
 void Leader::find_heirs() {
-  std::vector<std::pair<uint64_t, MemberId>> heirs;
+  std::vector<MemberId> heirs;
   for (auto& [member, hand] : hands_) {
-    if (hand.has_started()) heirs.emplace_back(hand.report.backlog_us, member);
+    if (hand.has_started()) heirs.push_back(member);
     if (lost_.contains(hand.giver)) hand.giver = 0;
   }
-  std::ranges::sort(heirs);
-  std::vector<Node> orphans = tree_.leaves_of(kRoot);
-  std::erase_if(orphans, [&](Node leaf) { return hands_.contains(tree_.owner(leaf)); });
-  for (size_t index = 0; index < orphans.size(); ++index) {
-    Move move = tree_.move_of(orphans[index]);
-    move.owner = heirs[index * std::min(heirs.size(), orphans.size()) / orphans.size()].second;
-    move.version = std::max(move.version + 1, least_version_);
-    tree_.apply(move);
-    untold_.push_back(std::move(move));
-  }
+  std::ranges::sort(heirs, {},
+                    [&](MemberId heir) { return std::pair(hands_.at(heir).report.backlog_us, heir); });
+  share_out_orphans(heirs);
   ++deals_;
   tell_all({.has_heirs = true});
   course_ = Course::kSearching;
@@ -229,7 +255,7 @@ void Leader::balance() {
   std::priority_queue<std::pair<uint64_t, MemberId>> rich;
   for (auto& [member, hand] : hands_) {
     if (hand.report.answers >= hand.asked) hand.giver = 0;
-    if (!hand.has_started() || hand.report.orders < hand.started_at) continue;
+    if (!hand.has_started() || hand.report.orders < hand.resumed_at) continue;
     if (hand.report.backlog_us < pace_.hungry_us && hand.giver == 0)
       hungry.emplace_back(hand.report.backlog_us, member);
     if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
@@ -340,6 +366,7 @@ void Leader::suffer(const Setback& setback) {
     course_ = Course::kEnded;
   } else {
     ++recoveries_;
+    distrusts_images_ = true;
     start_afresh(setback.what);
   }
 }
@@ -361,6 +388,8 @@ void Leader::take(MemberId from, Report report) {
     surveyed_[surveyed.band] = std::move(surveyed.plots);
     hand.band.reset();
   }
+  if (report.labels) take_labels(hand, *std::move(report.labels));
+  if (report.settled_cut == saving_.cut) hand.is_saving = false;
   if (report.statement) hand.statement = std::move(report.statement);
   hand.report = std::move(report);
   has_news_ = true;
@@ -369,7 +398,8 @@ void Leader::take(MemberId from, Report report) {
 void Leader::act() {
   add_up();
   if (std::exchange(has_new_assignment_, false)) regroup();
-  if (course_ == Course::kSurveying) survey();
+  if (course_ == Course::kSurveying && !restore()) survey();
+  if (course_ == Course::kRestoring) end_restoring();
   if (course_ == Course::kTakingStock) end_takeover();
   if (course_ == Course::kFencing && has_all_obeyed() && are_gifts_settled()) find_heirs();
   if (is_in_epoch() && has_all_statements()) judge_audit();
@@ -378,6 +408,7 @@ void Leader::act() {
   if (totals_.found > setup_.config.limits.max_states)
     return suffer({Setback::kAlarm, "it passed its limit of states"});
   admit_newcomers();
+  if (tend_checkpoints()) return;
   sweep();
   if (!is_quiet()) return balance();
   call_audit(totals_.least_band);

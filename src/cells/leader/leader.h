@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
@@ -22,6 +23,7 @@ class Leader {
   enum class Course : uint8_t {
     kNeedsEpoch,  // Call begin() with the links of a new one, in which the search starts afresh.
     kSurveying,
+    kRestoring,
     kTakingStock,  // Of the search of an earlier leader.
     kSearching,
     kFencing,   // It waits for all to say what they know of the cells of the lost.
@@ -42,6 +44,7 @@ class Leader {
   bool work();
 
   Course course() const { return course_; }
+  bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
   const SearchOutcome& outcome() const { return outcome_; }  // Once it has ended.
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const;
   void describe(MemberStatus& status) const;
@@ -50,13 +53,19 @@ class Leader {
  private:
   struct Hand {
     bool has_started() const { return started_at > 0; }
+    bool has_answered() const { return report.orders > 0; }
     bool has_obeyed() const { return report.orders >= awaited_order; }
 
     Report report;  // The latest.
+    std::vector<Label> labels;
+    bool is_leaving = false;
+    bool is_restoring = false;  // It has a part in this epoch's restore.
+    bool is_saving = false;
     bool has_told_stock = false;
     uint64_t orders = 0;
     uint64_t awaited_order = 0;    // The last that it must answer.
     uint64_t started_at = 0;       // The order with which it did.
+    uint64_t resumed_at = 0;       // Before this order, its reports do not show its backlog.
     uint64_t asked = 0;            // Its Report::answers once the last gift that was ordered for it has come.
     MemberId giver = 0;            // While the last such order is unanswered.
     std::optional<uint32_t> band;  // That it is surveying.
@@ -76,9 +85,37 @@ class Leader {
     bool is_short_of_memory = false;
   };
 
-  bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
+  // The images of one cut that members have.
+  struct Cut {
+    uint64_t id = 0;
+    std::map<MemberId, std::pair<MemberId, Label>> offers;  // By author, with the holder.
+    uint64_t states = 0;
+    uint64_t searching_us = 0;
+    bool is_whole = false;
+  };
+
+  struct Saving {
+    enum Stage : uint8_t { kNone, kWriting, kSyncing };
+
+    Stage stage = kNone;
+    bool is_held = false;
+    bool is_current = false;  // Nothing has changed since the last cut.
+    bool is_whole = false;    // That cut is.
+    bool is_owed = false;     // Leavers have images of the best cut.
+    bool has_late_offer = false;
+    uint64_t cut = 0;
+    uint64_t since_us = 0;      // It has been held, or has searched.
+    uint64_t held_us = 0;       // For the last cut.
+    uint64_t searching_us = 0;  // That the last whole one has.
+    uint64_t restored_states = 0;
+  };
+
   uint64_t news_gap_us() const { return std::max(pace_.report_us, 4 * pace_.message_us * hands_.size()); }
-  void order(MemberId member, const Order& order, bool is_awaited = true);
+  static std::string letter_of(const Order& order) { return search::encode(Letter(order)); }
+  void send(MemberId member, const std::string& letter, bool is_awaited);
+  void order(MemberId member, const Order& order, bool is_awaited = true) {
+    send(member, letter_of(order), is_awaited);
+  }
   void tell_all(News news);
   void act();
   void regroup();
@@ -88,7 +125,9 @@ class Leader {
   void end_takeover();
   void survey();
   void deal();
+  void begin_search();
   void admit_newcomers();
+  void share_out_orphans(std::span<const MemberId> heirs);
   void find_heirs();
   bool has_all_obeyed() const;
   bool are_gifts_settled() const;
@@ -100,6 +139,22 @@ class Leader {
   void judge_audit();
   void conclude(const Statement& total);
   void suffer(const search::Setback& setback);
+
+  std::map<uint64_t, Cut> cuts_on_offer() const;
+  Cut best_cut() const;
+  void take_labels(Hand& hand, std::vector<Label> labels);
+  bool restore();
+  void end_restoring();
+  uint64_t checkpoint_gap_us() const;
+  bool is_handing_over_cheaper() const;
+  void dismiss_leavers();
+  void hold(bool is_held);
+  void make_cut();
+  void settle_cut();
+  bool tend_checkpoints();
+
+  bool is_suspended() const;
+  bool is_released(MemberId leaver) const;
   void add_up();
   void forecast(uint64_t now_us);
 
@@ -114,6 +169,8 @@ class Leader {
   uint32_t recoveries_;
   uint32_t failed_checks_ = 0;
   uint32_t most_members_ = 0;
+  bool distrusts_images_ = false;  // Since a failed check.
+  uint64_t earlier_states_ = 0;    // That the last epoch had found.
 
   // The epoch.
   search::Links* links_ = nullptr;
@@ -134,6 +191,7 @@ class Leader {
   uint64_t audited_us_ = 0;
   uint64_t short_us_ = 0;  // When memory last was.
   uint64_t most_memory_bytes_ = 0;
+  Saving saving_;
   Totals totals_;
   bool has_news_ = false;
   uint64_t now_us_ = 0;

@@ -1,6 +1,7 @@
 // What the leader tells the scheduler.
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 
 #include "cells/leader/leader.h"
 
@@ -62,20 +63,36 @@ SearchOutcome Leader::outcome_so_far(std::string reason, Cause cause) const {
           .workers = most_members_};
 }
 
+// Until it searches, its disks have all that it has.
+bool Leader::is_suspended() const {
+  return assignment_.suspend && (course_ < Course::kTakingStock || !setup_.has_log() ||
+                                 (saving_.stage == Saving::kNone && saving_.is_current));
+}
+
+bool Leader::is_released(MemberId leaver) const {
+  if (course_ == Course::kEnded || (is_in_epoch() && lost_.contains(leaver))) return true;
+  const auto hand = hands_.find(leaver);
+  return course_ >= Course::kSearching && hand != hands_.end() && hand->second.has_answered() &&
+         !hand->second.has_started() && !saving_.has_late_offer &&
+         !(saving_.is_owed && hand->second.is_restoring);
+}
+
 void Leader::describe(MemberStatus& status) const {
   status.phase = course_ == Course::kEnded       ? MemberPhase::kFinished
-                 : assignment_.suspend           ? MemberPhase::kSuspended
+                 : is_suspended()                ? MemberPhase::kSuspended
                  : course_ >= Course::kSearching ? MemberPhase::kSearching
                                                  : MemberPhase::kForming;
   status.closed_levels = status.level = static_cast<uint32_t>(progress_);
-  status.states = totals_.found;
+  status.states = course_ < Course::kSearching ? std::max(totals_.found, earlier_states_) : totals_.found;
   status.width = totals_.found - std::min(totals_.found, totals_.expanded);
   status.states_per_second = states_per_second_;
   status.ahead_s = ahead_us_ / 1e6;
-  // Nothing is saved, so to be set aside costs all.
   const auto members = static_cast<double>(std::max<size_t>(hands_.size(), 1));
-  status.redo_s =
-      static_cast<double>(totals_.searching_us) / 1e6 / members / (assignment_.suspend ? 1 : members);
+  const uint64_t unsaved_us = totals_.searching_us - std::min(totals_.searching_us, saving_.searching_us);
+  const bool is_saved = course_ < Course::kTakingStock || (saving_.is_current && saving_.is_whole);
+  status.redo_s = !is_suspended() ? static_cast<double>(totals_.searching_us) / 1e6 / members / members
+                  : is_saved      ? 0
+                                  : static_cast<double>(unsaved_us) / 1e6 / members;
   status.group_memory_bytes = totals_.memory_bytes;
   status.recoveries = recoveries_;
   status.failed_checks = failed_checks_;
@@ -85,7 +102,8 @@ void Leader::describe(MemberStatus& status) const {
   status.needed_members =
       static_cast<uint32_t>(std::max(1.0, std::ceil(static_cast<double>(totals_.memory_bytes) / room_bytes)));
   status.useful_members = std::max(useful_members_, status.needed_members);
-  status.released = assignment_.leaving;
+  std::ranges::copy_if(assignment_.leaving, std::back_inserter(status.released),
+                       [&](MemberId leaver) { return is_released(leaver); });
 }
 
 }  // namespace ringcheck::cells

@@ -256,7 +256,6 @@ void Holdings::end_batch(Cell& cell, std::span<const uint64_t> records) {
   books_.expanded += sums;
 }
 
-// For the states of a cell that was split or given, which are all new here.
 Sums Holdings::restore(std::span<const uint64_t> records, Node below, bool is_done) {
   return in_rounds(records, [&] {
     route(below, nullptr);
@@ -289,7 +288,6 @@ void Holdings::read(Pile& pile, const auto& visit) const {
   for (Pile::Place at; pile.read_run(at, run);) for_records(run, steps_.words, visit);
 }
 
-// Afterwards each state is in `found` or in `done`.
 void Holdings::rewind(Cell& cell) {
   uint64_t before = 0;
   read(cell.frontier, [&](auto records) {
@@ -381,6 +379,20 @@ void Holdings::retire(Cell& cell) {
   settle();
   overflow_.forget_slices();
   cell.retire();
+  books_.retired += tree_.territory(cell.number);
+}
+
+void Holdings::inherit(std::span<const SavedLeaf> leaves) {
+  for (const SavedLeaf& saved : leaves) {
+    tree_.apply({saved.path, self_, 1});
+    places_.resize(tree_.size());
+    if (!saved.retired) continue;
+    const Node leaf = tree_.follow(kRoot, saved.path);
+    resolve(leaf);
+    cells_[leaf]->visited.add_retired(*saved.retired);
+    cells_[leaf]->states = saved.retired->count;
+    cells_[leaf]->retire();
+  }
 }
 
 void Holdings::give(Node node, Peer& to) {

@@ -72,6 +72,14 @@ class Holdings {
   // Returns the move that it makes.
   Move accept(const Gift& gift, Peer& from);
 
+  // Afterwards each state is in `found` or in `done`.
+  void rewind(Cell& cell);
+  // Takes the leaves of an image, empty or retired.
+  void inherit(std::span<const SavedLeaf> leaves);
+  // For the states of a cell that was split, given or saved, which are all new here.
+  Sums restore(std::span<const uint64_t> records, Node below, bool is_done);
+  void seal_logs(Node below);
+
  private:
   static constexpr size_t kRound = 64;  // So many states are hashed, routed and probed together.
 
@@ -88,11 +96,8 @@ class Holdings {
   void probe(Sums* spared);  // It spares none if that is null.
   void insert(const shard::Probe& probe);
   void add_waiting(Cell& cell, const shard::Probe& probe);
-  Sums restore(std::span<const uint64_t> records, Node below, bool is_done);
   void read(const shard::LevelStates& states, const auto& visit) const;
   void read(Pile& pile, const auto& visit) const;
-  void seal_logs(Node below);
-  void rewind(Cell& cell);
   std::unique_ptr<Cell> remove(Cell& cell);
   Sample sample_of(Cell& cell, bool by_backlog);
 

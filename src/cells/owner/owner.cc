@@ -22,12 +22,13 @@ constexpr uint64_t kBusyIntervals = 25;
 }  // namespace
 
 Owner::Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader,
-             search::TimeAccount& time)
+             search::TimeAccount& time, Shelf& shelf)
     : setup_(setup),
       pace_(setup.config.tuning),
       links_(links),
       leader_(leader),
       time_(time),
+      shelf_(shelf),
       now_us_(setup.now_us()) {}
 
 void Owner::charge(Activity activity) { time_.charge(activity, now_us_ = setup_.now_us()); }
@@ -38,7 +39,25 @@ bool Owner::obey() {
     orders_.pop_front();
     ++next_.orders;
   }
-  charge(has_started() ? Activity::kMoving : Activity::kForming);
+  charge(saver_.is_busy() ? Activity::kSaving : has_started() ? Activity::kMoving : Activity::kForming);
+  return !std::exchange(is_stalled_, false);
+}
+
+void Owner::tell_labels() {
+  next_.labels = shelf_.labels();
+  has_news_ = true;
+}
+
+void Owner::tell_own_leaves() {
+  const Tree& tree = holdings_.tree();
+  for (const Node leaf : tree.leaves_of(kRoot)) {
+    if (holdings_.owns(leaf)) next_.moves.push_back(tree.move_of(leaf));
+  }
+}
+
+bool Owner::obey(const Hello& hello) {
+  if (hello.drops_images) shelf_.keep_only({});
+  tell_labels();
   return true;
 }
 
@@ -49,14 +68,15 @@ bool Owner::obey(const Takeover& takeover) {
   std::set<MemberId> involved{setup_.config.self};
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
-    if (holdings_.owns(leaf)) next_.moves.push_back(tree.move_of(leaf));
     involved.insert(tree.owner(leaf));
     stock.most_version = std::max(stock.most_version, tree.version(leaf));
   }
   for (const auto& [id, peer] : post_.peers())
     peer.is_lost ? stock.lost.push_back(id) : void(involved.insert(id));
   stock.involved.assign(involved.begin(), involved.end());
-  return has_news_ = true;
+  if (has_started()) tell_own_leaves();
+  tell_labels();
+  return true;
 }
 
 bool Owner::obey(const SurveyOrder& order) {
@@ -65,8 +85,7 @@ bool Owner::obey(const SurveyOrder& order) {
                     order.states);
   }
   for (uint32_t states = 1; survey_->step(); ++states) {
-    if (states >= setup_.config.tuning.slice_states || setup_.now_us() - now_us_ > pace_.slice_us)
-      return false;
+    if (states >= setup_.config.tuning.slice_states || !has_time()) return false;
   }
   const Sample& sample = survey_->sample();
   // Leaves come out at about two thirds of the most that they may have.
@@ -90,6 +109,7 @@ void Owner::lose(MemberId member) {
 
 bool Owner::obey(const News& news) {
   members_ = news.members;
+  is_held_ = news.is_held;
   holdings_.due_bands = news.due_bands;
   holdings_.apply(news.moves);
   for (const MemberId member : news.lost) lose(member);
@@ -124,7 +144,7 @@ bool Owner::for_audited_cells(const auto& act) {
     Cell* cell = holdings_.cell_at(next_audited_++);
     if (cell == nullptr || !cell->was_audited || cell->is_retired) continue;
     act(*cell);
-    if (setup_.now_us() - now_us_ > pace_.slice_us) return false;
+    if (!has_time()) return false;
   }
   next_audited_ = 0;
   return true;
@@ -136,18 +156,21 @@ bool Owner::obey(const AuditOrder& order) {
     holdings_.settle();
     Tally tables;
     uint64_t territory = 0;
+    uint64_t retired = 0;
     for (uint32_t band = 0; band < holdings_.bands().count; ++band) {
       for (const Node leaf : holdings_.leaves_in(band)) {
         Cell* cell = holdings_.cell_at(leaf);
         if (cell != nullptr) cell->was_audited = band < order.line;
         if (cell != nullptr && cell->was_audited) tables += cell->tally();
+        if (cell != nullptr && cell->is_retired) retired += holdings_.tree().territory(leaf);
         territory += band < order.line ? holdings_.tree().territory(leaf) : 0;
       }
     }
-    statement_ = books_.close(setup_.config.self, order.present, order.line, tables);
+    statement_ = books_.close(setup_.config.self, order.present, order.line, tables, retired);
     statement_.territory = territory;
-    statement_.transitions = transitions_;
-    statement_.coverage = steps_.coverage();
+    statement_.transitions = effort_.transitions;
+    statement_.coverage = effort_.coverage;
+    search::add_coverage(steps_.coverage(), statement_.coverage);
   }
   const auto check_tables = [](Cell& cell) {
     cell.visited.for_each_slice(
@@ -160,6 +183,53 @@ bool Owner::obey(const AuditOrder& order) {
 
 bool Owner::obey(const RetireOrder& /*order*/) {
   return for_audited_cells([&](Cell& cell) { holdings_.retire(cell); });
+}
+
+bool Owner::obey(const SaveOrder& order) {
+  if (!saver_.is_busy()) {
+    search::add_coverage(steps_.coverage(), effort_.coverage);
+    const Label label{order.cut, order.parts, setup_.config.self, 0, 0, next_.searching_us};
+    saver_.begin({label, books_, effort_}, order.kept_cut);
+  }
+  while (saver_.is_busy()) {
+    saver_.step();
+    if (saver_.is_busy() && !has_time()) return false;
+  }
+  syncing_cut_ = order.cut;
+  return has_news_ = true;
+}
+
+bool Owner::obey(const KeepOrder& order) {
+  shelf_.keep_only({order.cut});
+  tell_labels();
+  return true;
+}
+
+bool Owner::obey(const RestoreOrder& order) {
+  if (!restorer_) restorer_.emplace(order, setup_, links_, shelf_, books_, holdings_, post_);
+  for (Restorer::Step step{}; (step = restorer_->step()) != Restorer::Step::kDone;) {
+    while (space_.make(setup_.now_us())) {
+    }
+    is_stalled_ = step == Restorer::Step::kWaits;
+    if (is_stalled_ || !has_time()) return false;
+  }
+  holdings_.seal_logs(kRoot);
+  effort_ = std::move(restorer_->effort);
+  next_.searching_us = restorer_->searching_us;
+  restorer_.reset();
+  tell_own_leaves();
+  return has_news_ = true;
+}
+
+// Images only save time, so they make way for states that overflow.
+void Owner::tend_images() {
+  if (syncing_cut_ != 0 && shelf_.is_synced()) {
+    next_.settled_cut = std::exchange(syncing_cut_, 0);
+    tell_labels();
+  }
+  if (shelf_.is_empty() || store_.file.used_bytes() == 0 || shelf_.room_bytes() > 0) return;
+  shelf_.keep_only({});
+  tell_labels();
 }
 
 void Owner::take_parcel(Peer& from, std::string_view payload) {
@@ -209,9 +279,9 @@ void Owner::expand() {
   }
   const Sums successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
   steps_.check_successors();
-  transitions_ += successors.total().count;
+  effort_.transitions += successors.total().count;
   if (steps_.is_midway()) return;
-  expanded_ += batch_.size() / steps_.words;
+  effort_.expanded += batch_.size() / steps_.words;
   if (batch_cell_ != nullptr) return holdings_.end_batch(*batch_cell_, batch_);
   books_.expanded_again += holdings_.sums_of(batch_);
 }
@@ -222,7 +292,7 @@ bool Owner::search() {
   if (!steps_.is_midway() && (backlog() == 0 || post_.is_backed_up())) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
-  const uint64_t before = expanded_;
+  const uint64_t before = effort_.expanded;
   do {
     if (to_file_.size() > 0 && !steps_.is_midway()) {
       books_.refiled += holdings_.file(to_file_.read(room_));
@@ -231,8 +301,8 @@ bool Owner::search() {
     }
     charge(Activity::kSearching);
   } while (backlog() > 0 && now_us_ - begun_us < pace_.slice_us &&
-           expanded_ - before < setup_.config.tuning.slice_states);
-  const auto states = static_cast<double>(expanded_ - before);
+           effort_.expanded - before < setup_.config.tuning.slice_states);
+  const auto states = static_cast<double>(effort_.expanded - before);
   const double kept = kRecentStates / (kRecentStates + states);
   // While it has had a backlog, whatever else it did has slowed that too.
   const uint64_t took_us =
@@ -248,7 +318,8 @@ bool Owner::search() {
 bool Owner::work() {
   now_us_ = setup_.now_us();
   bool worked = obey();
-  if (has_started()) {
+  if (has_started() && !saver_.is_busy()) {
+    tend_images();
     if (space_.make(now_us_)) {
       charge(Activity::kSaving);
       worked = true;
@@ -302,7 +373,7 @@ void Owner::report() {
   report.fill = space_.fill();
   report.backlog_us = backlog_us();
   report.found = books_.inserted.total().count;
-  report.expanded = expanded_;
+  report.expanded = effort_.expanded;
   report.progress = holdings_.expanded_progress();
   report.memory_bytes = memory_bytes() + disk_bytes();
   post_.describe(report);

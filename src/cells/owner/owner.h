@@ -13,7 +13,9 @@
 #include <vector>
 
 #include "cells/owner/holdings.h"
+#include "cells/owner/restorer.h"
 #include "cells/owner/room.h"
+#include "cells/owner/saver.h"
 #include "cells/tree/survey.h"
 #include "search/common/time_account.h"
 
@@ -22,7 +24,8 @@ namespace ringcheck::cells {
 // Whatever stops it is thrown: a Setback, FailedCheck, ScratchError or std::bad_alloc.
 class Owner {
  public:
-  Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader, search::TimeAccount& time);
+  Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader, search::TimeAccount& time,
+        Shelf& shelf);
 
   void take(const Order& order) { orders_.push_back(order); }
   // As SearchMember::work.
@@ -38,13 +41,20 @@ class Owner {
   void charge(search::Activity activity);
   bool obey();
   // These are false if the order needs more time.
-  bool obey(const Hello&) { return true; }
+  bool obey(const Hello& hello);
   bool obey(const Takeover& takeover);
   bool obey(const SurveyOrder& order);
   bool obey(const News& news);
   bool obey(const GiftOrder& order);
   bool obey(const AuditOrder& order);
   bool obey(const RetireOrder& order);
+  bool obey(const SaveOrder& order);
+  bool obey(const KeepOrder& order);
+  bool obey(const RestoreOrder& order);
+  bool has_time() const { return setup_.now_us() - now_us_ <= pace_.slice_us; }
+  void tell_labels();
+  void tell_own_leaves();
+  void tend_images();
   bool for_audited_cells(const auto& act);
   void lose(MemberId member);
   bool take_parcels();
@@ -52,7 +62,9 @@ class Owner {
   bool search();
   void expand();
 
-  uint64_t backlog() const { return holdings_.backlog() + to_expand_.size() + to_file_.size(); }
+  uint64_t backlog() const {
+    return (is_held_ ? 0 : holdings_.backlog()) + to_expand_.size() + to_file_.size();
+  }
   uint64_t backlog_us() const;
   bool is_idle() const;
   bool is_report_due() const;
@@ -63,6 +75,7 @@ class Owner {
   search::Links& links_;
   MemberId leader_;
   search::TimeAccount& time_;
+  Shelf& shelf_;
   uint64_t now_us_;  // As of the last charge().
 
   search::Steps steps_{setup_};
@@ -74,7 +87,13 @@ class Owner {
   Pile to_file_{store_};  // These two are owed for a loss.
   Pile to_expand_{store_};
 
+  Saver saver_{shelf_, holdings_, post_};
+  std::optional<Restorer> restorer_;
+  uint64_t syncing_cut_ = 0;
+  bool is_held_ = false;
+
   std::deque<Order> orders_;
+  bool is_stalled_ = false;  // The first of those waits for a peer.
   std::optional<Survey> survey_;
   std::vector<uint64_t> seeds_;  // The states of its surveys, until it starts.
   Tally seeds_tally_;
@@ -85,9 +104,8 @@ class Owner {
   std::vector<uint64_t> room_ = std::vector<uint64_t>(steps_.batch_words);
   std::span<const uint64_t> batch_;
   Cell* batch_cell_ = nullptr;  // Null if the batch is expanded again.
-  uint64_t expanded_ = 0;
-  uint64_t transitions_ = 0;
-  double recent_us_ = 0;  // What so many states have lately taken.
+  Effort effort_;               // Its coverage is only that of the images that it took in.
+  double recent_us_ = 0;        // What so many states have lately taken.
   double recent_states_ = 0;
   uint64_t worked_us_ = 0;  // When it last searched,
   bool is_busy_ = false;    // and whether it could then have gone on.

@@ -98,7 +98,7 @@ void Pile::clear() {
   open_.reset();
   reading_.reset();
   next_spilled_ = size_ = 0;
-  ++serial_;
+  serial_ = ++store_.serials;
 }
 
 void Pile::copy(Place& at, std::span<char> out) const {
@@ -150,7 +150,7 @@ std::span<uint64_t> Pile::read(std::span<uint64_t> room) {
   it.records = it.records.subspan(room.size());
   check_own_work(room.size() / store_.words <= size_, shard::kChangedState);
   size_ -= room.size() / store_.words;
-  ++serial_;
+  serial_ = ++store_.serials;
   if (size_ == 0) clear();
   return room;
 }

@@ -19,7 +19,7 @@ namespace ringcheck::cells {
 // Whatever adds to it throws std::bad_alloc if there is no memory, and whatever reads it ScratchError.
 class Pile {
  public:
-  // Where a run begins. It stays valid for as long as serial() is the same.
+  // Where a run begins. It stays valid for as long as serial() is the same, which no other pile has.
   struct Place {
     size_t page = 0;
     size_t byte = 0;
@@ -80,7 +80,7 @@ class Pile {
   uint64_t size_ = 0;
   uint64_t bytes_ = 0;
   uint64_t memory_bytes_ = 0;
-  uint64_t serial_ = 0;
+  uint64_t serial_ = ++store_.serials;
 };
 
 // Passes the records of a run to `visit`, some at a time.

@@ -26,6 +26,7 @@ struct Store {
   shard::Arena arena;
   shard::PageFile file;
   const size_t words;
+  uint64_t serials = 0;  // The last that a pile took.
 
   // Buffers that all piles share: a run, and the page that was last read from disk.
   std::string run;

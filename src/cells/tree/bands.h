@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <concepts>
 #include <cstdint>
 
 #include "cells/tree/tree.h"
@@ -49,6 +50,12 @@ struct Sums {
   Sums& operator+=(const Sums& other) {
     for (uint32_t band = 0; band < kMostBands; ++band) of_band[band] += other.of_band[band];
     return *this;
+  }
+
+  friend void fields(auto& sums, auto& io)
+    requires std::same_as<std::remove_cvref_t<decltype(sums)>, Sums>
+  {
+    for (auto& tally : sums.of_band) io(tally);
   }
 };
 

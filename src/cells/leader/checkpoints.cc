@@ -1,0 +1,226 @@
+// When the group saves a checkpoint (see common/image.h), and when it goes back to one.
+//
+// The loss of some members needs none. So one is taken about every SearchTuning::most_lost_us, against a
+// power cut; when the job is set aside; and when so many leave that their images cost less to send than their
+// cells would to search again. The one before stays until all images of the next are synced.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <queue>
+
+#include "cells/leader/leader.h"
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr double kSearchPerHold = 10;  // Unless that would put a checkpoint off by more than
+constexpr double kMostDelay = 1.5;     // this, times SearchTuning::most_lost_us.
+// A member that comes late sends the group back only for a checkpoint with so many times its states.
+constexpr double kGainOfGoingBack = 1.25;
+
+}  // namespace
+
+std::map<uint64_t, Leader::Cut> Leader::cuts_on_offer() const {
+  std::map<uint64_t, Cut> cuts;
+  for (const auto& [member, hand] : hands_) {
+    for (const Label& label : hand.labels) {
+      Cut& cut = cuts[label.cut];
+      const auto [offer, is_new] = cut.offers.try_emplace(label.author, member, label);
+      if (!is_new && !hand.is_leaving) offer->second.first = member;
+      if (!is_new) continue;
+      cut.id = label.cut;
+      cut.states += label.states;
+      cut.searching_us += label.searching_us;
+      cut.is_whole = cut.offers.size() == label.parts;
+    }
+  }
+  return cuts;
+}
+
+Leader::Cut Leader::best_cut() const {
+  Cut best;
+  if (distrusts_images_) return best;
+  for (auto& [id, cut] : cuts_on_offer()) {
+    if (std::pair(cut.states, cut.searching_us) > std::pair(best.states, best.searching_us))
+      best = std::move(cut);
+  }
+  return best;
+}
+
+void Leader::take_labels(Hand& hand, std::vector<Label> labels) {
+  hand.labels = std::move(labels);
+  const bool is_late = !hand.has_started() && !hand.labels.empty() && course_ != Course::kSurveying;
+  saving_.has_late_offer = saving_.has_late_offer || is_late;
+}
+
+// False if the search is to begin with a survey. A leaver is listed for what it may hold.
+bool Leader::restore() {
+  const Cut cut = best_cut();
+  const bool must_wait = std::ranges::any_of(hands_, [&](const auto& entry) {
+    return !entry.second.has_answered() && !cut.is_whole && (entry.second.is_leaving || cut.id != 0);
+  });
+  if (must_wait || !hands_.at(setup_.config.self).has_answered()) return true;
+  if (cut.id == 0) return false;
+
+  std::map<MemberId, uint64_t> own_bytes;
+  for (const auto& [author, offer] : cut.offers) own_bytes[offer.first] = offer.second.bytes;
+  using Load = std::pair<uint64_t, MemberId>;
+  std::priority_queue<Load, std::vector<Load>, std::greater<>> heirs;
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.is_leaving && hand.has_answered()) heirs.emplace(own_bytes[member], member);
+  }
+  // Those that are still compiling would otherwise get nothing, and the others too much.
+  const bool lacks_heirs = heirs.size() < std::min(cut.offers.size(), assignment_.members.size());
+  if (lacks_heirs) return true;
+
+  RestoreOrder restoring{cut.id};
+  for (const auto& [author, offer] : cut.offers) {
+    const auto& [holder, label] = offer;
+    Bequest& bequest = restoring.bequests.emplace_back(Bequest{author, holder, holder});
+    if (hands_.at(holder).is_leaving) {
+      const auto [bytes, heir] = heirs.top();
+      heirs.pop();
+      heirs.emplace(bytes + label.bytes, bequest.heir = heir);
+      saving_.is_owed = true;
+    }
+    hands_.at(holder).is_restoring = hands_.at(bequest.heir).is_restoring = true;
+  }
+  const std::string letter = letter_of(restoring);
+  for (const auto& [member, hand] : hands_) {
+    if (hand.is_restoring) send(member, letter, true);
+  }
+  course_ = Course::kRestoring;
+  saving_.restored_states = cut.states;
+  note_ = fmt::format("takes up a checkpoint of its cells, with {} states in {} images", cut.states,
+                      cut.offers.size());
+  return true;
+}
+
+// Each heir has now told of its leaves. The rest were in the images that are missing.
+void Leader::end_restoring() {
+  std::vector<MemberId> heirs;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.is_restoring && !hand.has_obeyed()) return;
+    if (hand.is_restoring && !hand.is_leaving) heirs.push_back(member);
+  }
+  for (uint32_t band = 0; band < bands_.count; ++band) tree_.follow(kRoot, bands_.path_to(band));
+  share_out_orphans(heirs);
+  untold_.clear();
+  lost_.insert(kGone);
+  measured_ = totals_;
+  saving_.searching_us = totals_.searching_us;
+  begin_search();
+}
+
+// Young's interval, for the loss of all members at once. The search gets half of the time at least.
+uint64_t Leader::checkpoint_gap_us() const {
+  const SearchTuning& tuning = setup_.config.tuning;
+  const auto most_us = static_cast<double>(tuning.most_lost_us);
+  const double cost_us = std::max(tuning.checkpoint_us, static_cast<double>(saving_.held_us));
+  const double losses_per_us = std::max(tuning.least_losses_per_worker_s, assignment_.losses_per_worker_s) /
+                               1e6 / static_cast<double>(hands_.size());
+  const double gap_us = std::min(std::sqrt(2 * cost_us / losses_per_us), most_us);
+  const double paying_us = std::min(kSearchPerHold * cost_us, std::max(kMostDelay * most_us, cost_us));
+  return static_cast<uint64_t>(std::max(gap_us, paying_us));
+}
+
+// All that stay share the search of a leaver's cells, but only one takes in its image.
+bool Leader::is_handing_over_cheaper() const {
+  double leavers = 0;
+  double stake_us = 0;
+  double bytes = 0;
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.is_leaving || !hand.has_started()) continue;
+    ++leavers;
+    stake_us += static_cast<double>(hand.report.searching_us);
+    bytes += static_cast<double>(hand.report.memory_bytes);
+  }
+  const SearchTuning& tuning = setup_.config.tuning;
+  const auto stayers = static_cast<double>(assignment_.members.size());
+  return setup_.has_log() && leavers > 0 &&
+         stake_us / stayers >
+             2 * tuning.checkpoint_us + tuning.checkpoint_us_per_byte * bytes / std::min(leavers, stayers);
+}
+
+// A leaver whose cells are not handed over is taken for lost.
+void Leader::dismiss_leavers() {
+  std::vector<MemberId> leavers;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.is_leaving && hand.has_started()) leavers.push_back(member);
+  }
+  if (leavers.empty()) return;
+  for (const MemberId member : leavers) dismiss(member);
+  fence(std::move(leavers));
+}
+
+void Leader::hold(bool is_held) {
+  if (std::exchange(saving_.is_held, is_held) == is_held) return;
+  tell_all({});
+  saving_.is_current = false;
+  saving_.since_us = now_us_;
+  for (auto& [member, hand] : hands_) hand.resumed_at = hand.orders;
+}
+
+void Leader::make_cut() {
+  saving_.stage = Saving::kWriting;
+  saving_.cut = search::checksum(search::encode(links_->epoch(), setup_.config.self, now_us_), 0) | 1;
+  saving_.is_current = true;
+  const auto parts =
+      std::ranges::count_if(hands_, [](const auto& entry) { return entry.second.has_started(); });
+  const std::string letter = letter_of(SaveOrder{saving_.cut, static_cast<uint32_t>(parts), best_cut().id});
+  distrusts_images_ = false;
+  for (auto& [member, hand] : hands_) {
+    hand.is_saving = hand.has_started();
+    if (hand.is_saving) send(member, letter, true);
+  }
+}
+
+void Leader::settle_cut() {
+  saving_.stage = Saving::kNone;
+  saving_.is_owed = false;
+  const Cut cut = cuts_on_offer()[saving_.cut];
+  saving_.is_whole = cut.is_whole;
+  if (!cut.is_whole) return;
+  saving_.searching_us = cut.searching_us;
+  note_ = fmt::format("has a checkpoint of {} states in cells", cut.states);
+  const std::string letter = letter_of(KeepOrder{saving_.cut});
+  for (const auto& [member, hand] : hands_) {
+    if (!hand.labels.empty()) send(member, letter, false);
+  }
+}
+
+// True if the search must stand still.
+bool Leader::tend_checkpoints() {
+  if (std::exchange(saving_.has_late_offer, false) &&
+      static_cast<double>(best_cut().states) >
+          kGainOfGoingBack * static_cast<double>(std::max(totals_.found, saving_.restored_states))) {
+    start_afresh("a member has a later checkpoint");
+    return true;
+  }
+  if (assignment_.leader != setup_.config.self) return saving_.is_held;
+  const bool hands_over = !assignment_.suspend && is_handing_over_cheaper();
+  const bool stays_held = assignment_.suspend || hands_over;
+  if (saving_.stage == Saving::kWriting && has_all_obeyed()) {
+    saving_.stage = Saving::kSyncing;
+    saving_.held_us = now_us_ - saving_.since_us;
+    hold(stays_held);
+  }
+  const auto has_synced = [](const auto& entry) { return !entry.second.is_saving; };
+  if (saving_.stage == Saving::kSyncing && std::ranges::all_of(hands_, has_synced)) settle_cut();
+  const bool is_saved = saving_.stage == Saving::kNone && saving_.is_current;
+  if (hands_over && is_saved && saving_.is_whole) {
+    start_afresh("members hand their cells over");
+  } else if (hands_over ? is_saved : !assignment_.suspend) {
+    dismiss_leavers();
+  }
+  if (course_ != Course::kSearching) return true;
+  if (saving_.stage != Saving::kNone) return saving_.is_held;
+  const bool is_due = saving_.is_held || saving_.is_owed || now_us_ - saving_.since_us >= checkpoint_gap_us();
+  hold(setup_.has_log() && totals_.least_band < bands_.count &&
+       (stays_held || (is_due && !saving_.is_current)));
+  if (saving_.is_held && !saving_.is_current && audited_line_ == 0 && is_quiet()) make_cut();
+  return saving_.is_held;
+}
+
+}  // namespace ringcheck::cells

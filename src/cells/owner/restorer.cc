@@ -1,0 +1,103 @@
+#include "cells/owner/restorer.h"
+
+#include "search/common/encoding.h"
+
+namespace ringcheck::cells {
+
+using search::Setback;
+
+Restorer::Restorer(const RestoreOrder& order, const search::MemberSetup& setup, search::Links& links,
+                   Shelf& shelf, Books& books, Holdings& holdings, Post& post)
+    : cut_(order.cut),
+      self_(setup.config.self),
+      words_(setup.model->state_words()),
+      job_(setup.job),
+      links_(links),
+      shelf_(shelf),
+      books_(books),
+      holdings_(holdings),
+      post_(post) {
+  for (const Bequest& bequest : order.bequests) {
+    heirs_[bequest.author] = bequest.heir;
+    if (bequest.holder == self_ || bequest.heir == self_) due_.push_back(bequest);
+  }
+}
+
+MemberId Restorer::heir_of(MemberId author) const {
+  const auto found = heirs_.find(author);
+  return found != heirs_.end() ? found->second : kGone;
+}
+
+std::optional<std::string> Restorer::next_from(MemberId holder) {
+  if (holder == self_)
+    return image_ ? shelf_.read(cut_, image_->blocks[next_block_]) : search::encode(shelf_.open(cut_));
+  search::PeerLane& lane = links_.to(holder, search::Lane::kLevels);
+  const std::optional<std::string> bytes(lane.peek());
+  lane.await(!bytes);
+  if (bytes) lane.pop();
+  if (bytes && image_ && search::checksum(*bytes, job_) != image_->blocks[next_block_].checksum)
+    throw Setback{Setback::kFailedCheck, "states have changed on their way"};
+  return bytes;
+}
+
+Restorer::Step Restorer::step() {
+  if (due_.empty()) return Step::kDone;
+  const Bequest bequest = due_.back();
+  search::PeerLane* to = bequest.heir == self_ ? nullptr : &links_.to(bequest.heir, search::Lane::kLevels);
+  const std::optional<std::string> bytes =
+      to != nullptr && to->blocked() ? std::nullopt : next_from(bequest.holder);
+  if (!bytes) return Step::kWaits;
+  if (to != nullptr) to->send(*bytes);
+  if (!image_) {
+    image_ = search::decode<Image>(*bytes);
+    if (!image_) throw Setback{Setback::kFailedCheck, "an image is malformed"};
+    next_block_ = 0;
+    if (to == nullptr) take_head(*image_);
+  } else if (const Block& block = image_->blocks[next_block_++]; to == nullptr) {
+    take_block(block, *bytes);
+  }
+  if (next_block_ == image_->blocks.size()) {
+    image_.reset();
+    due_.pop_back();
+  }
+  return Step::kMore;
+}
+
+void Restorer::take_head(const Image& image) {
+  books_.add_own(image.books);
+  for (const auto& [author, account] : image.books.accounts) {
+    const MemberId heir = heir_of(author);
+    books_.accounts[heir] += account;
+    if (heir != self_) post_.peer(heir);
+    if (heir == kGone) post_.lose(post_.peer(heir));
+  }
+  holdings_.inherit(image.leaves);
+  effort.expanded += image.effort.expanded;
+  effort.transitions += image.effort.transitions;
+  search::add_coverage(image.effort.coverage, effort.coverage);
+  searching_us += image.label.searching_us;
+}
+
+// Two members that are now one can only be lost together, and so need no copies for each other.
+void Restorer::take_block(const Block& block, std::string_view bytes) {
+  Pile* copies = nullptr;
+  if (block.role == Block::kKept || block.role == Block::kTrusted) {
+    if (heir_of(block.peer) == self_) return;
+    Peer& peer = post_.peer(heir_of(block.peer));
+    if (!post_.keeps() && !peer.is_lost) return;
+    copies = block.role == Block::kKept ? &peer.kept : &peer.trusted;
+    copies->add("", block.states);
+  }
+  std::string run;
+  for (search::Reader runs(bytes); runs.ok() && !runs.rest().empty();) {
+    runs(run);
+    if (copies != nullptr) {
+      copies->add(run, 0);
+    } else {
+      for_records(run, words_,
+                  [&](auto records) { holdings_.restore(records, kRoot, block.role == Block::kDone); });
+    }
+  }
+}
+
+}  // namespace ringcheck::cells

@@ -1,0 +1,118 @@
+#include "cells/owner/saver.h"
+
+#include <algorithm>
+
+#include "search/common/encoding.h"
+
+namespace ringcheck::cells {
+namespace {
+
+constexpr size_t kBlockBytes = 512 << 10;
+
+}  // namespace
+
+void Saver::begin(Image image, uint64_t kept_cut) {
+  image_ = std::move(image);
+  kept_cut_ = kept_cut;
+  shelf_.keep_only({kept_cut, base_cut_});
+  if (!shelf_.has(base_cut_)) base_.clear();
+  list_sources();
+  if (!holdings_.has_all_logs() || !post_.keeps() || !plan_room()) end(false);
+}
+
+void Saver::list_sources() {
+  const Tree& tree = holdings_.tree();
+  for (const Node leaf : tree.leaves_of(kRoot)) {
+    if (!holdings_.owns(leaf)) continue;
+    SavedLeaf& saved = image_->leaves.emplace_back(SavedLeaf{tree.path_to(leaf)});
+    Cell* cell = holdings_.cell_at(leaf);
+    if (cell == nullptr) continue;
+    image_->label.states += cell->tally().count;
+    if (cell->is_retired) {
+      saved.retired = cell->tally();
+    } else {
+      // Its frontier is first shared out between the two.
+      sources_.push_back({.role = Block::kDone, .pile = &cell->done});
+      sources_.push_back({.role = Block::kWaiting, .cell = cell});
+    }
+  }
+  for (auto& [id, peer] : post_.peers()) {
+    sources_.push_back({Block::kKept, id, &peer.kept});
+    sources_.push_back({Block::kTrusted, id, &peer.trusted});
+  }
+}
+
+bool Saver::plan_room() {
+  uint64_t all_bytes = 0;
+  uint64_t shared_bytes = 0;
+  for (const Source& source : sources_) {
+    if (source.pile == nullptr) {
+      all_bytes += source.cell->found.bytes() + source.cell->frontier.bytes();
+      continue;
+    }
+    all_bytes += source.pile->bytes();
+    if (const auto base = base_.find(source.pile->serial()); base != base_.end()) {
+      shared_bytes += base->second.pile_bytes;
+      saved_.insert(*base);
+    }
+  }
+  const uint64_t room_bytes = shelf_.room_bytes();
+  if (2 * shared_bytes < shelf_.bytes() && all_bytes <= room_bytes) saved_.clear();
+  return all_bytes <= room_bytes || all_bytes - room_bytes <= shared_bytes;
+}
+
+bool Saver::write(Block block, const std::string& runs, std::vector<Block>& blocks) {
+  block.cut = image_.value().label.cut;
+  if (runs.empty()) return true;
+  return shelf_.append(blocks.emplace_back(block), runs);
+}
+
+bool Saver::write_waiting(Cell& cell) {
+  sources_.pop_back();
+  holdings_.rewind(cell);
+  for (size_t piece = 0; piece < cell.found.pieces(); ++piece) {
+    std::string run;
+    cell.found.encode(piece, run);
+    if (!write({Block::kWaiting}, search::encode(run), image_.value().blocks)) return false;
+  }
+  return true;
+}
+
+bool Saver::write_pile(const Source& source) {
+  Pile& pile = *source.pile;
+  pile.seal();
+  Saved& saved = saved_[pile.serial()];
+  search::Writer runs;
+  bool has_more = true;
+  for (std::string run; runs.bytes.size() < kBlockBytes && (has_more = pile.read_run(saved.end, run));)
+    runs(run);
+  const uint64_t states = pile.size() - std::exchange(saved.states, pile.size());
+  if (!write({source.role, source.peer, states}, runs.bytes, saved.blocks)) return false;
+  if (has_more) return true;
+  saved.pile_bytes = pile.bytes();
+  std::ranges::copy(saved.blocks, std::back_inserter(image_.value().blocks));
+  sources_.pop_back();
+  return true;
+}
+
+void Saver::step() {
+  if (sources_.empty()) {
+    for (const Block& block : image_.value().blocks) image_->label.bytes += block.bytes;
+    return end(shelf_.publish(*image_));
+  }
+  const Source source = sources_.back();
+  if (!(source.pile != nullptr ? write_pile(source) : write_waiting(*source.cell))) end(false);
+}
+
+void Saver::end(bool is_whole) {
+  if (is_whole) {
+    base_cut_ = image_.value().label.cut;
+    base_ = std::move(saved_);
+  }
+  shelf_.keep_only({kept_cut_, base_cut_});
+  saved_.clear();
+  sources_.clear();
+  image_.reset();
+}
+
+}  // namespace ringcheck::cells

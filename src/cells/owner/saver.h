@@ -1,0 +1,61 @@
+// Writes a member's images. Piles only grow, so an image shares the blocks of the one before, and adds what
+// is new. Once half of the disk's bytes are of piles that are gone, all are written again. Not thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "cells/owner/holdings.h"
+#include "cells/owner/shelf.h"
+
+namespace ringcheck::cells {
+
+class Saver {
+ public:
+  Saver(Shelf& shelf, Holdings& holdings, Post& post) : shelf_(shelf), holdings_(holdings), post_(post) {}
+
+  // Takes the label, books and effort. Of the earlier images, only that of `kept_cut` will stay. Until the
+  // end, no state may be filed or expanded.
+  void begin(Image image, uint64_t kept_cut);
+  bool is_busy() const { return image_.has_value(); }
+  // Writes about a block. In the end the shelf has the image, unless there was no room for it.
+  void step();
+
+ private:
+  // What has been written of a pile.
+  struct Saved {
+    Pile::Place end;
+    uint64_t states = 0;
+    uint64_t pile_bytes = 0;
+    std::vector<Block> blocks;
+  };
+  struct Source {
+    Block::Role role = Block::kDone;
+    MemberId peer = 0;
+    Pile* pile = nullptr;  // Either of these.
+    Cell* cell = nullptr;
+  };
+
+  void list_sources();
+  bool plan_room();
+  bool write_waiting(Cell& cell);
+  bool write_pile(const Source& source);
+  bool write(Block block, const std::string& runs, std::vector<Block>& blocks);
+  void end(bool is_whole);
+
+  Shelf& shelf_;
+  Holdings& holdings_;
+  Post& post_;
+  uint64_t base_cut_ = 0;           // Of the last image that it wrote,
+  std::map<uint64_t, Saved> base_;  // and its piles, by Pile::serial().
+  std::optional<Image> image_;      // In hand.
+  uint64_t kept_cut_ = 0;
+  std::map<uint64_t, Saved> saved_;
+  std::vector<Source> sources_;  // The last is next.
+};
+
+}  // namespace ringcheck::cells
