@@ -31,10 +31,12 @@ So a machine that boots from an image has no former id, if it has a card of its 
 The scheduler now keeps each registered worker's former ids, and `revoke` bars every id that came after a barred one. Those are in the job log like any other, so their results are void. Earlier ids are not barred, since clones of one volume share them.
 A worker that is refused for a former id now marks its folder too. It had not, so a copy of that got in.
 
-**Left, and open.** The same tester showed the first two.
+**Fifth fix.** A folder got a new id and no former one if its files moved into a new folder of the same file system, or went to another and returned at a new path. That looks like a copy of a deleted original, and we had feared to shut out the sound copies of a revoked template.
+But both cases are on the revoked worker's own machine, which is what a revocation distrusts. So the former id now counts wherever the machine is the same and the last path no longer has the secret, which is one condition fewer.
 
-- A folder gets a new id and no former one if its files move into a new folder of the same file system, or if it goes to another and returns at a new path. It then looks like a copy of a deleted original. To keep the id as a former one would shut out every sound copy of a revoked template. No other fix was tried.
-- So does a container's volume that moves to another file system while the container is renamed. That looks like a machine from an image.
+**Left, and open.** The same tester showed the first.
+
+- A container's volume gets no former id if it moves to another file system while the container is renamed. That looks like a machine from an image.
 - `revoke` knows only the later ids of workers that are registered, and after a change of scheduler only the last four former ids of one that is away. Any other worker is put out, or turned away when it comes, but its results stand until its own name or id is revoked. That includes one that registers while the order is being saved. This is known from reading.
 
 **Left, with no fix.** A clone with its image's machine id shares its id, if its worker starts before the machine has its own name. Its folder sees another card under the old name, and later a new name. So does that of a machine which was repaired and later renamed, whose id must stay. A new id at the renaming would come too late, since the clone has by then worked under the shared one, and to revoke its name bars that.
@@ -45,4 +47,4 @@ A copy that is started while its original is still in place is a new worker, as 
 The third fix shuts out three sound workers, until their folders are emptied: a copy of a revoked worker's deleted folder on another file system of its machine, a container on a clone of a revoked one's volume, and a copy at a revoked one's first path. Since the fourth, their `safe`s are searched again too, and their folders are marked.
 The saved list of workers gains up to four ids a worker, which older releases ignore.
 
-**Test.** Those of `own_secret` in log_folder_test.cc, `test_it_comes_back_only_when_the_operator_says_so`, `test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system`, and the two after that. `KnownIssueACloneThatIsNamedLateHasAnotherSecret` and `KnownIssueFilesThatMoveToANewFolderKeepTheirSecretAsAFormerOne` are expected to fail.
+**Test.** Those of `own_secret` in log_folder_test.cc, `test_it_comes_back_only_when_the_operator_says_so`, `test_one_that_was_revoked_while_it_was_down_stays_out_on_another_file_system`, and the two after that. `KnownIssueACloneThatIsNamedLateHasAnotherSecret` is expected to fail.

@@ -95,10 +95,9 @@ Kinship kinship(const Home& last, const Home& now) {
     return last.origin == now.origin ? Kinship::kPerhapsSame : Kinship::kOther;
   if (is_same_machine && (last.path == now.path || is_same_folder)) return Kinship::kSame;
   if (last.origin == now.origin) return Kinship::kSame;
-  const bool may_have_moved = is_same_machine && last.inode.device != now.inode.device;
   const bool may_be_renamed =
       last.machine.marks.empty() && now.machine.marks.empty() && last.inode.birthmark == now.inode.birthmark;
-  return may_have_moved || may_be_renamed ? Kinship::kPerhapsSame : Kinship::kOther;
+  return is_same_machine || may_be_renamed ? Kinship::kPerhapsSame : Kinship::kOther;
 }
 
 Home settle_in(const std::filesystem::path& dir, const HostMachine& machine) {

@@ -280,14 +280,12 @@ TEST_F(RealFolder, KnownIssueACloneThatIsNamedLateHasAnotherSecret) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(of_clone, of_image), "of_clone");
 }
 
-// An expected failure: journal/bugs/050-new-renamed-host.md.
-TEST_F(RealFolder, KnownIssueFilesThatMoveToANewFolderKeepTheirSecretAsAFormerOne) {
+TEST_F(RealFolder, FilesThatMoveToANewFolderKeepTheirSecretAsAFormerOne) {
   std::filesystem::create_directories(dir / "a");
   const std::string first = secret_of(dir / "a");
   std::filesystem::copy(dir / "a", dir / "b");
   std::filesystem::remove_all(dir / "a");
-  const OwnSecret moved = own_secret(dir / "b");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(moved.former, ElementsAre(first)), "moved.former");
+  EXPECT_THAT(own_secret(dir / "b").former, ElementsAre(first));
 }
 
 TEST_F(RealFolder, ACopyAtAMovedFoldersFirstPathHasAnotherSecret) {
