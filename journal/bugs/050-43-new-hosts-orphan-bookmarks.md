@@ -11,6 +11,8 @@ Found by a tester of the job store (a model). Old backups served in silence, and
 **Cost.** Two clusters whose files take turns at one path share their bookmark's place.
 
 **Left.** The files of 0.5.0 are not found if the addresses changed before the first call of a newer command.
-Nor is any bookmark once `cluster.json` has moved. `test_a_command_is_a_witness_though_its_cluster_file_has_moved` is expected to fail. No fix was tried for either.
+Nor is a bookmark if `cluster.json` moves and its addresses or keys change before the same call. Nothing then ties the two files together, and a copy of a cluster looks just so. `test_a_command_is_a_witness_though_its_cluster_file_has_both_moved_and_changed` is expected to fail.
+
+**Second fix.** A moved file had no bookmark. A link, named by the keys and the addresses, now points to the bookmark that was last used with them, and a new path begins with a copy of that. Test: `test_a_command_is_a_witness_though_its_cluster_file_has_moved`, which was expected to fail.
 
 **Test.** `test_nor_does_a_restore_under_a_new_key_and_at_new_addresses`.

@@ -105,7 +105,8 @@ bool is_local(const ClusterFile& cluster) {
 }
 
 // A copy of a cluster has the same keys and the same first entries, so it must not share a bookmark with its
-// original. It has another file. Addresses and keys may change, above all when a backup is restored.
+// original. It has another file. Addresses and keys may change, above all when a backup is restored. A file
+// at a new path takes over the bookmark of the last one with the same keys and addresses.
 std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterFile& cluster) {
   namespace fs = std::filesystem;
   const auto variable = [](const char* name) {
@@ -118,9 +119,19 @@ std::filesystem::path bookmark_path(const ClientOptions& options, const ClusterF
     return state / "ringcheck" / ("bookmark-" + coordinator::content_hash(name));
   };
   const std::string file = fs::absolute(options.cluster).lexically_normal();
-  const fs::path of_release_050 = path_for(file + json(cluster).at("coordinators").dump());
-  BookmarkFile::inherit(of_release_050, path_for(file));
-  return path_for(file);
+  const std::string addresses = json(cluster).at("coordinators").dump();
+  const fs::path own = path_for(file);
+  const fs::path last_used = path_for(cluster.authority + addresses);
+  std::error_code ignored;
+  if (const fs::path last = fs::read_symlink(last_used, ignored); last != own.filename()) {
+    if (!last.empty()) BookmarkFile::inherit(own.parent_path() / last, own);
+    fs::create_directories(own.parent_path(), ignored);
+    fs::remove(last_used, ignored);
+    fs::create_symlink(own.filename(), last_used, ignored);
+  }
+  const fs::path of_release_050 = path_for(file + addresses);
+  BookmarkFile::inherit(of_release_050, own);
+  return own;
 }
 
 std::string request_body(const json& body) {

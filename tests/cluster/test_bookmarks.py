@@ -1,4 +1,5 @@
 """Three disks that went back in time do not serve while a worker or a client has seen more."""
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -163,3 +164,14 @@ def test_a_move_is_not_held_up_by_a_start_that_saved_nothing_nor_by_nonsense(sta
     for nonsense in "x", "9" * 3000, f"{first}.{restored}.{int(number) + 9}.{rest}", "-1.-1.-1.-1.0":
         assert bookmark_of(cluster, nonsense) == bookmark
     assert cluster.jobs("status", job["job"])[0]["key"] == job["key"]
+
+
+def test_a_command_is_a_witness_though_its_cluster_file_has_moved(start_cluster, tmp_path):
+    cluster = start_cluster(0)
+    back_up_all(cluster, tmp_path)
+    assert cluster.run("token", "ada", "--revoke").returncode == 0
+    cluster.kill(*COORDINATORS)
+    put_all_in(cluster, tmp_path)
+    cluster.await_ready()
+    moved = shutil.copy(cluster.file, tmp_path)
+    assert WENT_BACK in cluster.run("status", "--cluster", moved, token=cluster.admin_token()).stderr

@@ -1,5 +1,5 @@
 """Open bugs that it takes a cluster to show."""
-import shutil
+import json
 from pathlib import Path
 
 from known_bugs import expect, known_bug
@@ -15,14 +15,17 @@ PORT = 29150
 
 
 @known_bug("050-43-new-hosts-orphan-bookmarks")
-def test_a_command_is_a_witness_though_its_cluster_file_has_moved(start_cluster, tmp_path):
+def test_a_command_is_a_witness_though_its_cluster_file_has_both_moved_and_changed(start_cluster, tmp_path):
     cluster = start_cluster(0)
     back_up_all(cluster, tmp_path)
     assert cluster.run("token", "ada", "--revoke").returncode == 0
     cluster.kill(*COORDINATORS)
     put_all_in(cluster, tmp_path)
     cluster.await_ready()
-    moved = shutil.copy(cluster.file, tmp_path)
+    listing = json.loads(cluster.file.read_text())
+    listing["coordinators"][0]["peer_port"] += 50
+    moved = tmp_path / "cluster.json"
+    moved.write_text(json.dumps(listing))
     done = cluster.run("status", "--cluster", moved, token=cluster.admin_token())
     eventually(lambda: WENT_BACK in cluster.run("status").stderr)
     expect(WENT_BACK in done.stderr, right=True, known=False)
