@@ -347,9 +347,34 @@ def test_an_open_page_stops_showing_a_safe_whose_worker_is_revoked(browser, star
     assert cluster.run("revoke", "worker-0").returncode == 0
     page.expect("#job", "It had ended safe on worker-0, which was revoked.")
     assert "safe" not in page.text("h1")
+    page.go("")
+    page.expect("#jobs", "It had ended safe on worker-0, which was revoked.")
     page.go("workers")
     page.expect("#advice", "1 revoked")
     assert page.errors() == []
+
+
+def test_a_link_to_a_trace_waits_for_it(page, cluster):
+    assert cluster.run("drain", "worker-0", "--wait").returncode == 0
+    try:
+        page.go(f"job/{cluster.submit(0, litmus_job(note='opened early'))[0]['job']}/trace")
+        page.expect("#trace", "has no trace yet")
+    finally:
+        assert cluster.run("drain", "worker-0", "--undo").returncode == 0
+    page.expect("#trace", "Save the page")
+    assert page.texts("#trace iframe") and "no trace yet" not in page.text("#trace")
+
+
+def test_a_workers_name_has_room_in_a_narrow_window(page):
+    size = page.browser.get_window_size()
+    page.browser.set_window_size(950, 700)
+    try:
+        page.go("workers")
+        page.expect("#list", "worker-0")
+        page.screenshot("narrow-workers")
+        assert page.find("#list td").size["width"] > 150
+    finally:
+        page.browser.set_window_size(**size)
 
 
 def test_the_list_shows_a_long_id_on_one_line_and_all_of_an_estimate(page, cluster):

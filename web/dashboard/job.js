@@ -9,7 +9,7 @@ import { findings, grounds, methodText } from "./result.js";
 import { linkTo } from "./route.js";
 import { jobTime } from "./time.js";
 import { hasText } from "./variants.js";
-import { assignments, commas, compact, counted, duration, moment, rangeText } from "./words.js";
+import { assignments, commas, compact, counted, duration, moment, rangeText, whyRunAgain } from "./words.js";
 
 const MOST_NAMES = 8;
 const MOST_RATES = 600;
@@ -53,7 +53,7 @@ function record(job, original) {
     ["Reused", job.reused_from && ["The result is that of job ", jobLink(job.reused_from),
                                    job.other_text ? "." : ", which was identical."]],
     ["Searched by", workerNames(job.searched_by ?? [])],
-    ["Run again", job.voided_by && `It had ended safe on ${job.voided_by}, which was revoked.`],
+    ["Run again", job.voided_by && whyRunAgain(job)],
     ["Weakens", job.weakens && ["Job ", jobLink(job.weakens), ", which is ", verdictBadge(original)]],
     ["Tags", assignments(job.tags)],
   ];

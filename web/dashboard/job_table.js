@@ -3,7 +3,8 @@ import { html, prose } from "../trace/dom.js";
 import { cancelButton } from "./cancel.js";
 import { faint, jobLink, standingNote, table, verdictBadge } from "./parts.js";
 import { linkTo } from "./route.js";
-import { assignments, commas, compact, counted, duration, rangeText, weakeningLabel } from "./words.js";
+import { assignments, commas, compact, counted, duration, rangeText, weakeningLabel, whyRunAgain }
+  from "./words.js";
 
 function note(job) {
   if (job.waiting) return `waits for ${job.waiting}`;
@@ -43,6 +44,7 @@ function verdictCell(job, cluster) {
           job.weakens && faint(" weakens job ", jobLink(job.weakens)),
           method ? faint(` by ${job.method}`) : null, job.reused_from && faint(" reused"),
           job.fabric_version < cluster.fabric_version ? faint(` on fabric ${job.fabric_version}`) : null,
+          job.voided_by && job.state !== "finished" ? html("div", { class: "weak" }, whyRunAgain(job)) : null,
           noteCell(job), weakenedCell(job)];
 }
 

@@ -77,7 +77,7 @@ export function traceView({ id, refresh }) {
 
   async function load() {
     const job = await get(`jobs/${id}`);
-    if (!job.has_trace) throw new ApiError({ message: `job ${id} has no trace` });
+    if (!job.has_trace && job.state === "finished") throw new ApiError({ message: `job ${id} has no trace` });
     return job;
   }
 
@@ -112,6 +112,7 @@ export function traceView({ id, refresh }) {
   }
 
   function words(job) {
+    if (!job.has_trace) return `Job ${id} is ${job.state}, and has no trace yet. One will show here.`;
     if (!copy.fetched) return "Loading the trace\u2026";
     offerFiles();
     if (copy.error) {
@@ -128,7 +129,7 @@ export function traceView({ id, refresh }) {
 
   function show(job) {
     const invited = ["busy", "unavailable"].includes(copy?.error?.code);
-    if (!copy || (!frame && copy.fetched && versionOf(job) !== copy.version)) begin(job);
+    if (job.has_trace && (!copy || (!frame && copy.fetched && versionOf(job) !== copy.version))) begin(job);
     patch(notice, words(job));
     notice.hidden = !notice.firstChild;
     if (invited) copy = null;

@@ -43,3 +43,5 @@ export function assignments(object) {
 export function weakeningLabel({ setting, value, instead }) {
   return `${setting} = ${value}${instead ? `; ${weakeningLabel(instead)}` : ""}`;
 }
+
+export const whyRunAgain = (job) => `It had ended safe on ${job.voided_by}, which was revoked.`;

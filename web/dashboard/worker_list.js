@@ -39,7 +39,7 @@ function drainButton({ name, state }) {
 
 export function workerTable(workers, admin) {
   return table([
-    ["Worker", "", (worker) => [worker.name, " ", faint(worker.address),
+    ["Worker", "name", (worker) => [worker.name, " ", faint(worker.address),
                                 worker.reason ? html("div", { class: "error" }, worker.reason) : null]],
     ["State", "user", (worker) => badge(classOf(worker.state), worker.state)],
     ["Jobs", "", (worker) => worker.jobs.flatMap((id) => [jobLink(id), " "])],
