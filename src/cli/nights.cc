@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "cli/signoff.h"
 #include "cli/terminal.h"
 #include "coordinator/common/clock.h"
 #include "coordinator/store/records.h"
@@ -77,6 +78,8 @@ void add_report_options(CLI::App& app, ReportOptions& options) {
       ->type_name("DATE");
   app.add_option("--junit", options.junit, "Write the report as JUnit XML")->type_name("FILE");
   app.add_option("--html", options.html, "Write the report as a self-contained page")->type_name("FILE");
+  app.add_option("--signoff", options.signoff, "Write a page for each protocol, to hand to its reviewer")
+      ->type_name("FOLDER");
   app.add_flag("--json", options.json, "Print one JSON object a line, and nothing else");
   app.add_flag("--full", options.full, "List every variant, with its caveats");
   app.add_flag("--require-covers", options.require_covers,
@@ -89,6 +92,7 @@ void check_report_outputs(const ReportOptions& options) {
   }
   check_writable(options.junit);
   check_writable(options.html);
+  make_signoff_folder(options.signoff);
 }
 
 void void_old_reports(const ReportOptions& options) {
@@ -129,7 +133,7 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
   return night;
 }
 
-ExitStatus write_report(const Night& night, const ReportOptions& options) {
+ExitStatus write_report(Client& client, const Night& night, const Jobs& jobs, const ReportOptions& options) {
   if (options.json) {
     print_output(night_json_lines(night));
     if (!night.omissions().empty()) print_note(night.omissions());
@@ -138,6 +142,7 @@ ExitStatus write_report(const Night& night, const ReportOptions& options) {
   }
   if (!options.junit.empty()) write_output_file(options.junit, night_junit(night));
   if (!options.html.empty()) write_output_file(options.html, night_html(night));
+  write_signoff_pages(client, night, jobs, options.signoff);
   return status_of(night);
 }
 

@@ -37,6 +37,7 @@ struct ReportOptions {
   std::string against;  // The night to compare with; empty for the one before.
   std::string junit;
   std::string html;
+  std::string signoff;  // A folder.
   bool json = false;
   bool full = false;
   bool require_covers = false;
@@ -64,6 +65,6 @@ Night compare_night(Client& client, const NightScope& scope, const std::string& 
                     const NightJobs& tonight, const ReportOptions& options);
 
 ExitStatus status_of(const Night& night);
-ExitStatus write_report(const Night& night, const ReportOptions& options);
+ExitStatus write_report(Client& client, const Night& night, const Jobs& jobs, const ReportOptions& options);
 
 }  // namespace ringcheck::cli

@@ -10,11 +10,6 @@
 namespace ringcheck {
 namespace {
 
-std::string verdict_badge(const std::string& verdict) {
-  return fmt::format(R"(<span class="badge {}">{}</span>)",
-                     markup_escaped(verdict.substr(0, verdict.find(' '))), markup_escaped(verdict));
-}
-
 std::string html_row(const NightRow& row) {
   std::string notes = row.problem.empty() ? "" : fmt::format("<p><b>{}</b></p>", markup_escaped(row.problem));
   for (const std::string& lost : row.no_longer_reached)

@@ -1,5 +1,9 @@
 #include "report/page.h"
 
+#include <fmt/core.h>
+
+#include "report/words.h"
+
 namespace ringcheck {
 
 std::string_view trace_page_file(std::string_view name);
@@ -15,6 +19,11 @@ std::string filled_page(std::string_view name, const std::map<std::string_view, 
     rest.remove_prefix(close + 2);
   }
   return page += rest;
+}
+
+std::string verdict_badge(const std::string& verdict) {
+  return fmt::format(R"(<span class="badge {}">{}</span>)",
+                     markup_escaped(verdict.substr(0, verdict.find(' '))), markup_escaped(verdict));
 }
 
 }  // namespace ringcheck

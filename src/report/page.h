@@ -11,4 +11,7 @@ namespace ringcheck {
 // What is put in is neither escaped nor searched for keys.
 std::string filled_page(std::string_view name, const std::map<std::string_view, std::string>& parts);
 
+// Takes what verdict_label() gives.
+std::string verdict_badge(const std::string& verdict);
+
 }  // namespace ringcheck

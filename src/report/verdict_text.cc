@@ -279,13 +279,24 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   return out + style.paragraph("Searched:  ", cost_sentence(job));
 }
 
+std::vector<std::string> settings_lines(const json& job) {
+  const json& bounds = job.at("bounds");
+  std::vector<std::string> lines = queue_pair_settings(bounds.at("queue_pairs"));
+  lines.insert(lines.begin(), "fabric:" + settings_text(kFabricSettings, bounds.at("fabric")));
+  return lines;
+}
+
+std::string version_text(const json& job) {
+  const std::string build = plain(field(job, "build"));
+  return fmt::format("fabric {}{}.", fabric_version_of(job), build.empty() ? "" : ", build " + build);
+}
+
 std::string grounds_text(const json& job, const TextStyle& style) {
   const json& bounds = field(job, "bounds");
   if (bounds.is_null()) return "";
-  std::string out =
-      style.paragraph("Settings:  ", "fabric:" + settings_text(kFabricSettings, bounds.at("fabric")));
-  for (const std::string& line : queue_pair_settings(bounds.at("queue_pairs")))
-    out += style.paragraph("           ", line);
+  std::string out;
+  for (const std::string& line : settings_lines(job))
+    out += style.paragraph(out.empty() ? "Settings:  " : "           ", line);
   if (!job.at("coverage").is_null()) {
     std::vector<std::string> waited;
     for (const json& wait : bounds.at("waited")) {
@@ -314,9 +325,7 @@ std::string grounds_text(const json& job, const TextStyle& style) {
     }
     out += style.paragraph("Bounds:    ", text);
   }
-  const std::string build = plain(field(job, "build"));
-  out += style.paragraph("Version:   ", fmt::format("fabric {}{}.", fabric_version_of(job),
-                                                    build.empty() ? "" : ", build " + build));
+  out += style.paragraph("Version:   ", version_text(job));
   const std::vector<std::string> assumptions = job.at("assumptions");
   return out +
          style.paragraph("Assumes:   ", fmt::format("{}.", fmt::join(assumptions, "; ")), TextStyle::kDim);

@@ -27,6 +27,12 @@ std::vector<std::string> findings_of(const nlohmann::json& job);
 // The verdict, then what happened or what it did not cover, then what the run cost.
 std::string verdict_text(const nlohmann::json& job, const TextStyle& style);
 
+// Of a job with `bounds`: a line for the fabric, and one for each group of queue pairs that are alike.
+std::vector<std::string> settings_lines(const nlohmann::json& job);
+
+// "fabric 7, build 0.7.0+1f2e."
+std::string version_text(const nlohmann::json& job);
+
 // The settings, the bounds that made a step wait, and the assumptions.
 std::string grounds_text(const nlohmann::json& job, const TextStyle& style);
 

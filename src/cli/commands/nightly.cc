@@ -93,7 +93,8 @@ ExitStatus run_nightly(const NightlyOptions& options) {
                                     .entries = std::move(entries)});
   print_note(fmt::format("{}, night of {}: the cluster has its {}.", manifest.name, date,
                          counted(std::ranges::count_if(jobs, compiles), "job")));
-  if (!options.wait && options.report.junit.empty() && options.report.html.empty()) {
+  if (!options.wait && options.report.junit.empty() && options.report.html.empty() &&
+      options.report.signoff.empty()) {
     for (const json& job : jobs | std::views::filter(is_to_wait_for))
       print_output((options.report.json ? json_line(job) : job.at("job").get<std::string>()) + '\n');
     return status(jobs);
@@ -101,7 +102,7 @@ ExitStatus run_nightly(const NightlyOptions& options) {
   wait_for(client, jobs);
   Night night = compare_night(client, {.manifest = manifest.name}, date, {.jobs = jobs}, options.report);
   night.skipped = skipped;
-  return write_report(night, options.report);
+  return write_report(client, night, jobs, options.report);
 }
 
 Action define_nightly(CLI::App& app) {
@@ -119,7 +120,7 @@ Action define_nightly(CLI::App& app) {
   app.add_flag("--no-reuse", options->no_reuse, "Search even if an identical job has a result");
   app.add_flag("--dry-run", options->dry_run, "Only check the manifest and compile its variants");
   app.add_flag("--wait", options->wait,
-               "Wait for the verdicts, and report on them; --junit and --html imply it");
+               "Wait for the verdicts, and report on them; --junit, --html and --signoff imply it");
   add_report_options(app, options->report);
   add_client_options(app, options->client);
   return [options] { return run_nightly(*options); };

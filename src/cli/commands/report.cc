@@ -62,7 +62,7 @@ ExitStatus run_report(const ReportCommandOptions& options) {
   if (manifest && options.night == "latest")
     add_variants_that_never_ran(night, *manifest, tonight.runs, tonight.jobs);
   note_namesakes(tonight.runs);
-  return write_report(night, options.report);
+  return write_report(client, night, tonight.jobs, options.report);
 }
 
 Action define_report(CLI::App& app) {

@@ -20,11 +20,13 @@ std::optional<std::string> from_hex(std::string_view hex) {
   }
 }
 
-std::string content_hash(std::string_view bytes) {
+std::string sha256(std::string_view bytes) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
          reinterpret_cast<unsigned char*>(digest.data()));
-  return to_hex(digest.substr(0, 16));
+  return to_hex(digest);
 }
+
+std::string content_hash(std::string_view bytes) { return sha256(bytes).substr(0, 32); }
 
 }  // namespace ringcheck::coordinator

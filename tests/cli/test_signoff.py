@@ -1,0 +1,103 @@
+"""`--signoff`: one page for each protocol of a night."""
+import hashlib
+import json
+import os
+import shutil
+
+import pytest
+from cli_support import LANES, MARKUP, MARKUP_NAME, MARKUP_VARIANT, ROOT, run, run_json
+from selenium.webdriver.common.by import By
+
+PORT = 22500
+RING = "fetch-add-tail.ring"
+OLD_BUG = {"file": RING, "params": {"BUG": "BLIND_RETRY"}, "expect": "violation"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("cluster")
+    try:
+        run("up", "--workers", 2, "--dir", folder, "--port", PORT, status=0)
+        yield f"--cluster={folder / 'cluster.json'}"
+    finally:
+        run("down", "--dir", folder, status=0)
+        shutil.rmtree(folder)
+
+
+@pytest.fixture
+def sign_off(cluster, tmp_path):
+    shutil.copytree(ROOT / "examples", tmp_path, dirs_exist_ok=True)
+
+    def run_night(*jobs, status, options=()):
+        (tmp_path / "m.json").write_text(json.dumps({"name": tmp_path.name, "jobs": jobs}))
+        run("nightly", tmp_path / "m.json", "--signoff", tmp_path / "pages", *options, cluster, status=status)
+    return run_night
+
+
+def read(browser, page):
+    """Whether it is green, and its text."""
+    browser.get(page.as_uri())
+    is_green = bool(browser.find_elements(By.CSS_SELECTOR, ".summary.whole"))
+    return is_green, browser.find_element(By.TAG_NAME, "body").text
+
+
+def test_a_page_has_all_that_the_proofs_rest_on(sign_off, cluster, browser, tmp_path):
+    source = tmp_path / RING
+    clean = source.read_bytes()
+    source.write_bytes(b"\xef\xbb\xbf" + clean.replace(b"\n", b"\r\n"))
+    sign_off({"file": RING, "params": {"fabric.loss": [0, 1]}}, {"file": RING, "grow": "SLOTS=2..3"}, OLD_BUG,
+             {"file": LANES.name}, status=0)
+    assert sorted(os.listdir(tmp_path / "pages")) == ["fetch-add-tail.html", "lanes.html"]
+    is_green, text = read(browser, tmp_path / "pages/fetch-add-tail.html")
+    assert is_green and "3 of 3 variants proved. 1 of 1 old bug caught." in text
+    assert hashlib.sha256(clean).hexdigest() in text
+    assert "With no fault. [row 1]" in text and "With up to 1 loss. [rows 2, 3]" in text
+    assert "asked for SLOTS=3; proved for SLOTS=2 and 3" in text and "its acknowledgement was lost" in text
+    [calm] = run_json("check", source, "-Dfabric.loss=0", status=0)
+    assert calm["caveats"]
+    assert all(line in text for line in [calm["build"], *calm["caveats"], *calm["assumptions"]])
+    assert "No job expects a violation" in read(browser, tmp_path / "pages/lanes.html")[1]
+
+    run("report", tmp_path / "m.json", "--signoff", tmp_path / "again", cluster, status=0)
+    assert read(browser, tmp_path / "again/fetch-add-tail.html") == (True, text)
+
+
+@pytest.mark.parametrize("job, status, words", [
+    ({"params": {"BUG": "NO_CLOSE"}}, 1, "expected safe, but it is violation"),
+    ({"params": {"SLOTS": 3}, "expect": "violation"}, 1, "1 of 2 old bugs caught"),
+    ({"params": {"SLOTS": 4}, "max_states": 10, "expect": "incomplete"}, 0, "1 of 2 variants proved"),
+    ({"params": {"NONSENSE": 1}}, 2, "not submitted"),
+])
+def test_one_row_that_is_not_proved_or_caught_makes_it_red(sign_off, browser, tmp_path, job, status, words):
+    sign_off({"file": RING}, OLD_BUG, {"file": RING, **job}, status=status)
+    is_green, text = read(browser, tmp_path / "pages/fetch-add-tail.html")
+    assert not is_green and words in text
+
+
+def test_so_do_two_texts(sign_off, cluster, browser, tmp_path):
+    sign_off({"file": RING}, status=0)
+    with (tmp_path / RING).open("a") as source:
+        source.write("const NOTE = 1;\n")
+    sign_off(OLD_BUG, status=0, options=["--user=bob"])
+    run("report", tmp_path.name, "--signoff", tmp_path / "pages", cluster, status=0)
+    is_green, text = read(browser, tmp_path / "pages/fetch-add-tail.html")
+    assert not is_green and "These jobs checked 2 different texts." in text
+
+
+def test_names_and_messages_stay_text(sign_off, browser, tmp_path):
+    (tmp_path / "b").mkdir()
+    for name in (MARKUP_NAME, f"b/{MARKUP_NAME}"):
+        (tmp_path / name).write_text(MARKUP_VARIANT)
+    sign_off({"file": MARKUP_NAME}, {"file": f"b/{MARKUP_NAME}"}, status=1)
+    pages = list((tmp_path / "pages").iterdir())
+    assert len(pages) == 2
+    for page in pages:
+        text = read(browser, page)[1]
+        assert MARKUP in text and "<b>'.ring" in text
+        assert not browser.find_elements(By.CSS_SELECTOR, "img, script")
+
+
+def test_a_file_in_the_folders_place_is_refused_before_any_job(cluster, tmp_path):
+    (tmp_path / "pages").write_text("kept")
+    done = run("nightly", ROOT / "examples/night.json", "--signoff", tmp_path / "pages", cluster, status=2)
+    assert "--signoff needs a folder" in done.stderr and (tmp_path / "pages").read_text() == "kept"
