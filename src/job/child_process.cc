@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,7 +14,6 @@
 #include <list>
 #include <mutex>
 #include <optional>
-#include <sstream>
 #include <thread>
 #include <utility>
 
@@ -51,31 +49,16 @@ struct Buffer {
   const int file = memfd_create("ringcheck", MFD_CLOEXEC);
 };
 
-std::string path_of(int file) { return fmt::format("/proc/self/fd/{}", file); }
-
-std::string read_whole(int file) {
-  std::ostringstream bytes;
-  if (!(bytes << std::ifstream(path_of(file)).rdbuf()))
-    throw ChildFailed(fmt::format("a child's message cannot be read: {}", std::strerror(errno)));
-  return bytes.str();
-}
-
-bool write_whole(int file, std::string_view bytes) {
-  return (std::ofstream(path_of(file)) << bytes << std::flush).good();
-}
-
-// A request names its sender, so that a child can tell if its parent has died before it could ask to follow.
-std::string heading(pid_t parent) { return fmt::format("{}\n", parent); }
-
 // Killed when this is destroyed.
 class Child {
  public:
-  Child(const Buffer& input, const Buffer& output) : input_(input), output_(output) {}
+  Child(std::string_view program, const Buffer& input, const Buffer& output)
+      : program_(program), input_(input), output_(output) {}
 
   // Does nothing the second time.
   void spawn() {
     if (std::exchange(spawned_, true)) return;
-    const Spawned child = spawn_own_program(kChildArgument, input_.file, output_.file);
+    const Spawned child = spawn_own_program(kChildArgument, input_.file, output_.file, program_);
     pid_ = child.pid;
     spawn_error_ = child.error;
   }
@@ -140,6 +123,7 @@ class Child {
   }
 
  private:
+  std::string_view program_;
   const Buffer& input_;
   const Buffer& output_;
   WorkTime* const time_ = WorkTime::of_this_thread();
@@ -230,33 +214,29 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
 
 }  // namespace
 
-std::string call_child(std::string_view what, std::string_view request, const ChildControl& control) {
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control,
+                       std::string_view program) {
   std::string fate = "could not be given its input";
   bool crashed = false;
   for (int tries = 0; tries < kTries; ++tries) {
     std::this_thread::sleep_for(tries * kRetryGap);
     const Buffer input;
     const Buffer output;
-    if (!write_whole(input.file, heading(getpid()).append(request))) continue;
-    Child child(input, output);
+    if (!write_request(input.file, request)) continue;
+    Child child(program, input, output);
     watch(child, what, control);
-    if (child.succeeded()) return read_whole(output.file);
+    if (child.succeeded()) {
+      if (std::optional<std::string> reply = read_message(output.file)) return *std::move(reply);
+      throw ChildFailed(fmt::format("a child's message cannot be read: {}", std::strerror(errno)));
+    }
     child.refund_time();
     fate = child.fate();
     crashed = child.crashed();
   }
-  const std::string why = fmt::format("{} failed {} times: its process {}", what, kTries, fate);
+  const std::string why =
+      fmt::format("{} failed {} times: {} {}", what, kTries, program.empty() ? "its process" : program, fate);
   if (crashed) throw ChildFailed(why);
   throw ChildKilled(why);
-}
-
-void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const std::string expected = heading(getppid());
-  const std::string input = read_whole(STDIN_FILENO);
-  if (!input.starts_with(expected)) std::_Exit(1);
-  lseek(STDIN_FILENO, 0, SEEK_END);  // See Child::started().
-  std::_Exit(write_whole(STDOUT_FILENO, reply_to(std::string_view(input).substr(expected.size()))) ? 0 : 1);
 }
 
 }  // namespace ringcheck

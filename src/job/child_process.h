@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/child_messages.h"
 #include "base/time_limits.h"
 
 namespace ringcheck {
@@ -43,9 +44,6 @@ class ChildLate : public ChildFailed {
   Cause limit;
 };
 
-// main() must pass a process with this one argument to serve_as_child().
-inline constexpr std::string_view kChildArgument = "--child";
-
 struct ChildControl {
   std::stop_token stop;
   bool alone = false;  // Its job does not search beside it, so it may have more than half of the memory.
@@ -55,11 +53,10 @@ struct ChildControl {
   std::optional<Overtime> overtime = {};  // Of its processor time.
 };
 
-// Starts this program again and waits for its reply. Throws ChildFailed, in a sentence that starts with
-// `what`, if the child needs too much memory, keeps dying, or is told to stop. SIGCHLD must not be ignored.
-// Its processor time counts towards the calling thread's WorkTime. Thread-safe.
-std::string call_child(std::string_view what, std::string_view request, const ChildControl& control);
-
-[[noreturn]] void serve_as_child(const std::function<std::string(std::string_view request)>& reply_to);
+// Starts this program again, or that one beside it, and waits for its reply. Throws ChildFailed, in a
+// sentence that starts with `what`, if the child needs too much memory, keeps dying, or is told to stop.
+// SIGCHLD must not be ignored. Its processor time counts towards the calling thread's WorkTime. Thread-safe.
+std::string call_child(std::string_view what, std::string_view request, const ChildControl& control,
+                       std::string_view program = {});
 
 }  // namespace ringcheck

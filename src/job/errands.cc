@@ -78,6 +78,11 @@ struct HuntRequest {
   uint64_t work = 0;
 };
 
+struct InductionRequest {
+  Variant written;
+  Induction proof;
+};
+
 struct SampleRequest {
   Variant variant;
   uint32_t depth = 0;
@@ -111,9 +116,10 @@ struct PassRequest {
   Profile sample;
 };
 
-using ChildRequest = std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest,
-                                  ProfileRequest, PassRequest, CycleRequest, PilotRequest, NumberedRequest,
-                                  WeighingRequest, ConfirmRequest, QueuesRequest, SurveyRequest, HuntRequest>;
+using ChildRequest =
+    std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
+                 PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest, ConfirmRequest,
+                 QueuesRequest, SurveyRequest, HuntRequest, InductionRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -164,6 +170,10 @@ Hunted reply_to(const HuntRequest& request) {
   } catch (const InputError&) {
     return {};  // It passes a limit of the language. The search will say so, if it gets that far.
   }
+}
+
+Confirmed reply_to(const InductionRequest& request) {
+  return confirm_induction(build_program(request.written), request.proof);
 }
 
 std::vector<uint8_t> reply_to(const SampleRequest& request) {
@@ -304,6 +314,19 @@ Hunted Errands::hunt(const Search& search, uint64_t work) const {
   });
 }
 
+induction::Attempt Errands::induce(const induction::Request& request) const {
+  return wire::decode<induction::Attempt>(call_child("the proof by induction", wire::encode(request),
+                                                     control_.value_or(ChildControl()),
+                                                     induction::kProverProgram))
+      .value();
+}
+
+Confirmed Errands::confirm(const Variant& written, const Induction& proof) const {
+  return wire::decode<Confirmed>(
+             ask("checking the proof by induction", bytes_of(InductionRequest{written, proof})))
+      .value();
+}
+
 CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {
   return wire::decode<CyclesJudged>(ask("the search for fair cycles", bytes_of(request))).value();
 }
@@ -387,7 +410,7 @@ std::shared_ptr<const Model> compile_search(const Search& search, const ChildCon
 }
 
 void explain_cost(JobVerdict& verdict, const Errands& errands) {
-  if (verdict.engine != Engine::kFast) return;
+  if (verdict.engine != Engine::kFast || verdict.is_by_induction()) return;
   verdict.reductions_off =
       verdict.outcome.parts > 1
           ? errands.reductions_off(independent_parts(*verdict.program).programs, verdict.reductions)

@@ -7,8 +7,10 @@
 #include <optional>
 
 #include "compiler/marks/weighing.h"
+#include "induction/attempt.h"
 #include "job/child_process.h"
 #include "job/fair_cycles.h"
+#include "job/induction/confirmation.h"
 #include "job/pilot.h"
 #include "job/real_coverage.h"
 #include "job/replay.h"
@@ -41,6 +43,8 @@ class Errands {
   // These take as long as a search.
   Survey survey(const Variant& written) const;
   Hunted hunt(const Search& search, uint64_t work) const;
+  induction::Attempt induce(const induction::Request& request) const;  // It always runs in a child.
+  Confirmed confirm(const Variant& written, const Induction& proof) const;
   CyclesJudged judge_cycles(const CycleRequest& request) const;
   SearchOutcome search_numbered(const Search& search) const;
   // It gives nothing if the variant passes a limit of the language or a violation does not replay, and

@@ -55,6 +55,8 @@ struct Facts {
 
   std::optional<Survey> survey;
   bool has_hunted = false;
+  bool has_sized_forms = false;
+  std::optional<Induction> induction;  // An attempt that has failed.
 
   std::string round;  // The round's note.
   Needs open;         // What the round's safe searches have left open.

@@ -23,6 +23,11 @@ struct ChosenSteps {
   bool late_receives = false;
 };
 
+// Whether RINGCHECK_INDUCTION is 1. It gains proofs at sizes that no search reaches. It is off until two
+// readers have been through the whole translation. Turn it on for `check`, or for every worker, to try such a
+// size. See journal/induction.md.
+bool is_induction_switched_on();
+
 struct PlanOptions {
   SearchLimits limits;
   bool exhaustive = false;      // It has no parts, proofs or random runs, and no `states_to_shorten`.
@@ -33,6 +38,7 @@ struct PlanOptions {
   ProofOptions proofs;
   uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
   bool hunts = true;                         // Only tests of other rules do without job/rules/hunting.cc.
+  bool induces = is_induction_switched_on();
 };
 
 class Stage {

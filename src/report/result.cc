@@ -177,6 +177,14 @@ void add_length(json& result, const JobVerdict& verdict, const LengthFacts& leng
     add_short_point(result["coverage"], verdict.program->variant, point);
 }
 
+// A proof by induction has no states of its own.
+void add_induction(json& result, const Induction& induction) {
+  result["induction"] = induction_json(induction);
+  if (!induction.is_proof()) return;
+  result.update({{"method", "induction"}, {"digest", nullptr}});
+  add_collisions(result, induction.smaller_states);
+}
+
 json larger_json(const LargerSearch& larger) {
   return {{"settings", larger.settings},
           {"verdict", name_in(kVerdictNames, larger.verdict)},
@@ -299,6 +307,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
   if (verdict.cycle_states) result["cycle_states"] = *verdict.cycle_states;
   if (verdict.survey) result["smaller_sizes"] = survey_json(*verdict.survey);
+  if (verdict.induction) add_induction(result, *verdict.induction);
   if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
   add_reductions_off(result, verdict.reductions_off);
   result["caveats"] = caveats(result);

@@ -10,19 +10,19 @@
 namespace ringcheck {
 namespace {
 
-std::string options_of_sizes(const nlohmann::json& sizes) {
-  std::vector<std::string> options;
-  for (const auto& [name, value] : sizes.items())
-    options.push_back(fmt::format("-D {}={}", name, value.dump()));
-  return fmt::format("`{}`", fmt::join(options, " "));
-}
-
 std::string hint_of_length(const std::string& name) {
   return fmt::format("It runs for many laps, so `-D {}=any` may prove every length from far fewer states.",
                      name);
 }
 
 }  // namespace
+
+std::string options_of_sizes(const nlohmann::json& sizes) {
+  std::vector<std::string> options;
+  for (const auto& [name, value] : sizes.items())
+    options.push_back(fmt::format("-D {}={}", name, value.dump()));
+  return fmt::format("`{}`", fmt::join(options, " "));
+}
 
 std::vector<std::string> survey_news(const Survey& survey) {
   if (!survey.violation)

@@ -29,6 +29,9 @@ struct Survey {
   uint64_t runs = 0;   // The random runs at the job's own sizes that met none.
 };
 
+// As "`-D SLOTS=2 -D MESSAGES=5`".
+std::string options_of_sizes(const nlohmann::json& sizes);
+
 // The member `smaller_sizes` of a result.
 nlohmann::json survey_json(const Survey& survey);
 

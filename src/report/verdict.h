@@ -11,6 +11,7 @@
 #include "compiler/profile/profile.h"
 #include "language/program.h"
 #include "merge/reductions.h"
+#include "report/induction.h"
 #include "report/smaller_sizes.h"
 #include "search/outcome.h"
 
@@ -116,6 +117,7 @@ struct JobVerdict {
   std::optional<LengthFacts> length;
   std::optional<Profile> profile;
   std::optional<Survey> survey;
+  std::optional<Induction> induction;
   std::vector<uint32_t> unconfirmed;  // Reached points, to which no run with sequence numbers was found.
   // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
   std::optional<uint64_t> cycle_states;
@@ -123,6 +125,7 @@ struct JobVerdict {
   std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 
   bool is(Verdict verdict) const { return outcome.verdict == verdict; }
+  bool is_by_induction() const { return induction && induction->is_proof(); }
   std::vector<bool> reached() const { return reached_in(*program, outcome); }
   void withhold(Cause cause, std::string reason);
   // Takes a violation that its own search did not give.

@@ -8,6 +8,7 @@
 #include "base/printable.h"
 #include "language/tables/settings.h"
 #include "report/caveats.h"
+#include "report/induction.h"
 #include "report/length_text.h"
 #include "report/smaller_sizes.h"
 #include "report/stored_result.h"
@@ -64,7 +65,8 @@ std::string cost_sentence(const json& job) {
   }
   if (job.contains("smaller_sizes") && number_at(job, "states") == 0)
     return fmt::format("only smaller sizes and random runs, in {}.", time);
-  std::string text = states_text(job);
+  const bool is_induction = field(job, "method") == "induction";
+  std::string text = is_induction ? "by induction" : states_text(job);
   if (!field(job, "depth").is_null()) text += fmt::format(" to depth {}", number_at(job, "depth"));
   if (job.at("state") != "finished")
     return fmt::format("{} so far, on {}.", text, counted(number_at(job, "workers"), "worker"));
@@ -80,7 +82,7 @@ std::string cost_sentence(const json& job) {
   if (is_proof && job.at("verdict") == "safe") text += ", by a proof";
   if (const uint64_t n = number_at(job, "recoveries"))
     text += fmt::format(", with {} {}", n, n == 1 ? "recovery" : "recoveries");
-  text += '.';
+  text += is_induction ? ". " + induction_text(job.at("induction")) : ".";
   if (is_proof && job.at("coverage").is_null())
     text += " It ended during a proof, so that depth is what earlier searches covered.";
   const double chance = job.value("collision_probability", 0.0);
@@ -268,6 +270,8 @@ std::string verdict_text(const json& job, const TextStyle& style) {
     if (!paragraphs.empty()) out += '\n';
     for (const std::string& paragraph : paragraphs) out += style.paragraph("  ", paragraph);
   }
+  if (job.contains("induction") && job.at("method") != "induction" && violation.is_null())
+    out += '\n' + style.paragraph("  ", induction_text(job.at("induction")));
   if (job.at("state") == "queued") return out;
   out += '\n';
   if (field(job, "verdict") == "safe") {

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "induction/check/saved_invariant.h"
+
 namespace ringcheck::induction {
 namespace {
 
@@ -30,7 +32,9 @@ class CountingSystem : public testing::Test {
   std::string complaint(Formula state, Formula slots, std::vector<Term> splits = {}) {
     const Control control(splits.size());
     try {
-      check_invariant(system_, {std::move(splits), {{control, {state, {slots}}}}}, effort_);
+      check_invariant(system_,
+                      loaded(system_, saved(system_, {std::move(splits), {{control, {state, {slots}}}}})),
+                      effort_);
       return "";
     } catch (const Unproved& unproved) {
       return unproved.what();
@@ -71,6 +75,12 @@ TEST_F(CountingSystem, EachMoveMustKeepIt) {
 TEST_F(CountingSystem, ItMustRuleOutEachHazardAndDeadlock) {
   EXPECT_THAT(complaint(in_range(), is_recent(4)), HasSubstr("a lost write"));
   EXPECT_THAT(complaint(true, is_recent(4) && has_count()), HasSubstr("a deadlock"));
+}
+
+TEST_F(CountingSystem, ItMaySpeakOnlyOfTheStateAndOfItsOwnRecord) {
+  const Term input = system_.hazards[0].guard[0].inputs[1];
+  for (const Formula state : {in_range() && input > 0, in_range() && index_ < count_})
+    EXPECT_THAT(complaint(state, is_recent(4) && has_count()), HasSubstr("does not fit"));
 }
 
 }  // namespace

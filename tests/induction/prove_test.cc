@@ -4,6 +4,7 @@
 
 #include "base/interruption.h"
 #include "language/frontend.h"
+#include "language/length/length.h"
 #include "support/expectations.h"
 
 namespace ringcheck::induction {
@@ -168,6 +169,13 @@ TEST_F(SmallRing, TakesTheSameEffortEachTimeAndNoMoreThanItMay) {
   EXPECT_TRUE(second.is_proof());
   EXPECT_EQ(second.effort, first.effort);
   EXPECT_EQ(prove(program_, {.effort = first.effort - 1}).obstacle, Obstacle::kEffort);
+}
+
+TEST_F(SmallRing, StandsForAJobOnlyIfTheRunsOfItsSmallCopyAreMapped) {
+  Request request{.variants = {program_.variant}, .small = at_length(program_, 20), .effort = 100'000'000};
+  EXPECT_EQ(answer(request).mapped_runs, 20);
+  request.small.files[0].text += "service failing on tx { var n: 0..1 = any(0, 1); assert(n == 0); }";
+  EXPECT_FALSE(answer(request).is_proof());
 }
 
 TEST_F(SmallRing, CanBeStopped) {

@@ -4,7 +4,7 @@
 #include <array>
 #include <string>
 
-#include "induction/run_mapping.h"
+#include "induction/mapping/run_mapping.h"
 
 namespace ringcheck::induction {
 

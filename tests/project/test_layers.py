@@ -5,7 +5,7 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
 LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "stretch", "cells",
-          "hunt", "induction", "report", "job", "net", "scheduler", "worker", "coordinator", "cli"]
+          "hunt", "induction", "report", "job", "prover", "net", "scheduler", "worker", "coordinator", "cli"]
 
 
 def includes():

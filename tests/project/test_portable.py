@@ -131,3 +131,10 @@ def test_llvm_19_gives_the_same_answer(variant, answers):
 def test_the_llvm_19_program_has_no_other_llvm():
     libraries = run(shutil.which("ldd"), BUILD / "ringcheck-llvm19").split()
     assert [name for name in libraries if name.startswith("libLLVM")] == ["libLLVM.so.19.1"]
+
+
+def test_the_archive_proves_by_induction(unpacked):
+    ring = "pull-credits.ring", "-DSLOTS=128", "-DDEPTH=256", "-DMESSAGES=any"
+    output = run(unpacked / "bin/ringcheck", "check", *ring, "--json", "--workers=1", cwd=local.EXAMPLES,
+                 RINGCHECK_INDUCTION="1")
+    assert json.loads(output).items() >= {"verdict": "safe", "method": "induction"}.items()

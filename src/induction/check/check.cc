@@ -33,12 +33,7 @@ void check_invariant(const System& system, const Invariant& invariant, Effort& e
   std::vector<Passage> passages;
   for (const auto& [control, facts] : invariant.facts) {
     const Solver::Assumption state(solver, state_with(system, invariant.splits, control, facts));
-    for (const Hazard& hazard : system.hazards) {
-      if (!is_plainly_disabled(solver, hazard.guard) &&
-          !solver.proves(!enabled(system, facts, hazard.guard))) {
-        throw Unproved(Obstacle::kAlarm, "induction could not rule out " + hazard.what);
-      }
-    }
+    rule_out_hazards(solver, system, facts);
     for (const Move& move : system.moves) {
       if (is_plainly_disabled(solver, move.guard)) continue;
       const Solver::Assumption guard(solver, enabled(system, facts, move.guard));

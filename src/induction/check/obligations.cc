@@ -52,6 +52,13 @@ bool is_plainly_disabled(Solver& solver, const Guard& guard) {
       guard, [&](const Premise& premise) { return solver.simplified(premise.holds).is(false); });
 }
 
+void rule_out_hazards(Solver& solver, const System& system, const Facts& facts) {
+  for (const Hazard& hazard : system.hazards) {
+    if (!is_plainly_disabled(solver, hazard.guard) && !solver.proves(!enabled(system, facts, hazard.guard)))
+      throw Unproved(Obstacle::kAlarm, "induction could not rule out " + hazard.what);
+  }
+}
+
 Substitution effect_of(const Move& move) {
   Substitution effect;
   for (const auto& [variable, value] : move.updates) effect.bind(variable, value);

@@ -23,6 +23,9 @@ Formula enabled(const System& system, const Facts& facts, const Guard& guard);
 // Whether the solver's definitions alone show that the guard is not enabled.
 bool is_plainly_disabled(Solver& solver, const Guard& guard);
 
+// Throws Unproved if one may be enabled in the state that the solver assumes.
+void rule_out_hazards(Solver& solver, const System& system, const Facts& facts);
+
 // Turns a formula on the state after the move into one on the state before it.
 Substitution effect_of(const Move& move);
 

@@ -16,11 +16,9 @@ constexpr int64_t kSmallBound = 2;
 
 using Terms = std::vector<std::pair<uint32_t, int64_t>>;
 
-__int128 magnitude_of(__int128 number) { return number < 0 ? -number : number; }
-
 __int128 greatest_divisor(__int128 a, __int128 b) {
   while (b != 0) a = std::exchange(b, a % b);
-  return magnitude_of(a);
+  return magnitude(a);
 }
 
 // `a * one - b * other` in its lowest terms, or nothing if its factors are huge.
@@ -33,7 +31,7 @@ std::optional<Terms> combination(__int128 a, const Terms& one, __int128 b, const
   if (sum.rbegin()->second < 0) divisor = -divisor;
   Terms terms;
   for (const auto& [feature, factor] : sum) {
-    if (magnitude_of(factor / divisor) > kLargestFactor) return std::nullopt;
+    if (magnitude(factor / divisor) > kLargestFactor) return std::nullopt;
     if (factor != 0) terms.emplace_back(feature, static_cast<int64_t>(factor / divisor));
   }
   return terms;

@@ -6,8 +6,6 @@
 namespace ringcheck::induction {
 namespace {
 
-size_t slot_of(int64_t index, int64_t slots) { return (index % slots + slots) % slots; }
-
 // The value that a pick demands of the first field, if that does not depend on the others.
 std::optional<Term> demanded_first_field(const Premise& pick) {
   for (const Formula part : pick.holds.conjuncts()) {
@@ -74,7 +72,7 @@ void Runner::apply(const Move& move) {
     Records& records = views_[record.view];
     const int64_t slots = system_.views[record.view].slots;
     size_t at = slots == 0 ? records.fields.size()
-                           : slot_of(value(record.fields[View::kIndex]), slots) * records.width;
+                           : floor_mod(value(record.fields[View::kIndex]), slots) * records.width;
     records.fields.resize(std::max(records.fields.size(), at + records.width));
     for (const Term field : record.fields) records.fields[at++] = value(field);
   }
@@ -118,7 +116,7 @@ bool Runner::pick(const Premise& premise) {
 void Runner::read(const Premise& premise) {
   const int64_t slots = system_.views[premise.view].slots;
   const int64_t index = value(premise.low);
-  const int64_t* const record = views_[premise.view][slot_of(index, slots)];
+  const int64_t* const record = views_[premise.view][floor_mod(index, slots)];
   set(premise.inputs[View::kValue], record[View::kValue]);
 }
 

@@ -48,12 +48,7 @@ class Weakening {
   void visit(const Control& control) {
     const Facts facts = candidate_.facts(control);
     const Solver::Assumption state(solver_, state_with(system_, splits_, control, facts));
-    for (const Hazard& hazard : system_.hazards) {
-      if (!is_plainly_disabled(solver_, hazard.guard) &&
-          !solver_.proves(!enabled(system_, facts, hazard.guard))) {
-        throw Unproved(Obstacle::kAlarm, "induction could not rule out " + hazard.what);
-      }
-    }
+    rule_out_hazards(solver_, system_, facts);
     for (const Move& move : system_.moves) {
       if (is_plainly_disabled(solver_, move.guard)) continue;
       const Solver::Assumption guard(solver_, enabled(system_, facts, move.guard));

@@ -54,10 +54,6 @@ int64_t exact(__int128 number) {
   return static_cast<int64_t>(number);
 }
 
-// Both need a positive divisor.
-int64_t floor_mod(int64_t a, int64_t b) { return a % b + (a % b < 0 ? b : 0); }
-int64_t floor_div(int64_t a, int64_t b) { return a / b - (a % b < 0 ? 1 : 0); }
-
 void bound_sum(TermNode& sum) {
   constexpr int64_t kFar = int64_t{1} << 61;
   __int128 ends[2] = {sum.number, sum.number};
@@ -297,13 +293,6 @@ Formula all(std::span<const Formula> formulas) {
   parts.erase(std::unique(parts.begin(), parts.end()), parts.end());
   return Formula(parts.size() == 1 ? parts[0].node
                                    : intern({.kind = TermNode::kAnd, .parts = std::move(parts)}));
-}
-
-Formula any(std::span<const Formula> formulas) {
-  std::vector<Formula> opposites;
-  opposites.reserve(formulas.size());
-  for (const Formula formula : formulas) opposites.push_back(!formula);
-  return !all(opposites);
 }
 
 Formula operator&&(Formula a, Formula b) { return all(std::array{a, b}); }

@@ -19,6 +19,11 @@
 
 namespace ringcheck::induction {
 
+// Both need a positive divisor.
+inline int64_t floor_mod(int64_t a, int64_t b) { return a % b + (a % b < 0 ? b : 0); }
+inline int64_t floor_div(int64_t a, int64_t b) { return a / b - (a % b < 0 ? 1 : 0); }
+inline __int128 magnitude(__int128 number) { return number < 0 ? -number : number; }
+
 struct TermNode {
   enum Kind : uint8_t {
     kSum,     // `number`, plus each part times its factor. No part is a sum.
@@ -128,7 +133,6 @@ inline Formula operator>(Term a, Term b) { return b < a; }
 Formula equal(Term a, Term b);
 Formula operator!(Formula formula);
 Formula all(std::span<const Formula> formulas);
-Formula any(std::span<const Formula> formulas);
 Formula operator&&(Formula a, Formula b);
 inline Formula operator||(Formula a, Formula b) { return !(!a && !b); }
 inline Formula implies(Formula a, Formula b) { return !(a && !b); }

@@ -33,7 +33,8 @@ Errors::Errors(const Program& program, const Survey& survey, const Logs& logs, S
     for (const uint32_t site : logs[id].sites) counts.push_back(logs[id].posted.at(logs.entries(site).count));
     system.bound_by(end.flushed, counts);
     system.hints.features.push_back({released(id)});
-    if (survey.takers(Code::kBeginSettle, peer_of(id)).any() || survey.takers(Code::kDrained, id).any()) {
+    if (!survey.takers(Code::kBeginSettle, peer_of(id)).empty() ||
+        !survey.takers(Code::kDrained, id).empty()) {
       end.sealed = system.add_control("sealed." + name);
       // These will have been placed by then.
       for (const uint32_t site : logs[id].sites) {

@@ -27,11 +27,11 @@ class Errors {
   bool can_fail(EndId end) const { return !ends_[end].health.constant(); }
   // Its error may come from a `close` or from a key that it denies, and so need no request of its own.
   bool can_stop_itself(EndId end) const {
-    return survey_.takers(Code::kClose, end).any() || survey_.can_be_denied(peer_of(end));
+    return !survey_.takers(Code::kClose, end).empty() || survey_.can_be_denied(peer_of(end));
   }
-  // "After a `close`, or after the end has denied a key, a result can still land. No result lands after any
-  // other error."
-  Formula results_can_land(EndId end) const { return can_stop_itself(end) || !in_error(end); }
+  // After a `close` or a denied key, a result can land until its own completion, and otherwise until the
+  // first.
+  Formula results_can_land(EndId end) const { return can_stop_itself(end) || health(end) < kErrorPolled; }
   Term health(EndId end) const { return ends_[end].health; }
   Formula in_error(EndId end) const { return health(end) >= kInError; }
 

@@ -6,7 +6,7 @@ namespace ringcheck::induction {
 
 bool can_fail(const Program& program, const Survey& survey, EndId end) {
   return (program.loss + program.link_failures > 0 && !program.queue_pair_of(end).reliable) ||
-         survey.takers(Code::kClose, end).any() || survey.takers(Code::kClose, peer_of(end)).any() ||
+         !survey.takers(Code::kClose, end).empty() || !survey.takers(Code::kClose, peer_of(end)).empty() ||
          survey.can_be_denied(end) || survey.can_be_denied(peer_of(end)) ||
          program.queue_pair_of(end).rnr_fails;
 }

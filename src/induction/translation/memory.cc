@@ -21,7 +21,7 @@ Memory::Memory(const Values& values, const Survey& survey, const Sites& sites, c
     const Site& site = sites.all()[number];
     if (site.kind != SiteKey::kStore || !contents_[site.words[0]].word) continue;
     const LocationUse& use = survey.use_of(site.words[0]);
-    if (!use.loads.has(site.thread) && !use.sends.has(site.thread)) continue;
+    if (!use.loads.contains(site.thread) && !use.sends.contains(site.thread)) continue;
     StateVariable copy =
         *std::ranges::find(system.variables, *contents_[site.words[0]].word, &StateVariable::symbol);
     newest_[number] = copy.symbol = symbol(site.name + ".newest", modulus_of(copy.symbol));

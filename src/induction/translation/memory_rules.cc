@@ -22,7 +22,7 @@ Alternatives load_rule(const Counters& counters, const Action& action) {
   const Term value = counters.memory.load(command, action.thread, cell);
   // The alarm of a load from a ring depends on how far the thread's own stores have come.
   const bool meets_commits =
-      !counters.memory.contents(cell.location).word && use.stores.any() && use.others_use(action.thread);
+      !counters.memory.contents(cell.location).word && !use.stores.empty() && use.others_use(action.thread);
   return {{command.set(counters.results.value, value),
            use.others_write(action.thread) || meets_commits ? Mover::kNeither : Mover::kBoth}};
 }
@@ -36,7 +36,7 @@ Alternatives store_rule(const Counters& counters, const Action& action) {
     counters.memory.put(command, cell, action.value, kNone);
     // The earlier a source changes, the more requests may have yet to fetch it.
     return {{command, use.others_use(action.thread) ? Mover::kNeither
-                      : use.sends.any()             ? Mover::kEarlier
+                      : !use.sends.empty()          ? Mover::kEarlier
                                                     : Mover::kBoth}};
   }
   const Entries& entry = counters.logs.entries(site);

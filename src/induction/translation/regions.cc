@@ -12,10 +12,10 @@ Regions::Regions(const Values& values, const Survey& survey, const Sites& sites,
                  const Errors& errors, System& system)
     : values_(values), sites_(sites), logs_(logs), errors_(errors), keys_(values.program().regions.size()) {
   for (uint32_t region = 0; region < keys_.size(); ++region) {
-    const Threads& revokers = survey.takers(Code::kBeginRevoke, region);
+    const ThreadSet& revokers = survey.takers(Code::kBeginRevoke, region);
     const std::string& name = values.program().regions[region].name;
-    if (revokers.several()) refuse("two threads that revoke '" + name + "'");
-    if (revokers.any())
+    if (revokers.size() > 1) refuse("two threads that revoke '" + name + "'");
+    if (!revokers.empty())
       keys_[region] = {system.add_control(name + ".key"), system.add_control(name + ".is_changing")};
   }
   for (uint32_t number = 0; number < sites.all().size(); ++number) {

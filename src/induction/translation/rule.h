@@ -53,8 +53,9 @@ inline Command answer(const Counters& counters, bool truth, Formula condition = 
 
 // Whether no other thread takes such a step on the action's end or stream.
 inline bool is_alone_in(const Counters& counters, const Action& action, std::initializer_list<Code> codes) {
-  return std::ranges::none_of(
-      codes, [&](Code code) { return counters.survey.takers(code, action.picked).any_but(action.thread); });
+  return std::ranges::none_of(codes, [&](Code code) {
+    return has_other(counters.survey.takers(code, action.picked), action.thread);
+  });
 }
 
 }  // namespace ringcheck::induction

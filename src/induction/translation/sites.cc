@@ -131,7 +131,7 @@ SiteKey::Kind Sites::kind_of(const Action& action, const SiteKey& key) const {
       if (relaxes_atomics(program_, action.picked) && !post.strict)
         refuse("an atomic that can pass writes" + here);
       const LocationUse& use = survey_.use_of(key.words[0]);
-      const bool is_add = !use.is_swapped && !use.is_written && !use.stores.any() &&
+      const bool is_add = !use.is_swapped && !use.is_written && use.stores.empty() &&
                           std::ranges::none_of(use.results_at, is_observed);
       if (is_ring(key.words[0]) || (!is_add && is_ring(key.locals[0]))) refuse("an atomic on slots" + here);
       return is_add ? SiteKey::kAdd : SiteKey::kAtomic;

@@ -55,7 +55,7 @@ Survey::Survey(const Values& values, const std::vector<std::vector<Spot>>& flows
   for (const Action* action : actions_) note(*action);
   for (const Action* action : actions_) {
     const uint32_t region = action->at->post.region;
-    if (region != kNone && (action->key != Term(0) || takers(Code::kBeginRevoke, region).any()))
+    if (region != kNone && (action->key != Term(0) || !takers(Code::kBeginRevoke, region).empty()))
       deniable_.insert(action->picked);
   }
 }
@@ -68,7 +68,7 @@ std::vector<Cell> Survey::cells_of(const Address& address, uint32_t words) const
   return cells;
 }
 
-const Threads& Survey::takers(Code code, uint32_t subject) const {
+const ThreadSet& Survey::takers(Code code, uint32_t subject) const {
   const auto found = takers_.find({code, subject});
   return found == takers_.end() ? nobody_ : found->second;
 }
@@ -77,7 +77,7 @@ void Survey::note(const Action& action) {
   const Instruction& at = *action.at;
   const std::vector<uint32_t> subjects = at.pick.ids.empty() ? std::vector{at.number} : polled_ends(action);
   for (const uint32_t subject : subjects) {
-    takers_[{at.code, subject}].add(action.thread);
+    takers_[{at.code, subject}].insert(action.thread);
     if (action.takes_id) ids_taken_.insert(subject);
   }
   const std::vector<Cell> words = cells_of(action.word, words_touched(at));
@@ -85,8 +85,8 @@ void Survey::note(const Action& action) {
   for (size_t word = 0; word < words.size(); ++word) {
     LocationUse& use = uses_[words[word].location];
     if (at.code != Code::kPost) {
-      if (at.code != Code::kStore) use.loads.add(action.thread);
-      if (at.code != Code::kLoad) use.stores.add(action.thread);
+      if (at.code != Code::kStore) use.loads.insert(action.thread);
+      if (at.code != Code::kLoad) use.stores.insert(action.thread);
       continue;
     }
     const Verb verb = at.post.verb;
@@ -94,7 +94,7 @@ void Survey::note(const Action& action) {
     use.is_read = use.is_read || is_read(verb);
     use.is_swapped = use.is_swapped || verb == Verb::kCompareSwap;
     if (is_atomic(verb)) use.results_at.insert(locals[word].location);
-    if (has_source(verb)) uses_[locals[word].location].sends.add(action.thread);
+    if (has_source(verb)) uses_[locals[word].location].sends.insert(action.thread);
     if (has_result(verb)) uses_[locals[word].location].is_written = true;
   }
 }

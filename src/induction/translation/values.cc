@@ -57,7 +57,6 @@ class Values::Evaluation {
 
  private:
   static Value flag(Formula formula) { return {as_number(formula)}; }
-  static __int128 magnitude(int64_t number) { return number < 0 ? -__int128{number} : number; }
 
   Value unchecked(ExprId id, Formula when) {
     const Expr& expr = values_.program_.exprs[id];

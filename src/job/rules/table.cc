@@ -61,6 +61,8 @@ constexpr auto kRules = std::to_array<Rule>({
     {kRound, follow_strays},            // A stray met a reset -> the round with strays.
     {kRound, take_last_resort},         // Raised bounds made it too large -> the defaults, for a violation.
     {kRound, raise_after_round},        // Waits, or late receives -> the round with more room, or with those.
+    {kRound, induce_after_forms,        // The forms gave no proof -> induction.
+     "induction", "to try a proof by induction"},
 
     {kSafe, confirm_what_it_covered,    // Only false runs, or crashes, may reach a goal -> real ones without.
      "coverage", "to look for progress in a run without a crash"},
@@ -71,8 +73,8 @@ constexpr auto kRules = std::to_array<Rule>({
 });
 // clang-format on
 
-// Work that the search that is due needs first. It changes Turn::next so that it is due no more. One that may
-// take long has a name and a purpose, and is then a step of the job by itself.
+// Work that the search that is due needs first. It changes Turn::next so that it is due no more, or ends the
+// job. One that may take long has a name and a purpose, and is then a step of the job by itself.
 struct Preparation {
   bool (*is_due)(const Stage&);
   void (*make)(Turn&);
@@ -84,6 +86,7 @@ constexpr auto kPreparations = std::to_array<Preparation>({
     {needs_pilot, fly_pilot},  // Sizes the default bounds.
     {needs_survey, survey_smaller_sizes, kSurveyName, "to try smaller sizes first"},
     {needs_hunt, hunt_at_full_size, "runs", "to look for a violation with random runs"},
+    {needs_induction, try_induction, "induction", "to try a proof by induction"},
     {needs_weighing, weigh_marks},  // Chooses the reductions of a proof.
 });
 
@@ -109,6 +112,10 @@ std::shared_ptr<const Stage> prepared(std::shared_ptr<const Stage> stage, Turn& 
       due->make(own);
     } else {
       own.next.alone = due->name;
+    }
+    if (own.verdict) {
+      turn.verdict = stage->concluded(*std::move(own.verdict));
+      return nullptr;
     }
     if (own.shown) turn.shown = std::move(own.shown);
     stage = stage_with(*stage, std::move(own.next));

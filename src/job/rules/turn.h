@@ -110,6 +110,11 @@ void survey_smaller_sizes(Turn& turn);
 bool needs_hunt(const Stage& stage);
 void hunt_at_full_size(Turn& turn);
 
+// inducing.cc
+bool needs_induction(const Stage& stage);
+void try_induction(Turn& turn);
+Move induce_after_forms(Turn& turn);
+
 // preparations.cc
 bool needs_pilot(const Stage& stage);
 void fly_pilot(Turn& turn);

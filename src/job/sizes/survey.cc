@@ -233,7 +233,7 @@ bool has_real_sizes(const Program& written) {
   constexpr uint64_t kRealSize = 100;
   uint64_t room = written.words;
   for (const QueuePair& pair : written.queue_pairs) room = std::max<uint64_t>(room, pair.depth);
-  return room >= kRealSize && final_progress(written) >= kRealSize;
+  return room >= kRealSize && (has_any_length(written) || final_progress(written) >= kRealSize);
 }
 
 bool is_worth_a_survey(const Program& written) {

@@ -1,4 +1,4 @@
-#include "induction/run_mapping.h"
+#include "induction/mapping/run_mapping.h"
 
 #include <fmt/format.h>
 

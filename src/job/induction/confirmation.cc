@@ -1,0 +1,130 @@
+#include "job/induction/confirmation.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "hunt/simulate.h"
+#include "job/final_progress.h"
+#include "job/induction/copies.h"
+#include "job/length/plan.h"
+#include "job/length/points.h"
+#include "job/plan.h"
+#include "job/threads.h"
+
+namespace ringcheck {
+namespace {
+
+constexpr uint64_t kStatesToConfirm = 10'000'000;
+constexpr uint64_t kStatesOfAShortJob = 100'000;  // At least, for its compiles.
+constexpr uint64_t kRunsToConfirm = 200;
+constexpr uint64_t kWorkToConfirm = 1'000'000'000;
+
+JobVerdict decided_in_place(const Program& program, uint64_t max_states) {
+  const Errands errands;
+  JobPlan plan(std::make_shared<const Program>(program),
+               {.limits = {.max_states = max_states}, .hunts = false, .induces = false});
+  for (;;) {
+    const Search& due = plan.due();
+    const ThreadOptions options{.limits = due.limits, .final_progress = final_progress(*due.program)};
+    JobPlan::Step step =
+        plan.is_alone() ? plan.search_alone(errands)
+                        : plan.next(search_on_threads(compile(*due.program, due.compile), options), errands);
+    if (auto* verdict = std::get_if<JobVerdict>(&step)) return std::move(*verdict);
+    plan = plan.after(std::get<NextSearch>(step));
+  }
+}
+
+class Confirmation {
+ public:
+  Confirmation(const Program& job, Induction proof)
+      : job_(job), confirmed_{std::move(proof)}, unknown_(job.points.count) {
+    confirmed_.outcome.coverage.resize(job.points.count);
+  }
+
+  Confirmed make() && {
+    if (!has_short_lengths() || !has_smaller_copy() || !has_runs()) return std::move(confirmed_);
+    std::vector<uint8_t>& coverage = confirmed_.outcome.coverage;
+    for (uint32_t point = 0; point < coverage.size(); ++point) {
+      if (unknown_[point] != 0 && coverage[point] == 0) confirmed_.outcome.unknown_points.push_back(point);
+    }
+    // The counters have no bound at which a step waits, so a proof holds for every larger one.
+    const auto forget = [&](uint32_t point) {
+      coverage[point] = 0;
+      std::erase(confirmed_.outcome.unknown_points, point);
+    };
+    for (const uint32_t point : {Points::kStoresFull, Points::kPrivateStoresFull}) forget(point);
+    for (uint32_t pair = 0; pair < job_.queue_pairs.size(); ++pair)
+      forget(job_.points.full(pair, Points::kPlacementQueue));
+    for (const DefaultBound& bound : default_bounds(job_, job_)) forget(bound.point);
+    return std::move(confirmed_);
+  }
+
+ private:
+  // Nothing, unless it is safe.
+  std::optional<JobVerdict> searched(const Sizes& sizes) {
+    JobVerdict verdict = decided_in_place(program_at_sizes(job_, sizes).value(), states_left_);
+    states_left_ -= std::min(states_left_, std::max(verdict.outcome.states, kStatesOfAShortJob));
+    confirmed_.induction.smaller_states += verdict.outcome.states;
+    if (!verdict.is(Verdict::kSafe)) {
+      confirmed_.induction.why_not =
+          fmt::format("an invariant was found, but with {} the search {}", options_of_sizes(sizes),
+                      verdict.is(Verdict::kViolation) ? "finds a violation" : "gives no verdict");
+      return {};
+    }
+    std::vector<uint8_t> unknown(verdict.program->points.count);
+    for (const uint32_t point : verdict.outcome.unknown_points) unknown[point] = 1;
+    add_points(*verdict.program, unknown, job_, unknown_);
+    add_points(*verdict.program, verdict.outcome.coverage, job_, confirmed_.outcome.coverage);
+    return verdict;
+  }
+
+  bool has_short_lengths() {
+    if (!has_any_length(job_)) return true;
+    LengthPlan plan(job_, job_, 1, {});
+    while (const std::optional<int64_t> length = plan.progress().length) {
+      const std::optional<JobVerdict> safe = searched({{length_name(job_), *length}});
+      if (!safe) return false;
+      plan.take_safe_length(*safe->program, safe->outcome);
+    }
+    const LengthProgress& progress = plan.progress();
+    ensure(!progress.skipped_lengths, "a short length was left out");
+    confirmed_.length = {.parameter = length_name(job_),
+                         .from = progress.first_length.value_or(least_length(job_)),
+                         .assumptions = progress.assumed,
+                         .short_points = progress.short_points};
+    return true;
+  }
+
+  bool has_smaller_copy() { return searched(confirmed_.induction.smaller).has_value(); }
+
+  bool has_runs() {
+    const Program fixed = with_fixed_length(job_).value();
+    const Simulation made = simulate(*compile(fixed, {kHasty}),
+                                     {.runs = kRunsToConfirm, .work = kWorkToConfirm, .shrinking_work = 0});
+    confirmed_.induction.runs = made.runs.started;
+    add_points(fixed, made.outcome.coverage, job_, confirmed_.outcome.coverage);
+    if (made.outcome.violation)
+      confirmed_.induction.why_not = "an invariant was found, but a random run meets a violation";
+    return !made.outcome.violation;
+  }
+
+  const Program& job_;
+  Confirmed confirmed_;
+  std::vector<uint8_t> unknown_;
+  uint64_t states_left_ = kStatesToConfirm;
+};
+
+}  // namespace
+
+Confirmed confirm_induction(const Program& job, Induction proof) {
+  try {
+    return Confirmation(job, proof).make();
+  } catch (const InputError&) {
+    proof.why_not = "an invariant was found, but its checks pass a limit of the language";
+    return {proof};
+  }
+}
+
+}  // namespace ringcheck

@@ -1,0 +1,57 @@
+#include "job/induction/copies.h"
+
+#include "base/error.h"
+#include "language/frontend.h"
+#include "language/length/length.h"
+#include "language/syntax/lexer.h"
+
+namespace ringcheck {
+
+std::optional<Program> with_fixed_length(const Program& job) {
+  constexpr int64_t kLaps = 4;
+  constexpr int64_t kMostLaps = 12;
+  if (!has_any_length(job)) return job;
+  int64_t lap = 2;
+  for (const Array& array : job.arrays)
+    lap = std::max<int64_t>(lap, array.shape.empty() ? 0 : array.shape[0]);
+  const int64_t first = kLaps + least_length(job) / lap;
+  for (int64_t laps = first; laps <= first + kMostLaps; ++laps) {
+    if (std::optional<Program> fixed = program_at_length(job, laps * lap)) return fixed;
+  }
+  return {};
+}
+
+std::vector<Variant> variants_to_prove(const Program& job) {
+  std::vector<Variant> variants = {job.variant};
+  for (const auto& [name, text] : job.params) {
+    const int64_t length = language::parse_integer(text).value_or(0);
+    if (has_any_length(job) || std::ranges::count(job.streams, length, &Stream::messages) == 0) continue;
+    Variant every = job.variant;
+    every.defines[name] = kAnyLength;
+    try {
+      const Program program = build_program(every);
+      if (has_any_length(program) && length >= least_length(program)) return {every, job.variant};
+    } catch (const InputError&) {
+      continue;  // That parameter is no length.
+    }
+  }
+  return variants;
+}
+
+std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least) {
+  const std::optional<Program> fixed = with_fixed_length(job);
+  if (!fixed) return {};
+  Sizes length;
+  if (has_any_length(job))
+    length[length_name(job)] = language::parse_integer(fixed->variant.defines.at(length_name(job))).value();
+  std::optional<Sizes> largest;
+  for (SmallerSizes& copy : smaller_sizes(*fixed)) {
+    copy.sizes.insert(length.begin(), length.end());
+    if (!program_at_sizes(job, copy.sizes)) continue;
+    largest = std::move(copy.sizes);
+    if (std::ranges::all_of(*largest, [&](const auto& size) { return size.second >= least; })) break;
+  }
+  return largest || length.empty() ? largest : length;
+}
+
+}  // namespace ringcheck

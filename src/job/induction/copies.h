@@ -1,0 +1,23 @@
+// The variants on which a job's proof by induction is made and checked. They depend on the job alone, and
+// take milliseconds to find. Thread-safe.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "language/smaller_sizes.h"
+
+namespace ringcheck {
+
+// The job, or if its length is `any`, the job at a length of a few laps. Nothing if it has none such.
+std::optional<Program> with_fixed_length(const Program& job);
+
+// A proof of any of them is one of the job. The first may have `any` for its length, since that guesses
+// better.
+std::vector<Variant> variants_to_prove(const Program& job);
+
+// Those of the smallest copy in which no size is below `least`, or else of the largest. The job's length is
+// among them if it is `any`. Nothing if there is no copy.
+std::optional<Sizes> sizes_of_copy(const Program& job, int64_t least);
+
+}  // namespace ringcheck
