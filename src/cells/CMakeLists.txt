@@ -1,1 +1,1 @@
-ringcheck_layer(cells rc_stretch)
+ringcheck_layer(cells rc_stretch rc_hunt)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "cells/cell_member.h"
+#include "hunt/group/runs_member.h"
 #include "search/member.h"
 #include "stretch/stretch_member.h"
 
@@ -128,6 +129,8 @@ class ProofMember final : public SearchMember {
 
 std::unique_ptr<SearchMember> make_member(std::shared_ptr<const Model> model, MemberConfig config,
                                           MemberEnvironment environment) {
+  if (config.limits.work_of_runs != 0)
+    return std::make_unique<hunt::RunsMember>(std::move(model), std::move(config), environment);
   if (goes_by_cells(config)) {
     return std::make_unique<ProofMember<cells::CellMember>>(std::move(model), config, environment,
                                                             cells::job_by_cells(config));

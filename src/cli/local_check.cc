@@ -59,6 +59,11 @@ class SearchProgress {
     stopped_.depth = ended.depth;
   }
 
+  void forget_finding() {
+    const std::lock_guard lock(mutex_);
+    stopped_.reason.clear();
+  }
+
   SearchOutcome cut_short(Cause cause, const std::string& reason) {
     const std::lock_guard lock(mutex_);
     line_.reset();
@@ -152,11 +157,13 @@ JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options,
   search.limits = due.limits;
   search.memory_bytes = memory_limit_bytes();
   search.scratch = disk.scratch();
+  if (plan.is_hunt()) search.spread_after_states = 0;
   search.final_progress = final_progress(*due.program);
   search.progress = [&](const MemberStatus& status) {
     progress.show(
         status.states, std::max(status.closed_levels, 1U) - 1, status.finding,
-        status.traced_steps > 0
+        plan.is_hunt() ? counted(status.runs, "random run") + " with no violation"
+        : status.traced_steps > 0
             ? fmt::format("found a violation; {} of its trace so far", counted(status.traced_steps, "step"))
             : fmt::format("{}{}, {} MiB", name,
                           search_progress(status.states, status.level, status.width, status.states_per_second,
@@ -255,8 +262,9 @@ Searched search(const Program& program, const CheckOptions& options,
         return {hunt.with_shown(std::move(*verdict)), progress.seconds(), progress.spent.ms(),
                 std::move(traces)};
       next = std::get<NextSearch>(std::move(step));
-      if (plan.due().is_proof() || plan.is_alone()) hunt.show(next->early);
-      if (!plan.survey()) hunt.tell(plan.after(*next).survey());
+      if (plan.due().is_proof() || plan.is_alone() || plan.is_hunt()) hunt.show(next->early);
+      if (!plan.survey()) hunt.tell(plan.after(*next).news());
+      if (next->early) progress.forget_finding();
       if (next->early) hunt.keep(*std::move(next->early));
     } catch (const ChildFailed& error) {
       if (alarm.flag()) return cut_short(alarm.cause(), reason_of_alarm(alarm.cause(), options));

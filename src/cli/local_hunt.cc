@@ -76,8 +76,7 @@ void LocalHunt::show(const std::optional<JobVerdict>& early) {
                  : text);
 }
 
-void LocalHunt::tell(const std::optional<Survey>& survey) const {
-  std::vector<std::string> paragraphs = survey_news(survey.value_or(Survey()));
+void LocalHunt::tell(std::vector<std::string> paragraphs) const {
   if (paragraphs.empty()) return;
   if (options_.json) paragraphs.resize(1);
   std::string text;

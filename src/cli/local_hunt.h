@@ -40,7 +40,7 @@ class LocalHunt final : MemberClock {
   // Thread-safe.
   JobVerdict with_shown(JobVerdict verdict) const;
   // Prints its news, if it has any.
-  void tell(const std::optional<Survey>& survey) const;
+  void tell(std::vector<std::string> paragraphs) const;
   bool has_shown() const;  // Thread-safe.
   // Notes a violation that the job keeps, as if it had been shown. False if a shorter one has been.
   bool keep(JobVerdict early);

@@ -1,1 +1,1 @@
-ringcheck_layer(hunt rc_compiler)
+ringcheck_layer(hunt rc_search rc_compiler)

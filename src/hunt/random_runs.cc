@@ -13,6 +13,7 @@ using walking::Dice;
 using Leftovers = walking::Schedule::Leftovers;
 
 constexpr uint64_t kMeasuredRuns = 8;
+constexpr uint64_t kFewRuns = 4;
 constexpr uint64_t kLikelyStepsOfAMessage = 8;
 constexpr uint64_t kLeastLength = 8;
 constexpr uint64_t kMostFaults = 16;
@@ -43,6 +44,12 @@ std::vector<uint64_t> moments(Dice& dice, uint64_t count, uint64_t length) {
 }
 
 }  // namespace
+
+bool RandomRuns::ended() const {
+  const bool has_had_enough = counts_.started >= options_.runs ||
+                              (counts_.started >= kFewRuns && runner_.work() >= options_.ample_work);
+  return (!trunk_ && has_had_enough) || runner_.work() >= options_.work;
+}
 
 void RandomRuns::begin_trunk() {
   Dice dice(walking::mix(options_.seed, counts_.started++));

@@ -20,7 +20,8 @@ struct RunOptions {
   uint64_t runs = UINT64_MAX;               // From the initial state. Probes do not count.
   uint64_t max_steps = 100'000;             // Of one run.
   uint64_t work = UINT64_MAX;               // Of all runs, as Expansion::work.
-  uint64_t shrinking_work = 2'000'000'000;  // Only simulate() heeds it.
+  uint64_t ample_work = UINT64_MAX;         // Past this, it begins no run once it has had a few.
+  uint64_t shrinking_work = 2'000'000'000;  // Only a Simulator heeds it.
 };
 
 struct RunCounts {
@@ -39,9 +40,7 @@ class RandomRuns {
   // Expander::expand() does.
   std::optional<Bug> work();
 
-  bool ended() const {
-    return (!trunk_ && counts_.started >= options_.runs) || runner_.work() >= options_.work;
-  }
+  bool ended() const;
   const RunCounts& counts() const { return counts_; }
   // The latest that a run has reached.
   std::span<const uint64_t> state() const {

@@ -1,37 +1,44 @@
 #include "hunt/simulate.h"
 
-#include "hunt/shrinker.h"
-
 namespace ringcheck {
 
-Simulation simulate(const Model& model, const hunt::RunOptions& options, const StopSimulation& should_stop) {
-  hunt::Runner runner(model);
-  hunt::RandomRuns runs(runner, options);
-  const auto stops = [&](bool shrinking) { return should_stop && should_stop(runs.counts(), shrinking); };
-  std::optional<hunt::Bug> bug;
-  if (const std::optional<ViolationKind> kind = model.initial_violation()) bug = {*kind};
-  // A wide state takes long to compile, and its steps are mostly copying.
-  const uint64_t work_before_optimising = 1'000'000'000 + 2'000'000 * model.state_words();
-  while (!bug && !runs.ended() && !stops(false)) {
-    if (runner.work() > work_before_optimising) model.optimise();
-    bug = runs.work();
+Simulator::Simulator(const Model& model, const hunt::RunOptions& options)
+    : shrinking_work_(options.shrinking_work), runner_(model), runs_(runner_, options) {
+  if (const std::optional<ViolationKind> kind = model.initial_violation())
+    shrinker_.emplace(runner_, hunt::Bug{*kind});
+}
+
+bool Simulator::work() {
+  if (shrinker_ ? shrinker_->ended() || runner_.work() >= end_of_shrinking_ : runs_.ended()) return false;
+  if (shrinker_) {
+    shrinker_->work();
+  } else if (std::optional<hunt::Bug> bug = runs_.work()) {
+    shrinker_.emplace(runner_, *std::move(bug));
+    end_of_shrinking_ = runner_.work() + shrinking_work_;
   }
-  SearchOutcome outcome{.transitions = runs.counts().steps,
-                        .coverage = {runner.coverage().begin(), runner.coverage().end()},
+  return true;
+}
+
+Simulation Simulator::so_far() const {
+  SearchOutcome outcome{.transitions = counts().steps,
+                        .coverage = {runner_.coverage().begin(), runner_.coverage().end()},
                         .workers = 1};
-  if (!bug) {
+  if (shrinker_) {
+    outcome.verdict = Verdict::kViolation;
+    outcome.violation = shrinker_->violation();
+  } else {
     outcome.cause = Cause::kStopped;
     outcome.reason = "no random run met a violation, but only `ringcheck check` can show that there is none";
-    return {outcome, runs.counts()};
   }
-  hunt::Shrinker shrinker(runner, *std::move(bug));
-  for (const uint64_t end = runner.work() + options.shrinking_work;
-       !shrinker.ended() && runner.work() < end && !stops(true);) {
-    shrinker.work();
+  return {std::move(outcome), counts()};
+}
+
+Simulation simulate(const Model& model, const hunt::RunOptions& options, const StopSimulation& should_stop) {
+  Simulator simulator(model, options);
+  while (!(should_stop && should_stop(simulator.counts(), simulator.is_shrinking())) && simulator.work()) {
+    if (!simulator.is_shrinking() && simulator.work_done() > work_before_optimising(model)) model.optimise();
   }
-  outcome.verdict = Verdict::kViolation;
-  outcome.violation = shrinker.violation();
-  return {outcome, runs.counts()};
+  return simulator.so_far();
 }
 
 }  // namespace ringcheck

@@ -139,7 +139,7 @@ JobVerdict Stage::concluded(JobVerdict verdict) const {
   if (lists_kinds() && verdict.is(Verdict::kViolation) && outcome.cause == Cause::kNone)
     doubt_other_kinds(verdict);
   if (!verdict.induction) verdict.induction = facts.induction;
-  if (!verdict.is(Verdict::kSafe)) verdict.survey = facts.survey;
+  if (!verdict.is(Verdict::kSafe) && !verdict.survey) verdict.survey = facts.survey;
   if (!verdict.is(Verdict::kIncomplete)) return verdict;
   if (outcome.cause == Cause::kDepthLimit && !options.limits.max_depth)
     outcome.reason += ", which `--max-depth` raises";

@@ -4,8 +4,6 @@
 #include "base/interruption.h"
 #include "base/memory_limit.h"
 #include "base/wire.h"
-#include "compiler/profile/counted_levels.h"
-#include "hunt/simulate.h"
 #include "job/filling_runs.h"
 #include "job/length/points.h"
 #include "job/numbered_search.h"
@@ -73,11 +71,6 @@ struct SurveyRequest {
   Variant written;
 };
 
-struct HuntRequest {
-  Recipe program;
-  uint64_t work = 0;
-};
-
 struct InductionRequest {
   Variant written;
   Induction proof;
@@ -119,7 +112,7 @@ struct PassRequest {
 using ChildRequest =
     std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
                  PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest, ConfirmRequest,
-                 QueuesRequest, SurveyRequest, HuntRequest, InductionRequest>;
+                 QueuesRequest, SurveyRequest, InductionRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -156,21 +149,6 @@ WeighedMarks reply_to(const WeighingRequest& request) {
 }
 
 Survey reply_to(const SurveyRequest& request) { return survey_sizes(build_program(request.written)); }
-
-Hunted reply_to(const HuntRequest& request) {
-  constexpr uint64_t kWorkOfASmallSearch = 200'000'000;
-  constexpr uint64_t kShrinkingWork = 1'000'000'000;
-  try {
-    const auto model = compile(request.program.build(), {request.program.reductions});
-    // An estimate can be far too high, and then the search will end sooner than the runs.
-    if (!model->initial_violation() && count_levels(*model, {.work = kWorkOfASmallSearch}).is_whole)
-      return {};
-    const Simulation made = simulate(*model, {.work = request.work, .shrinking_work = kShrinkingWork});
-    return {made.outcome.violation, made.runs.started};
-  } catch (const InputError&) {
-    return {};  // It passes a limit of the language. The search will say so, if it gets that far.
-  }
-}
 
 Confirmed reply_to(const InductionRequest& request) {
   return confirm_induction(build_program(request.written), request.proof);
@@ -302,16 +280,7 @@ std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t dep
 }
 
 Survey Errands::survey(const Variant& written) const {
-  return unless_too_large([&] {
-    return wire::decode<Survey>(ask("trying smaller sizes", bytes_of(SurveyRequest{written}))).value();
-  });
-}
-
-Hunted Errands::hunt(const Search& search, uint64_t work) const {
-  return unless_too_large([&] {
-    return wire::decode<Hunted>(ask("making random runs", bytes_of(HuntRequest{recipe_of(search), work})))
-        .value();
-  });
+  return wire::decode<Survey>(ask("trying smaller sizes", bytes_of(SurveyRequest{written}))).value();
 }
 
 induction::Attempt Errands::induce(const induction::Request& request) const {

@@ -23,11 +23,6 @@ namespace ringcheck {
 // that has replayed and stands.
 using SmallOutcome = std::optional<SearchOutcome>;
 
-struct Hunted {
-  std::optional<FoundViolation> violation;  // It is shrunk, and has yet to be replayed.
-  uint64_t runs = 0;
-};
-
 class Errands {
  public:
   // Without a control they run in this process, which suits only a variant that is known to be small.
@@ -42,7 +37,6 @@ class Errands {
 
   // These take as long as a search.
   Survey survey(const Variant& written) const;
-  Hunted hunt(const Search& search, uint64_t work) const;
   induction::Attempt induce(const induction::Request& request) const;  // It always runs in a child.
   Confirmed confirm(const Variant& written, const Induction& proof) const;
   CyclesJudged judge_cycles(const CycleRequest& request) const;

@@ -34,6 +34,14 @@ struct Kept {
   const FoundViolation& found() const { return outcome.violation.value(); }
 };
 
+// Random runs that are due in place of a search.
+struct DueHunt {
+  uint64_t work = 0;   // As Expansion::work.
+  uint32_t steps = 0;  // Of one run, at most.
+  uint32_t raises = 0;
+  Bounds raised_before;
+};
+
 struct Facts {
   enum class Phase : uint8_t {
     kChosen,
@@ -54,7 +62,8 @@ struct Facts {
   bool is_piloted = false;
 
   std::optional<Survey> survey;
-  bool has_hunted = false;
+  uint32_t hunts = 0;  // That have begun.
+  std::optional<DueHunt> hunt;
   bool has_sized_forms = false;
   std::optional<Induction> induction;  // An attempt that has failed.
 

@@ -42,12 +42,16 @@ std::string JobPlan::purpose() const {
 std::string JobPlan::name() const { return is_alone() ? stage_->facts.alone : stage_->name(); }
 
 uint64_t JobPlan::expected_states() const {
-  return survey() && !is_alone() ? std::min(survey()->states, due_.limits.max_states) : 0;
+  return survey() && !is_alone() && !is_hunt() ? std::min(survey()->states, due_.limits.max_states) : 0;
+}
+
+std::vector<std::string> JobPlan::news() const {
+  return survey() && !has_violation() ? survey_news(*survey()) : std::vector<std::string>();
 }
 
 bool JobPlan::has_random_runs() const {
   return stage_->round().due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
-         !stage_->options.exhaustive && !is_alone();
+         !stage_->options.exhaustive && !is_alone() && !is_hunt();
 }
 
 JobPlan::Step JobPlan::take(rules::Turn& turn, std::shared_ptr<const Stage> (*follow)(rules::Turn&)) const {
@@ -66,8 +70,8 @@ JobPlan::Step JobPlan::take(rules::Turn& turn, std::shared_ptr<const Stage> (*fo
   NextSearch next{
       {note.begin(), note.end()}, turn.whole, std::move(turn.shown), then, std::move(turn.chosen)};
   const Search& due = then->due();
-  const bool has_no_depth =
-      due.is_proof() || !then->facts.alone.empty() || (due.part != kNone && !has_any_length(*then->job));
+  const bool has_no_depth = due.is_proof() || !then->facts.alone.empty() || then->facts.hunt ||
+                            (due.part != kNone && !has_any_length(*then->job));
   if (next.whole.states == 0 && has_no_depth) {
     const SearchOutcome known = after(next).stopped({}).outcome;
     next.whole = {known.states, known.depth};

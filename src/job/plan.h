@@ -44,7 +44,10 @@ class JobPlan {
   std::string name() const;  // One word for its kind.
   const std::optional<Survey>& survey() const { return stage_->facts.survey; }
   uint64_t expected_states() const;  // Of that search, or 0 if nothing tells.
-  bool has_random_runs() const;
+  // What is worth telling while the job goes on, as paragraphs.
+  std::vector<std::string> news() const;
+  bool is_hunt() const { return stage_->facts.hunt.has_value(); }  // That search has only random runs.
+  bool has_random_runs() const;                                    // Beside it.
   bool has_violation() const { return stage_->facts.kept.has_value(); }
   // Whether search_alone() is due, in place of a search on the fast engine.
   bool is_alone() const { return !stage_->facts.alone.empty(); }

@@ -16,7 +16,6 @@ using Phase = Facts::Phase;
 
 // In place of the usual limit, once a job has had its opening: 30 steps for each value of a 16-bit counter.
 constexpr uint32_t kDepthOfALargeJob = 2'000'000;
-constexpr uint64_t kErrorOfEstimates = 4;
 // A job that has passed its limit of states pays little more for a last resort.
 constexpr uint64_t kLastResortShare = 16;
 constexpr uint64_t kLeastStatesOfLastResort = 100'000;
@@ -39,6 +38,10 @@ Stage::Stage(std::shared_ptr<const Program> job, const PlanOptions& options, Fac
       round_(make_round(before)),
       due_(round_->due()) {
   due_.name = with_values_of(due_.name, this->facts.room.raised);
+  if (const std::optional<DueHunt>& hunt = this->facts.hunt) {
+    due_.limits = {.usual_depth = hunt->steps, .work_of_runs = hunt->work};
+    return;
+  }
   due_.numbered = this->facts.caution.numbered;
   if (may_prove()) this->facts.proofs.shape(due_, this->facts.widths, options.proofs);
   due_.limits.any_order &= !may_pass_limit();
@@ -83,9 +86,8 @@ std::shared_ptr<const Round> Stage::make_round(const Stage* before) const {
 // Only a proof in order can tell that the limit came before any violation, so one that is likely to pass the
 // limit is made in order at once. Below a low limit, that costs little either way.
 bool Stage::may_pass_limit() const {
-  const uint64_t limit = options.limits.max_states;
-  return limit < options.proofs.least_limit_for_any_order ||
-         (facts.survey && facts.survey->states / kErrorOfEstimates > limit);
+  return options.limits.max_states < options.proofs.least_limit_for_any_order ||
+         (facts.survey && facts.survey->is_out_of_reach);
 }
 
 void Stage::set_stop_points() {
@@ -140,6 +142,7 @@ bool Stage::is_hopeful() const {
 }
 
 const char* Stage::name() const {
+  if (facts.hunt) return "runs";
   if (facts.kept) return "shortening";
   if (has_any_length(*job)) return has_any_length(*due_.program) ? "forms" : "lengths";
   if (due_.part != kNone) return "parts";
@@ -150,6 +153,7 @@ const char* Stage::name() const {
 std::string Stage::purpose() const {
   const Caution& caution = facts.caution;
   std::vector<std::string> whys;
+  if (facts.hunt) return "the whole variant, to look for a violation with random runs";
   if (caution.states_for_hangs != 0) {
     whys.emplace_back("to look in smaller steps for a hang that is shorter than its violation");
   } else if (facts.kept) {

@@ -38,6 +38,7 @@ struct PlanOptions {
   ProofOptions proofs;
   uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
   bool hunts = true;                         // Only tests of other rules do without job/rules/hunting.cc.
+  uint64_t work_of_a_hunt = 0;               // Only tests set it, so that a small job hunts.
   bool induces = is_induction_switched_on();
 };
 

@@ -306,7 +306,7 @@ json result_json(const JobVerdict& verdict, double seconds) {
   if (verdict.length) add_length(result, verdict, *verdict.length);
   for (const LargerSearch& larger : verdict.larger) result["larger_bounds"].push_back(larger_json(larger));
   if (verdict.cycle_states) result["cycle_states"] = *verdict.cycle_states;
-  if (verdict.survey) result["smaller_sizes"] = survey_json(*verdict.survey);
+  if (verdict.survey) result["smaller_sizes"] = survey_json(*verdict.survey, !verdict.violations.empty());
   if (verdict.induction) add_induction(result, *verdict.induction);
   if (verdict.profile) result["profile"] = profile_json(*verdict.profile);
   add_reductions_off(result, verdict.reductions_off);

@@ -11,7 +11,6 @@
 #include "report/ladders.h"
 #include "report/length_text.h"
 #include "report/page.h"
-#include "report/smaller_sizes.h"
 #include "report/verdict_text.h"
 #include "report/weakenings.h"
 
@@ -97,10 +96,7 @@ Texts notes_of(const Entry& entry) {
     notes.push_back((entry.is_caught() ? "Still caught: " : "") + row.findings.front());
   for (const json* job : entry.jobs) {
     if (job->at("verdict") != "incomplete" || !job->contains("smaller_sizes")) continue;
-    json shown = job->at("smaller_sizes");  // Guesses and advice are for the owner.
-    shown["estimated_states"] = nullptr;
-    shown.erase("may_be_any");
-    std::ranges::copy(survey_text(shown), std::back_inserter(notes));
+    std::ranges::copy(job->at("smaller_sizes").value("sentences", Texts()), std::back_inserter(notes));
   }
   return notes;
 }

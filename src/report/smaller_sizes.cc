@@ -10,9 +10,65 @@
 namespace ringcheck {
 namespace {
 
+using Paragraphs = std::vector<std::string>;
+
 std::string hint_of_length(const std::string& name) {
   return fmt::format("It runs for many laps, so `-D {}=any` may prove every length from far fewer states.",
                      name);
+}
+
+std::string guess_of_states(uint64_t states) {
+  constexpr uint64_t kMostTold = 1'000'000'000'000;
+  return fmt::format("A rough guess from smaller sizes is that a proof needs {}{}.",
+                     states > kMostTold ? "over " : "", counted(std::min(states, kMostTold), "state"));
+}
+
+Paragraphs told(const SmallerViolation& found) {
+  Paragraphs paragraphs = {fmt::format(
+      "At these smaller sizes it has a violation ({}) at depth {}: {}. That is no verdict on your sizes. "
+      "For its trace, check the variant with those options.",
+      name_of(found.kind), found.depth, options_of_sizes(found.sizes))};
+  paragraphs.insert(paragraphs.end(), found.summary.begin(), found.summary.end());
+  return paragraphs;
+}
+
+// By the rule of three.
+std::string what_runs_rule_out(uint64_t runs) {
+  constexpr uint64_t kLeastRunsThatTell = 30;
+  const std::string met = fmt::format("At your sizes, {} met no violation.", counted(runs, "random run"));
+  if (runs < kLeastRunsThatTell) return met + " So few rule out nothing.";
+  return fmt::format(
+      "{} With 95% confidence, they would have met a bug that shows in one such run of {}. Rarer bugs exist.",
+      met, with_commas(runs / 3));
+}
+
+// Beside a violation at the job's own sizes, only a shorter trace is news.
+Paragraphs sentences_of(const Survey& survey, bool has_violation) {
+  const std::optional<SmallerViolation>& found = survey.violation;
+  if (has_violation) {
+    if (!found) return {};
+    return {fmt::format("For a trace at smaller sizes, with a violation ({}) at depth {}, check it with {}.",
+                        name_of(found->kind), found->depth, options_of_sizes(found->sizes))};
+  }
+  Paragraphs paragraphs = found ? told(*found) : Paragraphs();
+  if (!found && !survey.clean.empty()) {
+    paragraphs.push_back(
+        fmt::format("A whole search met no violation with {}, which keep the order and the divisibility of "
+                    "your sizes. That proves nothing of yours.",
+                    options_of_sizes(survey.clean.back())));
+  }
+  if (survey.runs != 0) paragraphs.push_back(what_runs_rule_out(survey.runs));
+  if (!survey.never_seen.empty())
+    paragraphs.push_back(fmt::format("Those runs never saw: {}.", fmt::join(survey.never_seen, "; ")));
+  return paragraphs;
+}
+
+Paragraphs advice_of(const Survey& survey, bool has_violation) {
+  Paragraphs paragraphs;
+  if (has_violation) return paragraphs;
+  if (survey.states != 0 && !survey.violation) paragraphs.push_back(guess_of_states(survey.states));
+  if (!survey.length.empty()) paragraphs.push_back(hint_of_length(survey.length));
+  return paragraphs;
 }
 
 }  // namespace
@@ -24,17 +80,25 @@ std::string options_of_sizes(const nlohmann::json& sizes) {
   return fmt::format("`{}`", fmt::join(options, " "));
 }
 
-std::vector<std::string> survey_news(const Survey& survey) {
-  if (!survey.violation)
-    return survey.length.empty() ? std::vector<std::string>() : std::vector{hint_of_length(survey.length)};
-  return survey_text(survey_json({.violation = survey.violation}));
+Paragraphs survey_news(const Survey& survey) {
+  if (survey.violation) return told(*survey.violation);
+  Paragraphs paragraphs;
+  if (survey.is_out_of_reach) {
+    paragraphs.push_back(guess_of_states(survey.states) +
+                         " That is far beyond the job's limit, so a search may well end `incomplete`.");
+  }
+  if (!survey.length.empty()) paragraphs.push_back(hint_of_length(survey.length));
+  return paragraphs;
 }
 
-nlohmann::json survey_json(const Survey& survey) {
+nlohmann::json survey_json(const Survey& survey, bool has_violation) {
   nlohmann::json json = {{"estimated_states", nullptr},
                          {"no_violation", survey.clean},
                          {"violation", nullptr},
-                         {"runs_at_full_size", survey.runs}};
+                         {"runs_at_full_size", survey.runs},
+                         {"never_seen", survey.never_seen},
+                         {"sentences", sentences_of(survey, has_violation)},
+                         {"advice", advice_of(survey, has_violation)}};
   if (!survey.length.empty()) json["may_be_any"] = survey.length;
   if (survey.states != 0) json["estimated_states"] = survey.states;
   if (const std::optional<SmallerViolation>& found = survey.violation) {
@@ -45,45 +109,6 @@ nlohmann::json survey_json(const Survey& survey) {
                          {"summary", found->summary}};
   }
   return json;
-}
-
-std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_violation) {
-  std::vector<std::string> paragraphs;
-  const nlohmann::json& found = survey.at("violation");
-  if (has_violation) {
-    if (found.is_null()) return {};
-    return {fmt::format("For a trace at smaller sizes, with a violation ({}) at depth {}, check it with {}.",
-                        found.at("kind").get<std::string>(), found.at("depth").dump(),
-                        options_of_sizes(found.at("sizes")))};
-  }
-  if (!found.is_null()) {
-    paragraphs.push_back(fmt::format(
-        "At these smaller sizes it has a violation ({}) at depth {}: {}. That is no verdict on your sizes. "
-        "For its trace, check the variant with those options.",
-        found.at("kind").get<std::string>(), found.at("depth").dump(), options_of_sizes(found.at("sizes"))));
-    for (const std::string sentence : found.at("summary")) paragraphs.push_back(sentence);
-  } else if (const nlohmann::json& clean = survey.at("no_violation"); !clean.empty()) {
-    paragraphs.push_back(
-        fmt::format("A whole search met no violation with {}, which keep the order and the divisibility of "
-                    "your sizes. That proves nothing of yours.",
-                    options_of_sizes(clean.back())));
-  }
-  // By the rule of three.
-  if (const uint64_t runs = survey.at("runs_at_full_size"); runs >= 30) {
-    paragraphs.push_back(fmt::format(
-        "At your sizes, {} met no violation. With 95% confidence, they would have met a bug that shows "
-        "in one such run "
-        "of {}. Rarer bugs exist.",
-        counted(runs, "random run"), with_commas(runs / 3)));
-  }
-  if (const nlohmann::json& states = survey.at("estimated_states"); !states.is_null() && found.is_null()) {
-    constexpr uint64_t kMostTold = 1'000'000'000'000;
-    paragraphs.push_back(fmt::format("A rough guess from smaller sizes is that a proof needs {}{}.",
-                                     states.get<uint64_t>() > kMostTold ? "over " : "",
-                                     counted(std::min(states.get<uint64_t>(), kMostTold), "state")));
-  }
-  if (survey.contains("may_be_any")) paragraphs.push_back(hint_of_length(survey.at("may_be_any")));
-  return paragraphs;
 }
 
 }  // namespace ringcheck

@@ -25,21 +25,19 @@ struct Survey {
   uint64_t work_per_state = 0;  // Likewise, as Expansion::work.
   std::vector<Sizes> clean;     // Whole searches at these met no violation.
   std::optional<SmallerViolation> violation;
-  std::string length;  // A parameter for many laps, which could be `any`. Or else it is empty.
-  uint64_t runs = 0;   // The random runs at the job's own sizes that met none.
+  std::string length;            // A parameter for many laps, which could be `any`. Or else it is empty.
+  bool is_out_of_reach = false;  // The estimate is far beyond the job's limit of states.
+  uint64_t runs = 0;             // Of the longest hunt at the job's own sizes that met no violation,
+  std::vector<std::string> never_seen;  // and what they did not try.
 };
 
 // As "`-D SLOTS=2 -D MESSAGES=5`".
 std::string options_of_sizes(const nlohmann::json& sizes);
 
-// The member `smaller_sizes` of a result.
-nlohmann::json survey_json(const Survey& survey);
+// The member `smaller_sizes` of a result, which may have a violation at the job's own sizes.
+nlohmann::json survey_json(const Survey& survey, bool has_violation);
 
 // The paragraphs that are worth telling while the job goes on.
 std::vector<std::string> survey_news(const Survey& survey);
-
-// What that member says, as paragraphs. Beside a violation at the job's own sizes, only a shorter trace is
-// news.
-std::vector<std::string> survey_text(const nlohmann::json& survey, bool has_violation = false);
 
 }  // namespace ringcheck

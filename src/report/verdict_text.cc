@@ -10,7 +10,6 @@
 #include "report/caveats.h"
 #include "report/induction.h"
 #include "report/length_text.h"
-#include "report/smaller_sizes.h"
 #include "report/stored_result.h"
 #include "report/weakenings.h"
 
@@ -248,6 +247,7 @@ std::string verdict_text(const json& job, const TextStyle& style) {
   for (const char* key : {"purpose", "outlook"}) {
     if (!field(job, key).is_null()) out += style.paragraph("  ", plain(job.at(key)));
   }
+  for (const json& paragraph : field(job, "news")) out += style.paragraph("  ", plain(paragraph));
   if (const std::string why = plain(field(job, "waiting")); !why.empty())
     out += style.paragraph("  ", "Waiting: " + why);
   for (const json& caveat : field(job, "caveats"))
@@ -265,10 +265,10 @@ std::string verdict_text(const json& job, const TextStyle& style) {
     out += '\n';
     for (const json& sentence : violation.at("summary")) out += style.paragraph("  ", plain(sentence));
   }
-  if (const json& survey = field(job, "smaller_sizes"); !survey.is_null()) {
-    const std::vector<std::string> paragraphs = survey_text(survey, !violation.is_null());
-    if (!paragraphs.empty()) out += '\n';
-    for (const std::string& paragraph : paragraphs) out += style.paragraph("  ", paragraph);
+  const json& survey = field(job, "smaller_sizes");
+  if (!field(survey, "sentences").empty() || !field(survey, "advice").empty()) out += '\n';
+  for (const char* key : {"sentences", "advice"}) {
+    for (const json& sentence : field(survey, key)) out += style.paragraph("  ", plain(sentence));
   }
   if (job.contains("induction") && job.at("method") != "induction" && violation.is_null())
     out += '\n' + style.paragraph("  ", induction_text(job.at("induction")));

@@ -302,6 +302,7 @@ void take_result(State& state, WorkerEntry& worker, Finished finished) {
                                {finished.result.json, finished.result.trace, finished.result.gist}});
     begin_search(state, *job, std::move(finished.result.next_stage), std::move(finished.result.next_purpose));
     job->note.whole = finished.result.whole;
+    job->note.news = std::move(finished.result.news);
     job->note.of_part = finished.result.of_part;
     job->note.name = std::move(finished.result.next_name);
     job->note.expected_states = finished.result.expected_states;

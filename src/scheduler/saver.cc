@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobNote, large, admitted, group_
                                                 of_part, had_stretches, spent_ms, earlier_bytes, whole,
                                                 attempt, searched_by, fit, walk, turn_ms, searches, purpose,
                                                 has_group, next_try_ms, cost, name, expected_states, held_s,
-                                                activities, lost_work_s)
+                                                activities, lost_work_s, news)
 
 namespace {
 

@@ -91,6 +91,7 @@ void stop_search(State& state, JobEntry& job, Cause cause, std::string reason) {
                                         .states = reach.states,
                                         .depth = reach.depth,
                                         .violation = find,
+                                        .runs = job.progress.runs,
                                         .recoveries = job.note.recoveries,
                                         .workers = job.peak_workers});
 }

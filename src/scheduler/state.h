@@ -182,12 +182,13 @@ struct JobNote {
   std::string purpose;           // Empty for the first search.
   std::string name = "opening";  // These two are as in JobResult.
   uint64_t expected_states = 0;
-  double held_s = 0;           // Workers times seconds,
-  ActivityTimes activities;    // and what its members have reported of them.
-  double lost_work_s = 0;      // Of its searching: what went with states that it no longer has.
-  bool had_stretches = false;  // It may have gone on by levels since.
-  uint32_t too_few = 0;        // The most workers on which it has run out of room.
-  uint32_t best_levels = 0;    // The most that it has ever closed.
+  std::vector<std::string> news;  // Likewise.
+  double held_s = 0;              // Workers times seconds,
+  ActivityTimes activities;       // and what its members have reported of them.
+  double lost_work_s = 0;         // Of its searching: what went with states that it no longer has.
+  bool had_stretches = false;     // It may have gone on by levels since.
+  uint32_t too_few = 0;           // The most workers on which it has run out of room.
+  uint32_t best_levels = 0;       // The most that it has ever closed.
   uint32_t best_traced = 0;
   uint32_t crashes = 0;  // Since those two last grew.
   uint64_t peak_bytes = 0;

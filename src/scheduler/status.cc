@@ -13,6 +13,7 @@ void to_json(nlohmann::json& json, const JobStatus& status) {
           {"search", status.search},
           {"purpose", status.purpose},
           {"outlook", status.outlook},
+          {"news", status.news},
           {"states", status.states},
           {"depth", status.depth ? nlohmann::json(*status.depth) : nullptr},
           {"states_per_s", status.states_per_s},

@@ -23,6 +23,7 @@ struct JobStatus {
   std::string search;    // The identity of its present search.
   std::string purpose;   // Which search that is, and why, as a sentence.
   std::string outlook;   // How long it may take, likewise.
+  std::vector<std::string> news;  // What its smaller sizes have shown, as paragraphs.
   uint64_t states = 0;
   std::optional<StateRange> expected_states;
   std::optional<uint32_t> depth;  // A search by stretches has none.

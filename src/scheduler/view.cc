@@ -59,6 +59,10 @@ std::string outlook_of(const State& state, const JobEntry& job) {
       job.note.finding.empty() ? "This search has no estimate yet" : "It is tracing a violation";
   if (job.found) {
     text = "It is making this search's result, which can take a search on the reference checker";
+  } else if (job.progress.runs > 0) {
+    text = fmt::format("It has made {}, and the rest would take its workers about {}",
+                       counted(job.progress.runs, "random run"),
+                       duration_text(job.progress.ahead_s / std::max(job.size(), 1U)));
   } else if (const auto& range = job.progress.expected_states;
              range && rate_of(job) > 0 && job.note.finding.empty()) {
     const auto time_to = [&](uint64_t states) {
@@ -127,6 +131,7 @@ JobStatus view_job(const State& state, const JobEntry& job) {
   JobStatus status{.job = job.id(),
                    .running = !job.members.empty() || job.result.has_value(),
                    .search = job.note.identity,
+                   .news = job.note.news,
                    .states = job.progress.states,
                    .expected_states = job.progress.expected_states,
                    .depth = depth_of(job.progress),

@@ -136,6 +136,7 @@ struct MemberStatus {
   uint32_t level = 0;                         // The open level, which is below closed_levels after a rewind.
   uint64_t states = 0;                        // In the closed levels.
   uint64_t width = 0;                         // Of the last closed level.
+  uint64_t runs = 0;                          // As in SearchOutcome.
   std::optional<StateRange> expected_states;  // If it runs to its end.
   double states_per_second = 0;
   double level_work_s = 0;  // What a recent level would take one worker.

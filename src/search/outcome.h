@@ -28,6 +28,9 @@ struct SearchLimits {
   // Once random runs beside it have a violation, whoever hosts both ends the search past this many states.
   uint64_t states_to_shorten = UINT64_MAX;
   uint32_t usual_depth = kUsualMaxDepth;
+  // If it is not 0, this is a hunt: random runs of so much work, each up to the limit of depth, and no
+  // search.
+  uint64_t work_of_runs = 0;
 
   uint32_t depth_limit() const { return max_depth.value_or(usual_depth); }
 };
@@ -71,6 +74,8 @@ struct SearchOutcome {
   // Only a proof can be. It did not go by levels to its end, so it has no depth or widths. Unless it is safe,
   // all else here can depend on timing.
   bool unordered = false;
+
+  uint64_t runs = 0;  // Of a hunt: those that met no violation.
 
   uint32_t parts = 1;  // How many independent parts were searched, each alone.
   std::vector<uint32_t>

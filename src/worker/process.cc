@@ -66,6 +66,7 @@ JobResult sound_result(const JobPlan& plan, const SearchOutcome& outcome, double
     JobResult result = job_result(std::move(next->early), 0);
     const JobPlan then = plan.after(*next);
     result.next_purpose = then.purpose();
+    result.news = then.news();
     result.next_name = then.name();
     result.expected_states = then.expected_states();
     result.next_stage = std::move(next->note);

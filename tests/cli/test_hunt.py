@@ -101,3 +101,25 @@ def test_a_clean_search_at_smaller_sizes_is_no_verdict_either(tmp_path):
 def test_an_incomplete_says_what_smaller_sizes_have_shown():
     text = " ".join(run("check", *REAL_REPLAY, "--max-time=8s", "--workers=1", status=3).stdout.split())
     assert "A whole search met no violation with `-D MESSAGES=" in text and "a proof needs" in text
+
+
+# No run gets near the wrap or the cover, and a search by levels takes far longer than any test.
+SHALLOW = """param MESSAGES = 120; param SLOTS = 100; fabric { }
+    host h { mem slot[SLOTS]: bool; } stream messages: MESSAGES;
+    process p on h {
+      var count: mod 1000; var a: 0..SLOTS; var b: 0..SLOTS; var c: 0..SLOTS;
+      var d: 0..SLOTS; var e: 0..SLOTS;
+      for (n in 1..MESSAGES) {
+        count += 1; deliver(messages, n); a = b; b = c; c = d; d = e; e = any(0, SLOTS);
+        if (count == a + b + c + d + e + 500) { cover("wrapping"); }
+      }
+    }"""
+
+
+def test_an_incomplete_says_early_that_a_proof_is_out_of_reach_and_then_what_the_runs_never_saw(tmp_path):
+    (tmp_path / "a.ring").write_text(SHALLOW)
+    done = run("check", tmp_path / "a.ring", "--max-time=4s", "--workers=1", status=3)
+    assert "That is far beyond the job's limit" in " ".join(done.stderr.split())
+    text = " ".join(done.stdout.split())
+    assert "random runs met no violation" in text
+    assert 'Those runs never saw: the cover "wrapping"; a wrap of count; the code at a.ring:8.' in text

@@ -4,11 +4,28 @@
 
 #include <cmath>
 
+#include "job/rules/turn.h"
 #include "job/sizes/estimate.h"
 #include "reference/variants.h"
 
 namespace ringcheck {
 namespace {
+
+// The work of the hunt that follows a survey, and of the long one if that is due next.
+std::pair<uint64_t, uint64_t> hunts_after(Survey survey, uint64_t max_states = SearchLimits().max_states) {
+  const auto job = std::make_shared<const Program>(program_in("examples/credit-ring.ring"));
+  survey.runs = 1;
+  const auto work_of = [&](uint32_t hunts, const auto& is_due, const auto& begin) -> uint64_t {
+    const Stage stage(job, {.limits = {.max_states = max_states}}, {.survey = survey, .hunts = hunts});
+    if (!is_due(stage)) return 0;
+    const Errands errands;
+    rules::Turn turn(stage, {}, errands);
+    begin(turn);
+    return stage.with(turn.next).due().limits.work_of_runs;
+  };
+  return {work_of(0, rules::needs_hunt, rules::begin_hunt),
+          work_of(1, rules::needs_long_hunt, rules::begin_long_hunt)};
+}
 
 TEST(Growth, FollowsThePowerOfItsLastCopies) {
   Growth growth;
@@ -58,16 +75,20 @@ TEST(Survey, EstimatesASafeJobAndAccusesNoCopy) {
   EXPECT_FALSE(survey.violation);
   EXPECT_THAT(survey.clean, testing::Not(testing::IsEmpty()));
   EXPECT_THAT(survey.states, testing::AllOf(testing::Gt(20'000), testing::Lt(600'000)));
-  EXPECT_EQ(hunting_allowance(survey, UINT64_MAX), 0);
+  EXPECT_EQ(hunts_after(survey, UINT64_MAX).first, 0);
 }
 
 TEST(Survey, TheAllowanceGrowsWithTheEstimateAndKeepsToTheLimit) {
-  constexpr uint64_t kUsual = 12'000'000'000;
-  const uint64_t large = hunting_allowance({.states = 2'000'000'000}, kUsual);
+  const auto [large, after_large] = hunts_after({.states = 2'000'000'000});
   EXPECT_GT(large, 0);
-  EXPECT_GT(hunting_allowance({.states = UINT64_MAX}, kUsual), large);
-  EXPECT_GT(hunting_allowance({.states = 2'000'000'000, .violation = SmallerViolation()}, kUsual), large);
-  EXPECT_EQ(hunting_allowance({.states = UINT64_MAX}, 1'000'000), 0);
+  EXPECT_EQ(after_large, 0);
+  const auto [hopeless, after_hopeless] = hunts_after({.states = UINT64_MAX, .is_out_of_reach = true});
+  EXPECT_GT(hopeless, large);
+  EXPECT_GT(after_hopeless, 10 * hopeless);
+  const auto [broken, after_broken] = hunts_after({.states = 2'000'000'000, .violation = SmallerViolation()});
+  EXPECT_GT(broken, large);
+  EXPECT_GT(after_broken, broken);
+  EXPECT_EQ(hunts_after({.states = UINT64_MAX, .is_out_of_reach = true}, 1'000'000), std::pair(0UL, 0UL));
 }
 
 }  // namespace

@@ -4,8 +4,8 @@ from graphlib import TopologicalSorter
 from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
-LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "stretch", "cells",
-          "hunt", "induction", "report", "job", "prover", "net", "scheduler", "worker", "coordinator", "cli"]
+LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "hunt", "stretch",
+          "cells", "induction", "report", "job", "prover", "net", "scheduler", "worker", "coordinator", "cli"]
 
 
 def includes():

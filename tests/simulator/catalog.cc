@@ -23,6 +23,7 @@ namespace {
 
 // Small jobs take more memory the more partitions they have, and a group of 12 can have this many.
 constexpr uint32_t kMostPartitions = 96;
+constexpr uint64_t kWorkOfAHunt = 2'000'000;
 constexpr uint64_t kShortStates = 20;  // So that a part can use up its first turn.
 
 struct Recipe {
@@ -74,6 +75,10 @@ const std::vector<Recipe>& recipes() {
       {Shelf::kProofs, "fetch-add-tail", {{"MESSAGES", "16"}}},
       {Shelf::kProofs, "fetch-add-tail", {{"MESSAGES", "10"}, {"BUG", "NO_SETTLE"}}},
       {Shelf::kProofs, "standby-replay", {{"MESSAGES", "10"}, {"BUG", "VALID_FLAG"}}},
+      {Shelf::kHunts, "credit-ring", {{"MESSAGES", "24"}}},
+      {Shelf::kHunts, "fetch-add-tail", {{"MESSAGES", "16"}}},
+      {Shelf::kHunts, "fetch-add-tail", {{"MESSAGES", "10"}, {"BUG", "NO_SETTLE"}}},
+      {Shelf::kHunts, "standby-replay", {{"MESSAGES", "10"}, {"BUG", "VALID_FLAG"}}},
   };
   return all;
 }
@@ -115,17 +120,17 @@ const SearchOutcome& add_search(Specimen& specimen, std::shared_ptr<const Model>
 
 Result add_chain(Specimen& specimen, const Recipe& recipe) {
   PlanOptions options{.limits = recipe.limits, .second_search = false, .states_before_parts = kShortStates};
-  options.hunts = false;
-  if (recipe.shelf == Shelf::kProofs)
+  options.hunts = recipe.shelf == Shelf::kHunts;
+  options.work_of_a_hunt = kWorkOfAHunt;
+  if (recipe.shelf >= Shelf::kProofs)
     options.proofs = {.states_before = kShortStates, .least_limit_for_any_order = 0};
   for (JobPlan plan(std::make_shared<const Program>(specimen.program), options);;) {
     const ringcheck::Search& due = plan.due();
     const std::shared_ptr<const Model> model = compile(*due.program, due.compile);
     if (recipe.in_full) model->optimise();
-    JobPlan::Step step =
-        plan.next(add_search(specimen, model, due.limits, recipe.in_full && plan.has_random_runs(),
-                             final_progress(*due.program)),
-                  Errands());
+    const SearchOutcome& outcome = add_search(
+        specimen, model, due.limits, recipe.in_full && plan.has_random_runs(), final_progress(*due.program));
+    JobPlan::Step step = plan.is_alone() ? plan.search_alone(Errands()) : plan.next(outcome, Errands());
     specimen.searches.back().plan = plan;
     if (auto* verdict = std::get_if<JobVerdict>(&step)) return result_of(std::move(*verdict), 0);
     plan = plan.after(std::get<NextSearch>(step));
@@ -200,7 +205,9 @@ std::string difference(const SearchOutcome& right_outcome, const SearchOutcome& 
     return std::array{
         fmt::format("the verdict {} ({})", kVerdicts.at(static_cast<size_t>(of.verdict)), of.reason),
         fmt::format("{} states to depth {}", of.states, of.depth),
-        fmt::format("the levels {}", of.level_widths), fmt::format("the digest {:x}", of.digest),
+        fmt::format("the levels {}", of.level_widths),
+        fmt::format("the digest {:x}", of.digest),
+        fmt::format("{} runs", of.runs),
         fmt::format("the trace {} {} {}", name_of(found.kind), found.depth, found.path)};
   };
   const auto got = facts(outcome);

@@ -44,6 +44,7 @@ enum class Shelf : uint8_t {
   kWide,     // Wide enough for a job to grow for speed.
   kDefault,  // Searched as users' jobs are by default: with pulled steps, and by parts.
   kProofs,   // The same, but with a proof after a few states.
+  kHunts,    // Likewise, with smaller sizes and a hunt before that.
 };
 
 inline constexpr uint64_t kLongProgress = 4;  // As in SearchTuning.

@@ -20,7 +20,8 @@ struct Cluster {
         scenario(options.walks                   ? draw_walk(world.dice)
                  : options.late_holder           ? draw_late_holder(world.dice)
                  : options.story != Story::kNone ? draw_story(options.story, world.dice)
-                 : options.proofs                ? draw_proofs(seed, world.dice, options.cells)
+                 : options.proofs                ? draw_proofs(seed, world.dice, options.cells,
+                                                options.hunts ? Shelf::kHunts : Shelf::kProofs)
                  : options.time_limits           ? draw_limited(seed, world.dice)
                                                  : draw_scenario(seed, world.dice)) {}
 

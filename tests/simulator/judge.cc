@@ -262,6 +262,13 @@ JobResult Judge::describe(Node node, JobId job, size_t stage, const SearchOutcom
   }
   if (outcome.unordered && outcome.verdict == Verdict::kSafe)
     world_.count(scenario_.worker.tuning.most_cell_progress > 0 ? "proofs by cells" : "proofs by stretches");
+  if (const auto& plan = specimen.search_at(stage).plan; plan && plan->name() == "survey")
+    world_.count("surveys");
+  if (specimen.search_at(stage).limits.work_of_runs != 0) {
+    world_.count(outcome.violation ? "hunts that met a violation" : "clean hunts");
+    if (outcome.recoveries > 0) world_.count("hunts after a recovery");
+    if (outcome.workers > 1) world_.count("hunts on several workers");
+  }
   if (coarsened_.erase(job) > 0) world_.count("outcomes of a second try with fewer partitions");
   if (outcome.recoveries > 0) world_.count("outcomes after a recovery");
   if (!specimen.search_at(stage).limits.traces)

@@ -45,7 +45,7 @@ void draw_jobs(Scenario& scenario, Shelf usual, Dice& dice) {
   const int jobs = large_fleet ? dice.between(3, 8) : dice.one_of({1, 1, 1, 2, 2, 3, 4});
   for (int index = 0; index < jobs; ++index) {
     const bool on_all = large_fleet && index == 0;
-    const Shelf shelf = usual == Shelf::kProofs                     ? usual
+    const Shelf shelf = usual >= Shelf::kProofs                     ? usual
                         : on_all || dice.chance(5)                  ? Shelf::kShallow
                         : !large_fleet && dice.between(1, 150) == 1 ? Shelf::kWide
                                                                     : usual;
@@ -123,8 +123,8 @@ Scenario draw_scenario(uint64_t seed, Dice& dice, std::optional<Shelf> shelf) {
   return scenario;
 }
 
-Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells) {
-  Scenario scenario = draw_scenario(seed, dice, Shelf::kProofs);
+Scenario draw_proofs(uint64_t seed, Dice& dice, bool by_cells, Shelf shelf) {
+  Scenario scenario = draw_scenario(seed, dice, shelf);
   SearchTuning& tuning = scenario.worker.tuning;
   tuning.long_progress = kLongProgress;
   tuning.stretch_us = spread(dice, 1, 4096);

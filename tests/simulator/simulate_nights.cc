@@ -9,7 +9,7 @@ namespace {
 
 constexpr const char* kUsage =
     "usage: simulate_nights FIRST [COUNT] [--threads N] [--keep-going] [--answers-only] [--walks] "
-    "[--time-limits] [--proofs] [--cells] [--late-holder] [--blackouts] [--story N] [--log]\n";
+    "[--time-limits] [--proofs] [--cells] [--hunts] [--late-holder] [--blackouts] [--story N] [--log]\n";
 
 Campaign parse_campaign(const std::vector<std::string>& arguments) {
   Campaign campaign{.first_seed = std::stoull(arguments.at(0)),
@@ -26,6 +26,8 @@ Campaign parse_campaign(const std::vector<std::string>& arguments) {
       campaign.options.walks = true;
     } else if (argument == "--time-limits") {
       campaign.options.time_limits = true;
+    } else if (argument == "--hunts") {
+      campaign.options.proofs = campaign.options.hunts = true;
     } else if (argument == "--proofs") {
       campaign.options.proofs = true;
     } else if (argument == "--cells") {

@@ -95,6 +95,18 @@ TEST(Simulator, ProofsByCellsGiveTheAnswersOfLevelsUnderEveryFault) {
     EXPECT_GT(summary.total.counts[what], 0) << what;
 }
 
+TEST(Simulator, AHuntGivesTheSameRunsAndTraceOnAnyGroupUnderEveryFault) {
+  Summary summary = simulate_nights({.first_seed = 1,
+                                     .seeds = 100,
+                                     .threads = kThreads,
+                                     .keep_going = true,
+                                     .options = {.proofs = true, .hunts = true}});
+  EXPECT_THAT(summary.failures, testing::IsEmpty());
+  for (const char* what : {"clean hunts", "hunts that met a violation", "hunts after a recovery",
+                           "hunts on several workers", "surveys"})
+    EXPECT_GT(summary.total.counts[what], 0) << what;
+}
+
 TEST(Simulator, ProofsKeepEveryPromiseThroughBlackouts) {
   Summary summary = simulate_nights({.first_seed = 1,
                                      .seeds = 150,

@@ -43,6 +43,7 @@ struct Options {
   bool time_limits = false;  // Jobs have limits on time that they may well reach.
   bool proofs = false;       // Jobs try a proof, which goes by stretches.
   bool cells = false;        // With `proofs`, it goes by cells.
+  bool hunts = false;        // With `proofs`, smaller sizes and a hunt come first.
   bool blackouts = false;    // Every strike cuts all power, and the machines come back one by one.
   // One proof has two workers, and both crash late in it. Its leader comes back with an empty disk and begins
   // again. Only then does the other come back, with its checkpoint. With `blackouts`, the coordinators

@@ -119,13 +119,16 @@ export function findings(job, weakened, cluster) {
     ? list("caveats", [olderFabric(job.fabric_version)])
     : job.other_text ? html("p", { class: "reason" }, otherText(job)) : null;
   if (job.verdict === "safe") return [older, lengths(job), safeFindings(job), weakenedJobs(job, weakened)];
+  const smaller = job.news ?? [job.smaller_sizes?.sentences ?? [], job.smaller_sizes?.advice ?? []].flat();
   return [
     older,
     lengths(job),
     job.verdict === "incomplete" && section("Nothing is proved",
       html("p", { class: "reason" }, prose(sentence(job.reason))), job.error && html("pre", {}, job.error)),
-    job.profile && stateSources(job.profile),
     job.violation && violationFindings(job),
+    smaller.length > 0 && section("Smaller sizes and random runs",
+      smaller.map((paragraph) => html("p", {}, prose(paragraph)))),
+    job.profile && stateSources(job.profile),
   ].filter(Boolean);
 }
 

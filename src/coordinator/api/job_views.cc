@@ -45,6 +45,7 @@ json unfinished_object(const json& status) {
     object[key] = status.value(key, json(0));
   object["states_per_second"] = status.value("states_per_s", json(0));
   object["expected_states"] = status.value("expected_states", json());
+  if (!status.value("news", json()).empty()) object["news"] = status.at("news");
   object["search"] = status.value("search", json());
   if (status.at("running") == true) object["state"] = "running";
   for (const char* key : {"waiting", "purpose", "outlook"}) {

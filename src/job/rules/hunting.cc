@@ -1,16 +1,30 @@
 // A large job looks for a bug before it proves: at smaller sizes, and then with random runs at its own. Both
-// can only find a violation, and one at smaller sizes is only told.
+// can only find a violation, and one at smaller sizes is only told. Where the proof seems to have no chance,
+// a second and much longer hunt follows.
 #include "job/final_progress.h"
 #include "job/rules/turn.h"
 #include "job/sizes/survey.h"
 #include "language/length/length.h"
+#include "report/never_seen.h"
 
 namespace ringcheck::rules {
 namespace {
 
 constexpr uint64_t kLeastLimitForHunting = 2'000'000;  // A job with fewer states ends as soon as a survey.
-constexpr uint64_t kMostMessagesOfARun = 25'000;       // Only a search gets to the end of more.
-constexpr int kMostHunts = 4;
+constexpr uint64_t kErrorOfEstimates = 4;
+
+// These are counted work, and so about nanoseconds.
+constexpr uint64_t kLeastHunt = 250'000'000;    // The runs beside a search do about as much.
+constexpr uint64_t kBlindHunt = 2'000'000'000;  // If it has real sizes, and no estimate.
+constexpr uint64_t kMostFirstHunt = 20'000'000'000;
+constexpr uint64_t kFirstHuntOfAState = 1;
+constexpr uint64_t kFirstHuntOfAStateWithBug = 1000;
+constexpr uint64_t kLongHuntOfAState = 50;  // About a hundredth of what a search takes.
+constexpr uint64_t kMostStatesThatEarn = 1'000'000'000'000;
+
+constexpr uint64_t kStepsOfAMessage = 30;
+constexpr uint64_t kMostStepsOfARun = 2'000'000;  // Enough for the wrap of a 16-bit counter.
+constexpr uint32_t kMostRaisesOfAHunt = 3;
 
 bool may_hunt(const Program& job, const PlanOptions& options) {
   return options.hunts && !options.exhaustive && !options.chosen && !options.limits.max_depth &&
@@ -22,15 +36,69 @@ bool may_hunt(const Stage& stage) {
          !stage.facts.kept;
 }
 
-uint64_t allowance_of(const Stage& stage) {
+// A run of one part is no run of the job.
+bool is_turn_of_hunt(const Stage& stage, uint32_t hunts_before) {
+  return stage.facts.hunts == hunts_before && may_hunt(stage) &&
+         stage.round().due().aim == Search::Aim::kDecide;
+}
+
+uint64_t steps_of_a_whole_run(const Program& job) { return kStepsOfAMessage * final_progress(job); }
+bool has_whole_runs(const Program& job) { return steps_of_a_whole_run(job) <= 2 * kMostStepsOfARun; }
+
+uint64_t first_allowance(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
-  if (survey && survey->states != 0) {
-    const uint64_t allowance = hunting_allowance(*survey, stage.options.limits.max_states);
-    return final_progress(*stage.job) > kMostMessagesOfARun ? std::min(allowance, kBlindAllowance)
-                                                            : allowance;
-  }
+  if (stage.options.work_of_a_hunt != 0) return survey ? stage.options.work_of_a_hunt : 0;
   // Its sizes are in its text, so nothing tells how large it is.
-  return stage.facts.proofs.opening.states != 0 && has_real_sizes(*stage.job) ? kBlindAllowance : 0;
+  if (!survey || survey->states == 0)
+    return stage.facts.proofs.opening.states != 0 && has_real_sizes(*stage.job) ? kBlindHunt : 0;
+  const uint64_t states =
+      std::min(survey->states, 3 * std::min(stage.options.limits.max_states, kMostStatesThatEarn));
+  const uint64_t work =
+      std::min(states * (survey->violation ? kFirstHuntOfAStateWithBug : kFirstHuntOfAState),
+               has_whole_runs(*stage.job) ? kMostFirstHunt : kBlindHunt);
+  return work < kLeastHunt ? 0 : work;
+}
+
+// A first hunt with no runs has found that a search will tell more.
+uint64_t long_allowance(const Stage& stage) {
+  const std::optional<Survey>& survey = stage.facts.survey;
+  if (!survey || survey->runs == 0 || !(survey->violation || survey->is_out_of_reach) ||
+      !has_whole_runs(*stage.job))
+    return 0;
+  const uint64_t work =
+      kLongHuntOfAState * std::min({survey->states, stage.options.limits.max_states, kMostStatesThatEarn});
+  return work > kMostFirstHunt ? work : 0;
+}
+
+void begin(Turn& turn, uint64_t work) {
+  Facts& next = turn.next;
+  const uint64_t steps = has_whole_runs(*turn.stage.job) ? steps_of_a_whole_run(*turn.stage.job) : 0;
+  ++next.hunts;
+  next.hunt = {.work = work,
+               .steps = static_cast<uint32_t>(std::clamp<uint64_t>(steps, kUsualMaxDepth, kMostStepsOfARun)),
+               .raised_before = next.room.raised};
+  const Program& searched = *turn.stage.round().due().program;
+  if (late_receives_lose_no_run(searched)) next.room.raised.merge(all_late_receives(searched));
+}
+
+// Gives whether it hunts again, with the room that the trace may have lacked.
+bool raises_room(Turn& turn, DueHunt hunt, const Needs& needs) {
+  if (!needs.wants_room() || hunt.raises++ == kMostRaisesOfAHunt) return false;
+  std::optional<Bounds> larger = raise_bounds(*turn.stage.job, turn.next.room.raised, needs);
+  if (!larger) return false;
+  turn.next.room.raised = *std::move(larger);
+  hunt.work = std::max<uint64_t>(hunt.work / 2, 1);
+  turn.next.hunt = std::move(hunt);
+  return true;
+}
+
+void note_clean_runs(Turn& turn) {
+  if (turn.outcome.runs == 0) return;
+  Survey& survey = turn.next.survey ? *turn.next.survey : turn.next.survey.emplace();
+  // The runs of a cluster that is stopped from outside are only counted.
+  if (turn.outcome.runs > survey.runs && !turn.outcome.coverage.empty())
+    survey.never_seen = never_seen(*turn.due.program, reached_in(*turn.due.program, turn.outcome));
+  survey.runs = std::max(survey.runs, turn.outcome.runs);
 }
 
 }  // namespace
@@ -45,43 +113,41 @@ bool needs_survey(const Stage& stage) {
          is_worth_a_survey(*stage.job);
 }
 
-void survey_smaller_sizes(Turn& turn) { turn.next.survey = turn.errands.survey(turn.stage.job->variant); }
-
-// A run of one part is no run of the job.
-bool needs_hunt(const Stage& stage) {
-  return !stage.facts.has_hunted && may_hunt(stage) && stage.round().due().aim == Search::Aim::kDecide &&
-         allowance_of(stage) != 0;
+void survey_smaller_sizes(Turn& turn) {
+  Survey& survey = turn.next.survey.emplace(turn.errands.survey(turn.stage.job->variant));
+  survey.is_out_of_reach = survey.states / kErrorOfEstimates > turn.stage.options.limits.max_states;
 }
 
-// The room that it takes is the job's only if a violation stands with it.
-void hunt_at_full_size(Turn& turn) {
-  turn.next.has_hunted = true;
-  Facts facts = turn.next;
-  const Program& searched = *turn.stage.round().due().program;
-  if (late_receives_lose_no_run(searched)) facts.room.raised.merge(all_late_receives(searched));
-  uint64_t allowance = allowance_of(turn.stage);
-  for (int hunts = 0; hunts < kMostHunts; ++hunts, allowance /= 2) {
-    const Stage stage = turn.stage.with(facts);
-    const Search& search = stage.round().due();
-    Hunted hunted = turn.errands.hunt(search, allowance);
-    if (!hunted.violation) {
-      if (turn.next.survey) turn.next.survey->runs = hunted.runs;
-      return;
-    }
-    hunted.violation->is_of_runs = true;
-    Turn own(stage, {}, turn.errands);
+bool needs_hunt(const Stage& stage) { return is_turn_of_hunt(stage, 0) && first_allowance(stage) != 0; }
+void begin_hunt(Turn& turn) { begin(turn, first_allowance(turn.stage)); }
+
+bool needs_long_hunt(const Stage& stage) { return is_turn_of_hunt(stage, 1) && long_allowance(stage) != 0; }
+void begin_long_hunt(Turn& turn) { begin(turn, long_allowance(turn.stage)); }
+
+// The room that a hunt takes is the job's only if a violation stands with it.
+Move end_hunt(Turn& turn) {
+  if (!turn.next.hunt) return Move::kPass;
+  const DueHunt hunt = std::exchange(turn.next.hunt, {}).value();
+  const SearchOutcome& outcome = turn.outcome;
+  if (outcome.violation) {
+    if (turn.is_stopped) return Move::kPass;
     const std::optional<Replayed> unsettled =
-        own.keep(search, {.verdict = Verdict::kViolation, .violation = std::move(hunted.violation)});
-    if (!unsettled) {
-      turn.next = std::move(own.next);
-      turn.shown = std::move(own.shown);
-      return;
-    }
-    std::optional<Bounds> larger;
-    if (unsettled->needs.wants_room()) larger = raise_bounds(*stage.job, facts.room.raised, unsettled->needs);
-    if (!larger) return;
-    facts.room.raised = *std::move(larger);
+        turn.keep(turn.due, {.verdict = Verdict::kViolation, .violation = outcome.violation});
+    if (!unsettled || raises_room(turn, hunt, unsettled->needs)) return Move::kGoOn;
+    ++turn.next.hunts;  // A longer one would meet the same.
+  } else {
+    note_clean_runs(turn);
   }
+  turn.next.room.raised = hunt.raised_before;
+  if (!turn.is_stopped && outcome.cause == Cause::kStopPoint) return Move::kGoOn;
+  const Stage after = turn.stage.with(turn.next);
+  JobVerdict verdict = after.cut_short({.cause = outcome.cause,
+                                        .reason = outcome.reason,
+                                        .recoveries = outcome.recoveries,
+                                        .workers = outcome.workers},
+                                       false);
+  verdict.survey = turn.next.survey;
+  return turn.end(std::move(verdict));
 }
 
 }  // namespace ringcheck::rules

@@ -31,6 +31,7 @@ struct Rule {
 // clang-format off
 constexpr auto kRules = std::to_array<Rule>({
     //                                     What the outcome left open -> the search that closes it.
+    {kOutcome, end_hunt},               // Random runs have ended -> the search that they came before.
     {kOutcome, end_if_stopped},         // A limit on time, a cancel -> none, but a find is replayed.
     {kOutcome, end_if_unsound},         // A check of its own failed -> none.
     {kOutcome, judge_reference},        // What the chosen checker lacks -> it again, or the usual steps.
@@ -85,8 +86,9 @@ struct Preparation {
 constexpr auto kPreparations = std::to_array<Preparation>({
     {needs_pilot, fly_pilot},  // Sizes the default bounds.
     {needs_survey, survey_smaller_sizes, kSurveyName, "to try smaller sizes first"},
-    {needs_hunt, hunt_at_full_size, "runs", "to look for a violation with random runs"},
+    {needs_hunt, begin_hunt},
     {needs_induction, try_induction, "induction", "to try a proof by induction"},
+    {needs_long_hunt, begin_long_hunt},
     {needs_weighing, weigh_marks},  // Chooses the reductions of a proof.
 });
 
@@ -103,7 +105,7 @@ std::shared_ptr<const Stage> stage_with(const Stage& before, Facts facts) {
 // Only the preparation named `alone` may take long.
 std::shared_ptr<const Stage> prepared(std::shared_ptr<const Stage> stage, Turn& turn,
                                       std::string_view alone = {}) {
-  while (stage->facts.alone.empty()) {
+  while (stage->facts.alone.empty() && !stage->facts.hunt) {
     const auto* const due =
         std::ranges::find_if(kPreparations, [&](const Preparation& each) { return each.is_due(*stage); });
     if (due == kPreparations.end()) break;

@@ -108,7 +108,10 @@ bool begins_with_survey(const Program& job, const PlanOptions& options);
 bool needs_survey(const Stage& stage);
 void survey_smaller_sizes(Turn& turn);
 bool needs_hunt(const Stage& stage);
-void hunt_at_full_size(Turn& turn);
+void begin_hunt(Turn& turn);
+bool needs_long_hunt(const Stage& stage);
+void begin_long_hunt(Turn& turn);
+Move end_hunt(Turn& turn);
 
 // inducing.cc
 bool needs_induction(const Stage& stage);

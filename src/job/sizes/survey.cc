@@ -249,15 +249,4 @@ Survey survey_sizes(const Program& written) {
   }
 }
 
-// Nothing else of the job goes on meanwhile, though a proof could have hundreds of workers. So a state earns
-// only a nanosecond, unless a copy has a bug.
-uint64_t hunting_allowance(const Survey& survey, uint64_t max_states) {
-  constexpr uint64_t kMostHunting = 20 * kSecond;
-  constexpr uint64_t kLeastHunting = kSecond / 4;  // The runs beside a search do about as much.
-  constexpr uint64_t kGainByABug = 1000;
-  const uint64_t states = std::min({survey.states, 3 * std::min(max_states, kMostHunting), kMostHunting});
-  const uint64_t allowance = std::min(states * (survey.violation ? kGainByABug : 1), kMostHunting);
-  return allowance < kLeastHunting ? 0 : allowance;
-}
-
 }  // namespace ringcheck

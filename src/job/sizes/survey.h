@@ -16,8 +16,4 @@ bool is_worth_a_survey(const Program& written);
 // It takes a few seconds at most, and a small part of the job's own work.
 Survey survey_sizes(const Program& written);
 
-// What the job may spend on random runs before it searches, as Expansion::work.
-uint64_t hunting_allowance(const Survey& survey, uint64_t max_states);
-inline constexpr uint64_t kBlindAllowance = 2'000'000'000;  // If it has real sizes, and no estimate.
-
 }  // namespace ringcheck
