@@ -36,7 +36,7 @@ void CellMember::enter(MemberId leader) {
   setback_.reset();
   owner_.reset();  // Its memory is free before the next takes any.
   shelf_.tidy();
-  owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_, shelf_);
+  owner_ = std::make_unique<Owner>(setup_, *group_.links(), leader, time_, shelf_, vault_);
 }
 
 bool CellMember::awaits_welcome() {

@@ -52,6 +52,7 @@ class CellMember final : public SearchMember {
   search::TimeAccount time_;
   search::Activity rest_ = search::Activity::kForming;
   Shelf shelf_{setup_};
+  Vault vault_{setup_};
   search::Membership group_;
   std::optional<uint64_t> named_us_;  // When it was first named as the leader.
   Takeover obeyed_;                   // The leader of the epoch, or the last to take it over.

@@ -44,6 +44,7 @@ struct SearchTuning {
   uint64_t most_value_states = 1 << 24;  // A value with more states is too much for one member.
 
   uint64_t most_cell_progress = 512;  // A longer proof is faster by stretches, and takes less memory.
+  uint64_t range_us = 700'000;        // About the work of a range of progress that one member is dealt.
   uint32_t cell_states = 1 << 20;     // A cell that has more is split.
   uint32_t survey_states = 80;        // That a survey takes of one band, for each member.
   uint32_t message_us = 300;          // What a message costs its two ends. The times of cells are multiples.

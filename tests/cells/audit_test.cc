@@ -19,7 +19,8 @@ struct Story {
             .refiled = low(kSecond),
             .probed = low(kFirst + kSecond),
             .inserted = low(kFirst + kSecond),
-            .expanded = low(kFirst + kSecond)};
+            .expanded = low(kFirst + kSecond),
+            .pieces = {{{}, kFirst}}};
   Books two{.probed = low(kThird), .expanded_again = low(kThird)};
   uint64_t second_territory = 7;
   std::vector<MemberId> present{1, 2};
@@ -62,7 +63,10 @@ TEST(CellAudit, EachRuleIsNeeded) {
   expect_flaw("not expanded again", [](Story& story) { story.two.expanded_again = {}; });
   expect_flaw("that they got",
               [](Story& story) { story.two.probed = story.two.accounts[1].in.successors = {}; });
-  expect_flaw("initial", [](Story& story) { story.one.made += std::exchange(story.one.initial, {}); });
+  expect_flaw("initial", [](Story& story) {
+    story.one.made += std::exchange(story.one.initial, {});
+    story.one.pieces.clear();
+  });
   expect_flaw("fit together", [](Story& story) { ++story.second_territory; });
 }
 

@@ -7,7 +7,7 @@
 
 #include <list>
 
-#include "stretch/owner/scout.h"
+#include "search/proof/scout.h"
 #include "stretch/owner/stretch.h"
 
 namespace ringcheck::stretch {
@@ -31,17 +31,16 @@ struct SeedReach {
 inline SeedReach measure_seeds(const search::MemberSetup& setup, Values values, uint64_t scout_states) {
   SeedReach reach;
   Steps steps(setup);
-  Scout scout(*setup.model, steps);
+  search::Scout scout(*setup.model, steps);
   Store store({});
-  for (scout.aim({.values = {values.low, values.low + 1}, .scout_states = 1}); !scout.is_done();)
-    scout.advance();
+  for (scout.aim({.values = {values.low, values.low + 1}, .states = 1}); !scout.is_done();) scout.advance();
   reach.run_states =
       static_cast<double>(std::exchange(steps.expanded, 0)) / static_cast<double>(values.low + 1);
 
   std::list<Sown> chain;
   for (uint64_t value = values.low; value < values.high; ++value) {
     Stretch& stretch = chain.emplace_back(value, steps, store).stretch;
-    for (scout.aim({.values = stretch.values, .scout_states = scout_states}); !scout.is_done();)
+    for (scout.aim({.values = stretch.values, .states = scout_states}); !scout.is_done();)
       stretch.sow(scout.advance());
   }
   reach.scout_states = steps.expanded / chain.size();

@@ -84,7 +84,7 @@ class LanesExpander final : public Expander {
     for (uint32_t later = lane + 1; options_.is_tree && later < options_.lanes; ++later) {
       if (counter_of(state, later) != 0) return false;
     }
-    return counter_of(state, lane) + 1 < options_.length;
+    return counter_of(state, lane) + 1 < options_.length_of(lane);
   }
   bool can_fall(const uint64_t* state, uint32_t lane) const {
     return options_.back_edges && lane >= options_.progress_lanes && counter_of(state, lane) > 0;
@@ -132,7 +132,7 @@ class LanesModel final : public Model {
   std::span<const uint64_t> initial_state() const override { return initial_; }
   std::optional<ViolationKind> initial_violation() const override { return std::nullopt; }
   std::span<const BitField> progress_fields() const override { return progress_; }
-  uint64_t most_progress(size_t /*field*/) const override { return options_.length - 1; }
+  uint64_t most_progress(size_t field) const override { return options_.length_of(field) - 1; }
   void optimise() const override {}
   std::unique_ptr<Expander> expander() const override { return std::make_unique<LanesExpander>(options_); }
 

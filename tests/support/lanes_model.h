@@ -24,6 +24,9 @@ struct LanesOptions {
   uint32_t padding_words = 0;
   // A lane rises only while all later ones are at 0, so no state is met twice. Not with back edges.
   bool is_tree = false;
+  // If not 0, the length of the first lane. The functions that count states below do not heed it.
+  uint32_t first_length = 0;
+  uint32_t length_of(size_t lane) const { return lane == 0 && first_length > 0 ? first_length : length; }
 
   // The state with these counters has a finding. A kind that is not of a state comes with step
   // kLanesFailingStep.

@@ -46,14 +46,25 @@ Account& Account::operator+=(const Account& other) {
 
 void Books::add_own(const Books& other) {
   for (const auto entry : {&Books::initial, &Books::made, &Books::refiled, &Books::probed, &Books::spared,
-                           &Books::inserted, &Books::expanded, &Books::expanded_again})
+                           &Books::inserted, &Books::expanded, &Books::expanded_again, &Books::transitions})
     this->*entry += other.*entry;
   retired += other.retired;
+  pieces.insert(pieces.end(), other.pieces.begin(), other.pieces.end());
 }
 
 Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables,
-                       uint64_t retired_territory) const {
-  Statement statement{.tables = tables, .initial = initial.total()};
+                       uint64_t retired_territory, const std::optional<Tally>& ahead) const {
+  Statement statement{.tables = tables,
+                      .ahead = ahead.value_or(Tally{}),
+                      .pieces = pieces,
+                      .transitions = transitions.below(line).count};
+  Tally filed;
+  for (const Piece& piece : pieces) filed += piece.states;
+  demand(statement, filed == initial.total(), "a member has not filed the pieces that it names");
+  Tally unexpanded = tables - expanded.below(line);
+  for (const auto& [peer, account] : accounts)
+    unexpanded += account.out.done.below(line) - account.in.done.below(line);
+  if (ahead) line = kMostBands;
   Part out;
   Part in;
   Part to_absent;
@@ -72,10 +83,9 @@ Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_
          initial.below(line) + made.below(line) + in.successors + refiled.below(line) ==
              probed.below(line) + spared.below(line) + out.successors,
          "a member has not filed or sent all the successors that it had");
-  demand(statement, inserted.below(line) + in.cells == tables + out.cells,
+  demand(statement, inserted.below(line) + in.cells == tables + statement.ahead + out.cells,
          "a member's tables do not have the states that it put there");
-  demand(statement, expanded.below(line) + in.done == tables + out.done,
-         "a member has not expanded the states in its tables");
+  demand(statement, unexpanded == Tally{}, "a member has not expanded the states in its tables");
   demand(statement, refiled.below(line) == to_absent.successors + to_absent.cells,
          "a member has not filed again what it sent to one that is lost");
   demand(statement, expanded_again.below(line) == from_absent.done,
@@ -84,20 +94,25 @@ Statement Books::close(MemberId self, std::span<const MemberId> present, uint32_
   return statement;
 }
 
-Statement audit(std::span<const Statement> statements, const Tally& initial_state, uint64_t territory) {
+Statement audit(std::span<const Statement> statements, const Tally& entries, uint64_t territory) {
   Statement total;
+  std::map<PieceName, Tally> pieces;  // Some may have been filed twice, or once in part.
   for (const Statement& statement : statements) {
     demand(total, statement.flaw.empty(), statement.flaw.c_str());
     total.tables += statement.tables;
-    total.initial += statement.initial;
+    total.ahead += statement.ahead;
+    for (const auto& [name, states] : statement.pieces) {
+      if (states.count > pieces[name].count) pieces[name] = states;
+    }
     total.unmatched += statement.unmatched;
     total.territory += statement.territory;
     total.transitions += statement.transitions;
     search::add_coverage(statement.coverage, total.coverage);
   }
   demand(total, total.unmatched == 0, "the states that members sent are not those that they got");
-  demand(total, total.initial.count > 0 && total.initial.digest == total.initial.count * initial_state.digest,
-         "the initial state was not filed");
+  Tally filed;
+  for (const auto& [name, states] : pieces) filed += states;
+  demand(total, filed == entries, "the initial state or a piece of the base was not filed");
   demand(total, total.territory == territory, "the members' cells do not fit together");
   return total;
 }

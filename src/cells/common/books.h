@@ -15,7 +15,7 @@
 // and the leader checks that
 //
 //   6. for each present pair, what one has sent, given and given as done is what the other has got,
-//   7. the initial state was made, and
+//   7. each piece of the lap's base was made, which at first is the initial state, and
 //   8. each state belongs to exactly one of the present members' cells.
 //
 // The members close their books at different times. But by 6 nothing was on its way between those moments, so
@@ -36,16 +36,21 @@
 //
 //   9. its retired cells are those that it was told to retire.
 //
+// A lap ends at such a line (lap.h). That audit takes in all bands, and only rule 3 stops at the line. The
+// tables above it then hold every successor that crosses it, and they are the next base's entries. The next
+// lap checks that it meets no state below its line, so none is counted twice.
+//
 // As by levels, it trusts the expander, and that a table or a cache holds a fingerprint if it says so.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "cells/tree/bands.h"
+#include "cells/common/lap.h"
 #include "search/environment.h"
 #include "shard/tally.h"
 
@@ -69,7 +74,8 @@ struct Account {
 struct Statement {
   std::string flaw;  // The first rule that does not hold, if any.
   Tally tables;
-  Tally initial;
+  Tally ahead;  // Its tables above the line, if the lap ends there.
+  std::vector<Piece> pieces;
   uint64_t unmatched = 0;  // A hash of its flows with the present. Those of all members add up to 0.
   uint64_t territory = 0;  // Of its cells, as in Tree.
   uint64_t transitions = 0;
@@ -85,18 +91,20 @@ struct Books {
   Sums inserted;
   Sums expanded;
   Sums expanded_again;
-  uint64_t retired = 0;  // The territory of the cells that it has been told to retire.
+  Sums transitions;           // By the band of their first state. Only the counts are used.
+  std::vector<Piece> pieces;  // What `initial` consists of.
+  uint64_t retired = 0;       // The territory of the cells that it has been told to retire.
   std::map<MemberId, Account> accounts;
 
   // Adds all but the accounts.
   void add_own(const Books& other);
-  // Checks 1 to 5, and 9. `present` is ascending.
+  // Checks 1 to 5, and 9. `present` is ascending. With `ahead`, the lap ends at the line.
   Statement close(MemberId self, std::span<const MemberId> present, uint32_t line, const Tally& tables,
-                  uint64_t retired_territory = 0) const;
+                  uint64_t retired_territory = 0, const std::optional<Tally>& ahead = {}) const;
 };
 
 // Adds up the statements of all present members, and checks 6 to 8. `territory` is that of the bands.
-Statement audit(std::span<const Statement> statements, const Tally& initial_state, uint64_t territory);
+Statement audit(std::span<const Statement> statements, const Tally& entries, uint64_t territory);
 
 // An odd number that stands for one direction of a link.
 uint64_t link_weight(MemberId from, MemberId to);

@@ -30,14 +30,15 @@ struct Label {
   uint64_t states = 0;  // In its cells.
   uint64_t bytes = 0;
   uint64_t searching_us = 0;
+  Lap lap;
 };
 
 // Some runs of records in a file.
 struct Block {
-  enum Role : uint8_t { kDone, kWaiting, kKept, kTrusted };
+  enum Role : uint8_t { kDone, kWaiting, kKept, kTrusted, kPiece };
 
   Role role = kDone;
-  MemberId peer = 0;    // Of copies.
+  MemberId peer = 0;    // Of copies, or the maker of a piece.
   uint64_t states = 0;  // Only the sum over a pile means anything.
   uint64_t cut = 0;     // That wrote it.
   uint64_t offset = 0;
@@ -53,7 +54,6 @@ struct SavedLeaf {
 // What a member has done, beside its books.
 struct Effort {
   uint64_t expanded = 0;
-  uint64_t transitions = 0;
   std::vector<uint8_t> coverage;
 };
 
@@ -62,6 +62,7 @@ struct Image {
   Books books;
   Effort effort;
   std::vector<SavedLeaf> leaves;
+  std::vector<Piece> pieces;  // Of the lap's base.
   std::vector<Block> blocks;
 };
 

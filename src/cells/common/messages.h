@@ -46,6 +46,7 @@ struct SurveyOrder {
   uint32_t band = 0;
   uint32_t states = 0;
   uint32_t plots = 0;
+  Lap lap;
 };
 
 // The first lets a member start.
@@ -58,6 +59,8 @@ struct News {
   uint32_t members = 0;
   uint32_t deals = 0;               // How often cells have been dealt out, the first time included.
   uint32_t due_bands = kMostBands;  // The others wait, so that memory lasts.
+  uint32_t horizon = kMostBands;    // It may come nearer than the lap began with.
+  std::optional<Lap> lap;           // In the first.
 };
 
 struct GiftOrder {
@@ -67,6 +70,7 @@ struct GiftOrder {
 struct AuditOrder {
   std::vector<MemberId> present;  // Ascending.
   uint32_t line = 0;              // So many bands.
+  bool ends_lap = false;
 };
 
 // The last audit has passed.
@@ -96,8 +100,28 @@ struct RestoreOrder {
   std::vector<Bequest> bequests;
 };
 
+// The member takes a cell that was nobody's.
+struct RangeOrder {
+  Move move;
+  std::optional<search::Aim> aim;
+};
+
+// It puts its cells above the line into its vault, as a piece of that base.
+struct PieceOrder {
+  Base base;
+};
+
+struct CopyOrder {
+  PieceName piece;
+  MemberId to = 0;
+};
+
+struct FileOrder {
+  PieceName piece;
+};
+
 using Order = std::variant<Hello, Takeover, SurveyOrder, News, GiftOrder, AuditOrder, RetireOrder, SaveOrder,
-                           KeepOrder, RestoreOrder>;
+                           KeepOrder, RestoreOrder, RangeOrder, PieceOrder, CopyOrder, FileOrder>;
 
 struct Surveyed {
   uint32_t band = 0;
@@ -111,14 +135,17 @@ struct Stock {
   std::vector<MemberId> lost;
   std::vector<MemberId> involved;  // All that it knows to have had cells or states.
   uint64_t most_version = 0;
+  Lap lap;
 };
 
 // The counts are since the epoch began.
 struct Report {
-  uint64_t orders = 0;      // That it has taken and carried out.
-  bool is_idle = false;     // It has nothing to send, and nothing to expand in the bands that are due.
-  uint32_t least_band = 0;  // In which it has any work.
-  double fill = 0;          // As Room::fill().
+  uint64_t orders = 0;        // That it has taken and carried out.
+  bool is_idle = false;       // It has nothing to send, and nothing to expand in the bands that are due.
+  uint32_t least_band = 0;    // In which it has any work.
+  double fill = 0;            // As Room::fill().
+  double copies_fill = 0;     // The part of that which its copies take.
+  uint32_t pinned_bands = 0;  // No lap can end below so many.
   // The messages that it has sent less those that it has taken, each times the link_weight(). Lost members
   // are left out.
   uint64_t in_transit = 0;
@@ -130,6 +157,7 @@ struct Report {
   uint64_t expanded = 0;
   uint64_t progress = 0;  // The sum of theirs.
   uint64_t searching_us = 0;
+  uint64_t scouting_us = 0;  // Of that.
   uint64_t memory_bytes = 0;
   uint64_t sent_states = 0;
   uint64_t moved_states = 0;
@@ -142,6 +170,8 @@ struct Report {
   std::optional<Stock> stock;
   std::optional<std::vector<Label>> labels;  // Of all its images.
   uint64_t settled_cut = 0;                  // With those: its image of this is synced, or will never be.
+  std::optional<Inventory> inventory;
+  std::optional<search::Milestone> milestone;
   std::optional<search::Setback> setback;
 };
 
@@ -152,6 +182,13 @@ enum class Parcel : uint8_t {
   kStates,  // Then their Tally, and their records.
   kGift,    // Then a Gift.
   kNoMore,  // The end of the answer to a GiftOrder.
+  kPiece,   // Then an optional PieceEnd, or else a run of records.
+};
+
+// It has no states if the sender no longer has the piece.
+struct PieceEnd {
+  Base base;
+  Piece piece;
 };
 
 // A subtree, with every state that its cells have had.

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cmath>
 #include <queue>
+#include <tuple>
 
 #include "cells/leader/leader.h"
 
@@ -29,8 +30,9 @@ std::map<uint64_t, Leader::Cut> Leader::cuts_on_offer() const {
       const auto [offer, is_new] = cut.offers.try_emplace(label.author, member, label);
       if (!is_new && !hand.is_leaving) offer->second.first = member;
       if (!is_new) continue;
+      cut.states += label.states + (cut.id == 0 ? label.lap.base.below.count : 0);
       cut.id = label.cut;
-      cut.states += label.states;
+      cut.lap = label.lap;
       cut.searching_us += label.searching_us;
       cut.is_whole = cut.offers.size() == label.parts;
     }
@@ -42,7 +44,8 @@ Leader::Cut Leader::best_cut() const {
   Cut best;
   if (distrusts_images_) return best;
   for (auto& [id, cut] : cuts_on_offer()) {
-    if (std::pair(cut.states, cut.searching_us) > std::pair(best.states, best.searching_us))
+    if (std::tuple(cut.lap.base.line, cut.states, cut.searching_us) >
+        std::tuple(best.lap.base.line, best.states, best.searching_us))
       best = std::move(cut);
   }
   return best;
@@ -56,11 +59,16 @@ void Leader::take_labels(Hand& hand, std::vector<Label> labels) {
 
 // False if the search is to begin with a survey. A leaver is listed for what it may hold.
 bool Leader::restore() {
-  const Cut cut = best_cut();
+  if (awaits_base()) return true;
+  Cut cut = best_cut();
+  if (cut.lap.base.line < bases_.furthest_whole().line) cut = {};
+  const bool is_due = later_cut_ != 0 && later_cut_ != cut.id;
   const bool must_wait = std::ranges::any_of(hands_, [&](const auto& entry) {
-    return !entry.second.has_answered() && !cut.is_whole && (entry.second.is_leaving || cut.id != 0);
+    return !entry.second.has_answered() &&
+           (is_due || (!cut.is_whole && (entry.second.is_leaving || cut.id != 0)));
   });
   if (must_wait || !hands_.at(setup_.config.self).has_answered()) return true;
+  later_cut_ = 0;
   if (cut.id == 0) return false;
 
   std::map<MemberId, uint64_t> own_bytes;
@@ -91,6 +99,7 @@ bool Leader::restore() {
     if (hand.is_restoring) send(member, letter, true);
   }
   course_ = Course::kRestoring;
+  enter_lap(cut.lap);
   saving_.restored_states = cut.states;
   note_ = fmt::format("takes up a checkpoint of its cells, with {} states in {} images", cut.states,
                       cut.offers.size());
@@ -104,7 +113,7 @@ void Leader::end_restoring() {
     if (hand.is_restoring && !hand.has_obeyed()) return;
     if (hand.is_restoring && !hand.is_leaving) heirs.push_back(member);
   }
-  for (uint32_t band = 0; band < bands_.count; ++band) tree_.follow(kRoot, bands_.path_to(band));
+  for (uint32_t band = 0; band < lap_->bands.count; ++band) tree_.follow(kRoot, lap_->bands.path_to(band));
   share_out_orphans(heirs);
   untold_.clear();
   lost_.insert(kGone);
@@ -149,7 +158,7 @@ void Leader::dismiss_leavers() {
   for (const auto& [member, hand] : hands_) {
     if (hand.is_leaving && hand.has_started()) leavers.push_back(member);
   }
-  if (leavers.empty()) return;
+  if (leavers.empty() || !is_base_secure_) return;
   for (const MemberId member : leavers) dismiss(member);
   fence(std::move(leavers));
 }
@@ -194,7 +203,8 @@ void Leader::settle_cut() {
 bool Leader::tend_checkpoints() {
   if (std::exchange(saving_.has_late_offer, false) &&
       static_cast<double>(best_cut().states) >
-          kGainOfGoingBack * static_cast<double>(std::max(totals_.found, saving_.restored_states))) {
+          kGainOfGoingBack * static_cast<double>(std::max(states(), saving_.restored_states))) {
+    later_cut_ = best_cut().id;
     start_afresh("a member has a later checkpoint");
     return true;
   }
@@ -217,7 +227,8 @@ bool Leader::tend_checkpoints() {
   if (course_ != Course::kSearching) return true;
   if (saving_.stage != Saving::kNone) return saving_.is_held;
   const bool is_due = saving_.is_held || saving_.is_owed || now_us_ - saving_.since_us >= checkpoint_gap_us();
-  hold(setup_.has_log() && totals_.least_band < bands_.count &&
+  const bool has_ranges = ranges_ && ranges_->next_band() < lap_->bands.count;
+  hold(setup_.has_log() && (totals_.least_band < lap_->bands.count || has_ranges) &&
        (stays_held || (is_due && !saving_.is_current)));
   if (saving_.is_held && !saving_.is_current && audited_line_ == 0 && is_quiet()) make_cut();
   return saving_.is_held;

@@ -15,22 +15,16 @@ namespace {
 
 constexpr uint32_t kMostFailedChecks = 3;
 constexpr uint32_t kLeastPlotsForAMember = 7;  // Over all bands.
-constexpr uint32_t kDueBands = 2;              // Above the line, while memory is short.
-constexpr uint64_t kCalmGapsPerAudit = 4;
 constexpr uint32_t kMostSurveyStates = 24'000;
 
 }  // namespace
 
 Leader::Leader(const search::MemberSetup& setup, uint32_t recoveries)
-    : setup_(setup),
-      pace_(setup.config.tuning),
-      bands_(setup.config.final_progress),
-      recoveries_(recoveries),
-      tree_(setup.model->state_words()) {}
+    : setup_(setup), pace_(setup.config.tuning), recoveries_(recoveries), tree_(setup.model->state_words()) {}
 
 void Leader::assign(const Assignment& assignment) {
   assignment_ = assignment;
-  has_new_assignment_ = has_news_ = true;
+  has_new_assignment_ = have_bases_changed_ = has_news_ = true;
   most_members_ = std::max<uint32_t>(most_members_, assignment.members.size());
 }
 
@@ -39,6 +33,8 @@ void Leader::begin(search::Links& links) {
   course_ = Course::kSurveying;
   hands_.clear();
   lost_.clear();
+  bases_ = {};
+  is_base_secure_ = false;
   surveyed_.clear();
   takeover_.reset();
   involved_.clear();
@@ -46,19 +42,20 @@ void Leader::begin(search::Links& links) {
   untold_.clear();
   tree_ = Tree(setup_.model->state_words());
   first_members_ = assignment_.members.size();
-  earlier_states_ = totals_.found > 0 ? totals_.found : earlier_states_;
+  earlier_states_ = totals_.found > 0 ? states() : earlier_states_;
   saving_ = {};
   totals_ = measured_ = {};
+  lap_.reset();
+  ranges_.reset();
   measured_us_ = setup_.now_us();
-  surveyed_us_ = line_ = audited_line_ = 0;
-  due_bands_ = kMostBands;
+  surveyed_us_ = below_line_ = line_ = audited_line_ = 0;
   has_new_assignment_ = has_news_ = true;
 }
 
 void Leader::start_afresh(const std::string& why) {
   if (!is_in_epoch()) return;
   course_ = Course::kNeedsEpoch;
-  note_ = fmt::format("starts its cells afresh, at {} states: {}", totals_.found, why);
+  note_ = fmt::format("starts its cells afresh, at {} states: {}", states(), why);
 }
 
 void Leader::send(MemberId member, const std::string& letter, bool is_awaited) {
@@ -74,6 +71,7 @@ void Leader::tell_all(News news) {
   news.members = hands_.size();
   news.deals = deals_;
   news.due_bands = due_bands_;
+  news.horizon = horizon_;
   news.is_held = saving_.is_held;
   const std::string letter = letter_of(std::move(news));
   for (const auto& [member, hand] : hands_) {
@@ -88,8 +86,10 @@ void Leader::regroup() {
   for (const MemberId member : assignment_.members) listed[member] = false;
   for (const MemberId member : assignment_.leaving) listed[member] = true;
   const size_t stayers = assignment_.members.size();
-  if (!takeover_ && saving_.restored_states == 0 && assignment_.leader == setup_.config.self &&
-      stayers >= 2 * first_members_ && totals_.searching_us < stayers * pace_.young_us)
+  const bool keeps_ranges = ranges_ && plan_lap(lap_->base, setup_.config, stayers, is_tight_).by_ranges;
+  if (!takeover_ && !keeps_ranges && saving_.restored_states == 0 &&
+      assignment_.leader == setup_.config.self && stayers >= 2 * first_members_ &&
+      totals_.searching_us < stayers * pace_.young_us)
     return start_afresh("its group has grown");
   std::vector<MemberId> unlisted;
   std::vector<MemberId> lost;
@@ -118,13 +118,14 @@ void Leader::regroup() {
 
 void Leader::dismiss(MemberId member) {
   hands_.erase(member);
+  bases_.forget(member);
+  have_bases_changed_ = true;
   lost_.insert(member);
   links_->drop(member);
 }
 
 void Leader::fence(std::vector<MemberId> lost) {
-  note_ =
-      fmt::format("searches the cells of {} of its members again, at {} states", lost.size(), totals_.found);
+  note_ = fmt::format("searches the cells of {} of its members again, at {} states", lost.size(), states());
   audited_line_ = 0;
   saving_.is_current = false;
   tell_all({.lost = std::move(lost)});
@@ -133,26 +134,30 @@ void Leader::fence(std::vector<MemberId> lost) {
 
 // A lone member divides its cells as they grow.
 void Leader::survey() {
+  if (!lap_) choose_lap();
+  const Bands& bands = lap_->bands;
   std::set<uint32_t> due;
-  for (uint32_t band = 0; band < bands_.count; ++band) {
-    if (first_members_ == 1) surveyed_[band] = {Plot{}};
+  for (uint32_t band = 0; band < bands.count; ++band) {
+    if (first_members_ == 1 || ranges_) surveyed_[band] = {Plot{}};
     if (!surveyed_.contains(band)) due.insert(band);
   }
-  for (const auto& [member, hand] : hands_) due.erase(hand.band.value_or(bands_.count));
+  for (const auto& [member, hand] : hands_) due.erase(hand.band.value_or(bands.count));
   const auto plots =
-      static_cast<uint32_t>(first_members_ * std::max(1U, kLeastPlotsForAMember / bands_.count));
+      static_cast<uint32_t>(first_members_ * std::max(1U, kLeastPlotsForAMember / bands.count));
   for (auto& [member, hand] : hands_) {
     if (due.empty() || hand.band || hand.is_leaving || !hand.has_obeyed()) continue;
     hand.band = due.extract(std::prev(due.end())).value();  // The last takes longest.
     order(member,
           SurveyOrder{*hand.band, std::min(plots * setup_.config.tuning.survey_states, kMostSurveyStates),
-                      plots});
+                      plots, *lap_});
   }
-  if (surveyed_.size() < bands_.count || !hands_.at(setup_.config.self).has_obeyed()) return;
+  if (surveyed_.size() < bands.count || !hands_.at(setup_.config.self).has_obeyed()) return;
   if (surveyed_us_ == 0) surveyed_us_ = now_us_;
   const bool are_all_here =
       std::ranges::all_of(hands_, [](const auto& entry) { return entry.second.has_obeyed(); });
-  if (are_all_here || now_us_ - surveyed_us_ >= pace_.gather_us) deal();
+  if (!are_all_here && !ranges_ && now_us_ - surveyed_us_ < pace_.gather_us) return;
+  ranges_ ? ranges_->list_unowned() : deal();
+  begin_search();
 }
 
 // Each member that has answered gets a run of neighbouring leaves in each band.
@@ -166,43 +171,50 @@ void Leader::deal() {
     for (const Plot& plot : plots) total += plot.states;
     uint64_t before = 0;
     for (const Plot& plot : plots) {
-      Move move{bands_.path_to(band), present[(before + plot.states / 2) * present.size() / total], 1};
+      Move move{lap_->bands.path_to(band), present[(before + plot.states / 2) * present.size() / total], 1};
       move.path.insert(move.path.end(), plot.path.begin(), plot.path.end());
       tree_.apply(move);
       before += plot.states;
     }
   }
-  begin_search();
 }
 
 void Leader::begin_search() {
   deals_ = 1;
-  saving_.since_us = now_us_;
+  saving_.since_us = std::exchange(unsaved_since_us_, {}).value_or(now_us_);
   course_ = Course::kSearching;
 }
 
 void Leader::admit_newcomers() {
   std::optional<std::string> welcome;
   for (auto& [member, hand] : hands_) {
-    if (hand.has_started() || hand.is_leaving || !hand.has_obeyed()) continue;
+    if (hand.has_started() || !hand.has_obeyed() || (hand.is_leaving && !has_last_copy(member))) continue;
     if (!welcome) {
       News news{.lost = {lost_.begin(), lost_.end()},
                 .has_heirs = true,
                 .is_held = saving_.is_held,
                 .members = static_cast<uint32_t>(hands_.size()),
                 .deals = deals_,
-                .due_bands = due_bands_};
-      for (const Node leaf : tree_.leaves_of(kRoot)) news.moves.push_back(tree_.move_of(leaf));
+                .due_bands = due_bands_,
+                .horizon = horizon_,
+                .lap = lap_};
+      for (const Node leaf : tree_.leaves_of(kRoot)) {
+        if (tree_.owner(leaf) != kNobody) news.moves.push_back(tree_.move_of(leaf));
+      }
       welcome = letter_of(std::move(news));
     }
     send(member, *welcome, true);
     hand.started_at = hand.resumed_at = hand.orders;
+    have_bases_changed_ = true;
   }
 }
 
 void Leader::share_out_orphans(std::span<const MemberId> heirs) {
   std::vector<Node> orphans = tree_.leaves_of(kRoot);
-  std::erase_if(orphans, [&](Node leaf) { return hands_.contains(tree_.owner(leaf)); });
+  std::erase_if(orphans, [&](Node leaf) {
+    return hands_.contains(tree_.owner(leaf)) || (ranges_ && tree_.owner(leaf) == kNobody);
+  });
+  if (ranges_) ranges_->list_unowned();
   for (size_t index = 0; index < orphans.size(); ++index) {
     Move move = tree_.move_of(orphans[index]);
     move.owner = heirs[index * std::min(heirs.size(), orphans.size()) / orphans.size()];
@@ -241,6 +253,7 @@ bool Leader::are_gifts_settled() const {
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
 // can have woken a member since.
 bool Leader::is_quiet() const {
+  if (ranges_ && !untold_.empty()) return false;  // States may be waiting for that news.
   uint64_t in_transit = 0;
   for (const auto& [member, hand] : hands_) {
     if (!hand.has_started()) continue;
@@ -256,8 +269,9 @@ void Leader::balance() {
   for (auto& [member, hand] : hands_) {
     if (hand.report.answers >= hand.asked) hand.giver = 0;
     if (!hand.has_started() || hand.report.orders < hand.resumed_at) continue;
-    if (hand.report.backlog_us < pace_.hungry_us && hand.giver == 0)
-      hungry.emplace_back(hand.report.backlog_us, member);
+    const bool is_hungry =
+        ranges_ ? hand.report.is_idle && hand.has_obeyed() : hand.report.backlog_us < pace_.hungry_us;
+    if (is_hungry && hand.giver == 0) hungry.emplace_back(hand.report.backlog_us, member);
     if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
       rich.emplace(hand.report.backlog_us, member);
   }
@@ -273,22 +287,8 @@ void Leader::balance() {
   }
 }
 
-// Members that run ahead keep the line from moving, which matters only when memory is short. An audit that
-// is tried while states are still on their way just fails, and is tried again.
-void Leader::sweep() {
-  const uint32_t due_bands = totals_.is_short_of_memory ? line_ + kDueBands : kMostBands;
-  if (totals_.is_short_of_memory) short_us_ = now_us_;
-  if (due_bands != due_bands_ && (totals_.is_short_of_memory || now_us_ - short_us_ >= pace_.report_us)) {
-    due_bands_ = due_bands;
-    tell_all({});
-  }
-  const uint32_t line = std::min(totals_.least_band, bands_.count - 1);
-  const uint64_t gap_us = news_gap_us() * (totals_.is_short_of_memory ? 1 : kCalmGapsPerAudit);
-  if (audited_line_ == 0 && line > line_ && now_us_ - audited_us_ >= gap_us) call_audit(line);
-}
-
-void Leader::call_audit(uint32_t line) {
-  AuditOrder audit{.line = line};
+void Leader::call_audit(uint32_t line, bool ends_lap) {
+  AuditOrder audit{.line = line, .ends_lap = ends_lap};
   for (const auto& [member, hand] : hands_) {
     if (hand.has_started()) audit.present.push_back(member);
   }
@@ -297,6 +297,7 @@ void Leader::call_audit(uint32_t line) {
     hand.audited_at = hand.has_started() ? hand.orders : 0;
   }
   audited_line_ = line;
+  audit_ends_lap_ = ends_lap;
 }
 
 bool Leader::has_all_statements() const {
@@ -314,31 +315,25 @@ void Leader::judge_audit() {
   const uint32_t line = std::exchange(audited_line_, 0);
   audited_us_ = now_us_;
   uint64_t territory = 0;
-  for (uint32_t band = 0; band < line; ++band)
-    territory += tree_.territory(tree_.follow(kRoot, bands_.path_to(band)));
-  const Model& model = *setup_.model;
-  const shard::Fingerprinter fingerprinter(model.state_words(), model.progress_fields());
-  const Statement total = audit(statements, fingerprinter.tally(model.initial_state()), territory);
+  for (uint32_t band = 0; band < (audit_ends_lap_ ? lap_->bands.count : line); ++band)
+    territory += tree_.territory(tree_.follow(kRoot, lap_->bands.path_to(band)));
+  const Statement total = audit(statements, lap_->base.entries, territory);
   const bool must_pass = std::exchange(course_, Course::kSearching) == Course::kAuditing;
   if (!total.flaw.empty()) return must_pass ? suffer({Setback::kFailedCheck, total.flaw}) : void();
-  if (line == bands_.count) return conclude(total);
-  line_ = std::max(line_, line);
-  for (const auto& [member, hand] : hands_) {
-    if (hand.audited_at > 0) order(member, RetireOrder{}, false);
-  }
+  audit_ends_lap_ ? end_lap(total) : move_line(line, total.tables.count);
 }
 
-void Leader::conclude(const Statement& total) {
-  if (total.tables.count > setup_.config.limits.max_states)
+void Leader::conclude(const Base& totals) {
+  if (totals.below.count > setup_.config.limits.max_states)
     return suffer({Setback::kAlarm, "it passed its limit of states"});
   outcome_ = outcome_so_far("", Cause::kNone);
   outcome_.verdict = Verdict::kSafe;
-  outcome_.states = total.tables.count;
-  outcome_.digest = total.tables.digest;
-  outcome_.transitions = total.transitions;
-  for (const uint8_t point : total.coverage) outcome_.coverage.push_back(point != 0 ? 1 : 0);
+  outcome_.states = totals.below.count;
+  outcome_.digest = totals.below.digest;
+  outcome_.transitions = totals.transitions;
+  for (const uint8_t point : totals.coverage) outcome_.coverage.push_back(point != 0 ? 1 : 0);
   course_ = Course::kEnded;
-  if (totals_.found < setup_.config.tuning.large_states) return;
+  if (states() < setup_.config.tuning.large_states) return;
   Report sums;
   for (const auto& [member, hand] : hands_) {
     sums.sent_states += hand.report.sent_states;
@@ -355,6 +350,9 @@ void Leader::suffer(const Setback& setback) {
     note_ = fmt::format("ends its cells, since {}", setback.what);
     outcome_ = search::alarm_outcome();
     course_ = Course::kEnded;
+  } else if (setback.kind == Setback::kNoRoom && setup_.config.final_progress > 0 &&
+             !std::exchange(is_tight_, true)) {
+    start_afresh(setback.what);
   } else if (setback.kind == Setback::kNoRoom) {
     note_ = fmt::format("goes on by levels, since {}", setback.what);
     course_ = Course::kNeedsLevels;
@@ -390,6 +388,10 @@ void Leader::take(MemberId from, Report report) {
   }
   if (report.labels) take_labels(hand, *std::move(report.labels));
   if (report.settled_cut == saving_.cut) hand.is_saving = false;
+  have_bases_changed_ = have_bases_changed_ || report.inventory;
+  if (report.inventory) bases_.take(from, *std::exchange(report.inventory, {}));
+  if (report.milestone && !ranges_) hints_.milestone = report.milestone;
+  if (ranges_) ranges_->take(from, report);
   if (report.statement) hand.statement = std::move(report.statement);
   hand.report = std::move(report);
   has_news_ = true;
@@ -403,15 +405,17 @@ void Leader::act() {
   if (course_ == Course::kTakingStock) end_takeover();
   if (course_ == Course::kFencing && has_all_obeyed() && are_gifts_settled()) find_heirs();
   if (is_in_epoch() && has_all_statements()) judge_audit();
+  if (course_ == Course::kEndingLap) finish_lap();
   if (course_ != Course::kSearching) return;
   // Every state that was found is one of the proof's, so the limit would be passed in any order.
-  if (totals_.found > setup_.config.limits.max_states)
+  if (states() > setup_.config.limits.max_states)
     return suffer({Setback::kAlarm, "it passed its limit of states"});
   admit_newcomers();
-  if (tend_checkpoints()) return;
+  if (!keep_base() || tend_checkpoints()) return;
   sweep();
+  if (ranges_) deal_ranges();
   if (!is_quiet()) return balance();
-  call_audit(totals_.least_band);
+  call_audit(least_band(), least_band() == horizon_);
   course_ = Course::kAuditing;
 }
 
@@ -419,7 +423,7 @@ bool Leader::work() {
   now_us_ = setup_.now_us();
   if (!is_in_epoch()) return false;
   if (!untold_.empty() && course_ == Course::kSearching && now_us_ - told_us_ >= news_gap_us())
-    tell_all({.is_awaited = false});
+    tell_all({.is_awaited = lap_->by_ranges});
   if (!has_news_ && course_ >= Course::kSearching) return false;
   if (now_us_ - acted_us_ < pace_.message_us * hands_.size() / 32) return has_news_;
   has_news_ = false;

@@ -13,7 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "cells/common/messages.h"
+#include "cells/leader/bases.h"
+#include "cells/leader/ranges.h"
 #include "search/links/links.h"
 
 namespace ringcheck::cells {
@@ -26,8 +27,9 @@ class Leader {
     kRestoring,
     kTakingStock,  // Of the search of an earlier leader.
     kSearching,
-    kFencing,   // It waits for all to say what they know of the cells of the lost.
-    kAuditing,  // All are idle, so the audit must pass.
+    kFencing,    // It waits for all to say what they know of the cells of the lost.
+    kAuditing,   // All are idle, so the audit must pass.
+    kEndingLap,  // It waits for the next base to be secure.
     kEnded,
     kNeedsLevels,  // A member is out of memory.
   };
@@ -44,7 +46,7 @@ class Leader {
   bool work();
 
   Course course() const { return course_; }
-  bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kAuditing; }
+  bool is_in_epoch() const { return course_ >= Course::kSurveying && course_ <= Course::kEndingLap; }
   const SearchOutcome& outcome() const { return outcome_; }  // Once it has ended.
   SearchOutcome outcome_so_far(std::string reason, Cause cause) const;
   void describe(MemberStatus& status) const;
@@ -79,16 +81,20 @@ class Leader {
     uint64_t expanded = 0;
     uint64_t progress = 0;
     uint64_t searching_us = 0;
+    uint64_t scouting_us = 0;
     uint64_t backlog_us = 0;
     uint64_t memory_bytes = 0;
     uint32_t least_band = kMostBands;
+    uint32_t pinned_bands = 0;
     bool is_short_of_memory = false;
+    bool has_many_copies = false;
   };
 
   // The images of one cut that members have.
   struct Cut {
     uint64_t id = 0;
     std::map<MemberId, std::pair<MemberId, Label>> offers;  // By author, with the holder.
+    Lap lap;
     uint64_t states = 0;
     uint64_t searching_us = 0;
     bool is_whole = false;
@@ -133,11 +139,10 @@ class Leader {
   bool are_gifts_settled() const;
   bool is_quiet() const;
   void balance();
-  void sweep();
-  void call_audit(uint32_t line);
+  void call_audit(uint32_t line, bool ends_lap);
   bool has_all_statements() const;
   void judge_audit();
-  void conclude(const Statement& total);
+  void conclude(const Base& totals);
   void suffer(const search::Setback& setback);
 
   std::map<uint64_t, Cut> cuts_on_offer() const;
@@ -157,10 +162,26 @@ class Leader {
   bool is_released(MemberId leaver) const;
   void add_up();
   void forecast(uint64_t now_us);
+  uint64_t states() const { return (lap_ ? lap_->base.below.count : 0) + totals_.found; }
+
+  // These are in laps.cc.
+  bool awaits_base();
+  void choose_lap();
+  void enter_lap(const Lap& lap);
+  std::vector<MemberId> stayers() const;  // Ascending.
+  bool secure(const Base& base);
+  bool has_last_copy(MemberId leaver) const;
+  bool keep_base();
+  void deal_ranges();
+  bool should_end_early() const;
+  void sweep();
+  uint32_t least_band() const;
+  void move_line(uint32_t line, uint64_t states);
+  void end_lap(const Statement& total);
+  void finish_lap();
 
   const search::MemberSetup& setup_;
   const Pace pace_;
-  const Bands bands_;
   Assignment assignment_;
   bool has_new_assignment_ = false;
   Course course_ = Course::kNeedsEpoch;
@@ -169,13 +190,24 @@ class Leader {
   uint32_t recoveries_;
   uint32_t failed_checks_ = 0;
   uint32_t most_members_ = 0;
-  bool distrusts_images_ = false;  // Since a failed check.
-  uint64_t earlier_states_ = 0;    // That the last epoch had found.
+  bool distrusts_images_ = false;             // Since a failed check.
+  uint64_t later_cut_ = 0;                    // For which it has started afresh.
+  bool is_tight_ = false;                     // A member has run out of room.
+  uint64_t earlier_states_ = 0;               // That the last epoch had found.
+  shard::Progress furthest_line_ = 0;         // Of a base that may still be whole.
+  std::optional<uint64_t> unsaved_since_us_;  // As Saving::since_us, between two laps.
 
   // The epoch.
   search::Links* links_ = nullptr;
   std::map<MemberId, Hand> hands_;
   std::set<MemberId> lost_;
+  Bases bases_;
+  bool have_bases_changed_ = false;
+  bool is_base_secure_ = false;
+  std::optional<Lap> lap_;
+  std::optional<Ranges> ranges_;
+  Hints hints_;
+  Base next_base_;
   std::map<uint32_t, std::vector<Plot>> surveyed_;
   size_t first_members_ = 0;  // For so many the bands were divided.
   uint32_t deals_ = 0;
@@ -187,6 +219,9 @@ class Leader {
   std::vector<Move> untold_;
   uint32_t line_ = 0;          // So many bands have passed an audit.
   uint32_t audited_line_ = 0;  // Of the audit in hand, or 0.
+  bool audit_ends_lap_ = false;
+  uint64_t below_line_ = 0;  // States of this lap.
+  uint32_t horizon_ = kMostBands;
   uint32_t due_bands_ = kMostBands;
   uint64_t audited_us_ = 0;
   uint64_t short_us_ = 0;  // When memory last was.

@@ -37,6 +37,8 @@ bool Leader::take_stock(MemberId from, const Report& report) {
   }
   if (deals_ != 0 && deals_ != stock.deals) start_afresh("its last leader left a deal half told");
   deals_ = stock.deals;
+  if (!lap_) enter_lap(stock.lap);
+  due_bands_ = horizon_ = std::min(horizon_, stock.lap.horizon);
   hand.started_at = 1;
   lost_.insert(stock.lost.begin(), stock.lost.end());
   involved_.insert(stock.involved.begin(), stock.involved.end());

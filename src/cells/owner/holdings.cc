@@ -35,7 +35,6 @@ uint64_t cell_states_for(const MemberConfig& config, size_t words) {
 Holdings::Holdings(const search::MemberSetup& setup, search::Steps& steps, Books& books, Store& store,
                    Post& post)
     : self_(setup.config.self),
-      bands_(setup.config.final_progress),
       most_cell_states_(cell_states_for(setup.config, steps.words)),
       steps_(steps),
       books_(books),
@@ -46,6 +45,11 @@ Holdings::Holdings(const search::MemberSetup& setup, search::Steps& steps, Books
                   std::min(setup.shard_options().candidate_bytes, kMostCandidateBytes)) {
   sent_lately_.start_level(std::min(most_cell_states_, setup.config.memory_bytes / kMemoryPerSentLately),
                            kMostSentLately);
+}
+
+void Holdings::begin(const Bands& bands) {
+  bands_ = bands;
+  for (uint32_t band = 0; band < bands.count; ++band) tree_.follow(kRoot, bands.path_to(band), self_);
 }
 
 void Holdings::apply(std::span<const Move> moves) {
@@ -69,6 +73,13 @@ std::vector<Cell*> Holdings::live_cells() const {
 
 bool Holdings::has_all_logs() const { return std::ranges::none_of(live_cells(), &Cell::is_pinned); }
 
+uint32_t Holdings::pinned_bands() const {
+  uint32_t bands = 0;
+  for (const std::unique_ptr<Cell>& cell : cells_)
+    bands = std::max(bands, cell && cell->is_pinned ? cell->band + 1 : 0);
+  return bands;
+}
+
 uint64_t Holdings::backlog() const {
   return std::reduce(backlogs_.begin(), backlogs_.begin() + std::min(due_bands, bands_.count));
 }
@@ -89,6 +100,7 @@ void Holdings::hash(std::span<const uint64_t> records) {
     const shard::Progress progress = steps_.fingerprinter.progress(record);
     probes_[index] = {fingerprint, progress, nullptr, nullptr, record};
     tags_[index] = tag_of(progress, fingerprint);
+    check_own_work(progress >= bands_.low, "a state lies below the line of its lap");
     bands_of_[index] = bands_.of(progress);
   }
 }
@@ -126,7 +138,6 @@ void Holdings::route(Node from, const Cell* likely) {
 
 void Holdings::resolve(Node leaf) {
   if (!owns(leaf)) {
-    check_own_work(tree_.owner(leaf) != 0, "a cell has no owner");
     places_[leaf].peer = &post_.peer(tree_.owner(leaf));
     return;
   }
@@ -395,6 +406,19 @@ void Holdings::inherit(std::span<const SavedLeaf> leaves) {
   }
 }
 
+void Holdings::for_runs(Cell& cell, const std::function<void(std::string_view, bool)>& visit) {
+  rewind(cell);
+  check_own_work(cell.done.size() + cell.found.tally().count == cell.tally().count, shard::kChangedState);
+  cell.done.seal();
+  std::string run;
+  for (Pile::Place at; cell.done.read_run(at, run);) visit(run, true);
+  for (size_t piece = 0; piece < cell.found.pieces(); ++piece) {
+    run.clear();
+    cell.found.encode(piece, run);
+    visit(run, false);
+  }
+}
+
 void Holdings::give(Node node, Peer& to) {
   settle();
   Gift gift{{tree_.path_to(node), to.id}};
@@ -403,16 +427,12 @@ void Holdings::give(Node node, Peer& to) {
     gift.leaves.emplace_back(path.begin() + std::ssize(gift.move.path), path.end());
     gift.move.version = std::max(gift.move.version, tree_.version(leaf) + 1);
     if (cell_at(leaf) == nullptr) continue;
-    rewind(*cell_at(leaf));
     const std::unique_ptr<Cell> cell = remove(*cell_at(leaf));
-    cell->done.seal();
-    std::string run;
-    for (Pile::Place at; cell->done.read_run(at, run);) gift.done.push_back(run);
-    for (size_t piece = 0; piece < cell->found.pieces(); ++piece)
-      cell->found.encode(piece, gift.waiting.emplace_back());
+    for_runs(*cell, [&](std::string_view run, bool is_done) {
+      (is_done ? gift.done : gift.waiting).emplace_back(run);
+    });
     const Tally states = cell->tally();
     const Tally done = states - cell->found.tally();
-    check_own_work(done.count == cell->done.size(), shard::kChangedState);
     gift.states += states;
     to.account.out.done.of_band[cell->band] += done;
     to.account.out.cells.of_band[cell->band] += states;

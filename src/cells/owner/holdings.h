@@ -8,6 +8,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -33,6 +34,8 @@ class Holdings {
   bool has_all_logs() const;  // No live cell is pinned.
   shard::Overflow& overflow() { return overflow_; }
   const Bands& bands() const { return bands_; }
+  void begin(const Bands& bands);  // Before any state is filed.
+  uint32_t pinned_bands() const;   // As in Report.
   // The leaves that it owns in a band.
   std::vector<Node> leaves_in(uint32_t band);
   uint64_t backlog() const;     // In the bands that are due.
@@ -68,6 +71,8 @@ class Holdings {
   void split(Cell& cell, bool by_backlog);
 
   void retire(Cell& cell);
+  // Passes on all its states, as runs of records.
+  void for_runs(Cell& cell, const std::function<void(std::string_view run, bool is_done)>& visit);
   void give(Node node, Peer& to);
   // Returns the move that it makes.
   Move accept(const Gift& gift, Peer& from);
@@ -102,7 +107,7 @@ class Holdings {
   Sample sample_of(Cell& cell, bool by_backlog);
 
   const MemberId self_;
-  const Bands bands_;
+  Bands bands_;
   const uint64_t most_cell_states_;
   search::Steps& steps_;
   Books& books_;

@@ -22,14 +22,15 @@ constexpr uint64_t kBusyIntervals = 25;
 }  // namespace
 
 Owner::Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader,
-             search::TimeAccount& time, Shelf& shelf)
+             search::TimeAccount& time, Shelf& shelf, Vault& vault)
     : setup_(setup),
       pace_(setup.config.tuning),
       links_(links),
       leader_(leader),
       time_(time),
       shelf_(shelf),
-      now_us_(setup.now_us()) {}
+      now_us_(setup.now_us()),
+      vault_(vault) {}
 
 void Owner::charge(Activity activity) { time_.charge(activity, now_us_ = setup_.now_us()); }
 
@@ -72,7 +73,10 @@ bool Owner::obey(const Takeover& takeover) {
     stock.most_version = std::max(stock.most_version, tree.version(leaf));
   }
   for (const auto& [id, peer] : post_.peers())
-    peer.is_lost ? stock.lost.push_back(id) : void(involved.insert(id));
+    (peer.is_lost && id != kNobody) ? stock.lost.push_back(id) : void(involved.insert(id));
+  involved.erase(kNobody);
+  stock.lap = lap_;
+  porter_.repeat_inventory();
   stock.involved.assign(involved.begin(), involved.end());
   if (has_started()) tell_own_leaves();
   tell_labels();
@@ -81,8 +85,9 @@ bool Owner::obey(const Takeover& takeover) {
 
 bool Owner::obey(const SurveyOrder& order) {
   if (!survey_) {
-    survey_.emplace(steps_, setup_.model->initial_state(), Bands(setup_.config.final_progress), order.band,
-                    order.states);
+    lap_ = order.lap;
+    survey_.emplace(*setup_.model, steps_, order.lap.bands, order.band, order.band == order.lap.horizon,
+                    order.states, order.lap.base.hints.milestone);
   }
   for (uint32_t states = 1; survey_->step(); ++states) {
     if (states >= setup_.config.tuning.slice_states || !has_time()) return false;
@@ -94,6 +99,7 @@ bool Owner::obey(const SurveyOrder& order) {
       {order.band, sample.divide(std::max(kLeastStatesOfAPlot, sample.size() * 7 / 5 / order.plots))});
   seeds_.insert(seeds_.end(), sample.states().begin(), sample.states().end());
   seeds_tally_ += sample.tally();
+  if (order.band == 0) next_.milestone = survey_->milestone();
   survey_.reset();
   return has_news_ = true;
 }
@@ -108,21 +114,31 @@ void Owner::lose(MemberId member) {
 }
 
 bool Owner::obey(const News& news) {
+  if (news.lap && !has_started()) {
+    if (lap_.bands.low != news.lap->bands.low)
+      seeds_.clear();  // A checkpoint has turned up since its surveys.
+    lap_ = *news.lap;
+    holdings_.begin(lap_.bands);
+    porter_.begin_lap(lap_.base);
+  }
+  lap_.horizon = news.horizon;
   members_ = news.members;
   is_held_ = news.is_held;
   holdings_.due_bands = news.due_bands;
   holdings_.apply(news.moves);
   for (const MemberId member : news.lost) lose(member);
   for (auto& [id, peer] : post_.peers()) {
-    if (!news.has_heirs || !peer.is_lost) continue;
+    if (!peer.is_lost || !(news.has_heirs || id == kNobody)) continue;
     to_file_.take(peer.kept);
     to_expand_.take(peer.trusted);
   }
   has_news_ = has_news_ || news.is_awaited;
   deals_ = news.deals;
   // An earlier leader may have taken the initial state with it.
-  if (leader_ == setup_.config.self && books_.initial.total().count == 0)
+  if (leader_ == setup_.config.self && lap_.base.line == 0 && books_.pieces.empty()) {
     books_.initial += holdings_.file(setup_.model->initial_state());
+    books_.pieces.push_back({{}, books_.initial.total()});
+  }
   if (seeds_.empty()) return true;
   // With these, all bands have work from the start.
   check_own_work(holdings_.file_successors(std::exchange(seeds_, {}), nullptr).total() == seeds_tally_,
@@ -138,6 +154,30 @@ bool Owner::obey(const GiftOrder& order) {
   return has_news_ = true;
 }
 
+// Others hear of it only now, as of a gift.
+bool Owner::obey(const RangeOrder& order) {
+  holdings_.apply({&order.move, 1});
+  next_.moves.push_back(order.move);
+  to_file_.take(post_.peer(kNobody).kept);
+  if (order.aim) scout_.aim(*order.aim);
+  return has_news_ = true;
+}
+
+bool Owner::obey(const PieceOrder& order) {
+  porter_.make_piece(order.base, lap_.base);
+  return has_news_ = true;
+}
+
+bool Owner::obey(const CopyOrder& order) {
+  porter_.copy(order.piece, order.to);
+  return true;
+}
+
+bool Owner::obey(const FileOrder& order) {
+  porter_.file(order.piece);
+  return has_news_ = true;
+}
+
 // False if it must be called again.
 bool Owner::for_audited_cells(const auto& act) {
   while (next_audited_ < holdings_.tree().size()) {
@@ -150,25 +190,26 @@ bool Owner::for_audited_cells(const auto& act) {
   return true;
 }
 
-// Tables are read through when they are retired, and so only the last audit reads any.
+// Tables are read through when they are retired, and so only the last audit of a lap reads any.
 bool Owner::obey(const AuditOrder& order) {
   if (next_audited_ == 0) {
     holdings_.settle();
     Tally tables;
+    Tally ahead;
     uint64_t territory = 0;
     uint64_t retired = 0;
     for (uint32_t band = 0; band < holdings_.bands().count; ++band) {
       for (const Node leaf : holdings_.leaves_in(band)) {
         Cell* cell = holdings_.cell_at(leaf);
         if (cell != nullptr) cell->was_audited = band < order.line;
-        if (cell != nullptr && cell->was_audited) tables += cell->tally();
+        if (cell != nullptr) (cell->was_audited ? tables : ahead) += cell->tally();
         if (cell != nullptr && cell->is_retired) retired += holdings_.tree().territory(leaf);
-        territory += band < order.line ? holdings_.tree().territory(leaf) : 0;
+        territory += band < order.line || order.ends_lap ? holdings_.tree().territory(leaf) : 0;
       }
     }
-    statement_ = books_.close(setup_.config.self, order.present, order.line, tables, retired);
+    statement_ = books_.close(setup_.config.self, order.present, order.line, tables, retired,
+                              order.ends_lap ? std::optional(ahead) : std::nullopt);
     statement_.territory = territory;
-    statement_.transitions = effort_.transitions;
     statement_.coverage = effort_.coverage;
     search::add_coverage(steps_.coverage(), statement_.coverage);
   }
@@ -176,7 +217,7 @@ bool Owner::obey(const AuditOrder& order) {
     cell.visited.for_each_slice(
         [](const shard::Slice& slice) { check_own_work(slice.table.is_intact(), kChangedFingerprint); });
   };
-  if (order.line == holdings_.bands().count && !for_audited_cells(check_tables)) return false;
+  if (order.ends_lap && !for_audited_cells(check_tables)) return false;
   next_.statement = std::move(statement_);
   return has_news_ = true;
 }
@@ -188,7 +229,7 @@ bool Owner::obey(const RetireOrder& /*order*/) {
 bool Owner::obey(const SaveOrder& order) {
   if (!saver_.is_busy()) {
     search::add_coverage(steps_.coverage(), effort_.coverage);
-    const Label label{order.cut, order.parts, setup_.config.self, 0, 0, next_.searching_us};
+    const Label label{order.cut, order.parts, setup_.config.self, 0, 0, next_.searching_us, lap_};
     saver_.begin({label, books_, effort_}, order.kept_cut);
   }
   while (saver_.is_busy()) {
@@ -206,7 +247,7 @@ bool Owner::obey(const KeepOrder& order) {
 }
 
 bool Owner::obey(const RestoreOrder& order) {
-  if (!restorer_) restorer_.emplace(order, setup_, links_, shelf_, books_, holdings_, post_);
+  if (!restorer_) restorer_.emplace(order, setup_, links_, shelf_, books_, holdings_, post_, vault_);
   for (Restorer::Step step{}; (step = restorer_->step()) != Restorer::Step::kDone;) {
     while (space_.make(setup_.now_us())) {
     }
@@ -217,6 +258,7 @@ bool Owner::obey(const RestoreOrder& order) {
   effort_ = std::move(restorer_->effort);
   next_.searching_us = restorer_->searching_us;
   restorer_.reset();
+  porter_.repeat_inventory();
   tell_own_leaves();
   return has_news_ = true;
 }
@@ -240,6 +282,9 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
   if (parcel == Parcel::kNoMore) {
     ++next_.answers;
     has_news_ = true;
+  } else if (parcel == Parcel::kPiece) {
+    porter_.take(from.id, reader.rest());
+    charge(Activity::kSaving);
   } else if (parcel == Parcel::kGift) {
     const std::optional<Gift> gift = search::decode<Gift>(reader.rest());
     if (!gift) throw Setback{Setback::kFailedCheck, "a gift is malformed"};
@@ -279,29 +324,51 @@ void Owner::expand() {
   }
   const Sums successors = holdings_.file_successors(steps_.successors_of(batch_), batch_cell_);
   steps_.check_successors();
-  effort_.transitions += successors.total().count;
+  books_.transitions.of_band[batch_cell_ != nullptr ? batch_cell_->band : 0].count +=
+      successors.total().count;
   if (steps_.is_midway()) return;
   effort_.expanded += batch_.size() / steps_.words;
   if (batch_cell_ != nullptr) return holdings_.end_batch(*batch_cell_, batch_);
   books_.expanded_again += holdings_.sums_of(batch_);
 }
 
+void Owner::scout() {
+  holdings_.file_successors(scout_.advance(), nullptr);
+  is_scouting_ = true;
+  if (std::optional<search::Milestone> milestone = scout_.take_milestone()) {
+    next_.milestone = std::move(milestone);
+    has_news_ = true;
+  }
+}
+
+// Seeds come last, since earlier ranges hold up the line.
+void Owner::take_a_step() {
+  if (steps_.is_midway()) return is_scouting_ ? scout() : expand();
+  is_scouting_ = false;
+  if (to_file_.size() > 0) {
+    books_.refiled += holdings_.file(to_file_.read(room_));
+  } else if (porter_.has_filing()) {
+    porter_.file_a_run();
+  } else {
+    backlog() > 0 ? expand() : scout();
+  }
+}
+
 bool Owner::search() {
   const bool* yields = setup_.environment.yields_memory;
   const bool was_busy = std::exchange(is_busy_, false);
-  if (!steps_.is_midway() && (backlog() == 0 || post_.is_backed_up())) return false;
+  if (!steps_.is_midway() && (!has_work() || post_.is_backed_up())) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
   const uint64_t before = effort_.expanded;
+  const uint64_t stepped = steps_.expanded;
   do {
-    if (to_file_.size() > 0 && !steps_.is_midway()) {
-      books_.refiled += holdings_.file(to_file_.read(room_));
-    } else {
-      expand();
-    }
+    take_a_step();
+    const uint64_t step_us = now_us_;
     charge(Activity::kSearching);
-  } while (backlog() > 0 && now_us_ - begun_us < pace_.slice_us &&
-           effort_.expanded - before < setup_.config.tuning.slice_states);
+    scouting_us_ += is_scouting_ ? now_us_ - step_us : 0;
+  } while (has_work() && now_us_ - begun_us < pace_.slice_us &&
+           steps_.expanded - stepped < setup_.config.tuning.slice_states);
   const auto states = static_cast<double>(effort_.expanded - before);
   const double kept = kRecentStates / (kRecentStates + states);
   // While it has had a backlog, whatever else it did has slowed that too.
@@ -310,7 +377,7 @@ bool Owner::search() {
   recent_us_ = recent_us_ * kept + static_cast<double>(took_us);
   recent_states_ = recent_states_ * kept + states;
   next_.searching_us += took_us;
-  is_busy_ = backlog() > 0;
+  is_busy_ = has_work();
   worked_us_ = now_us_;
   return has_traffic_ = true;
 }
@@ -331,10 +398,11 @@ bool Owner::work() {
       holdings_.settle();
       worked = has_traffic_ = true;
     }
+    if (porter_.send()) worked = has_traffic_ = true;
     const bool had_post = !post_.is_empty();
     worked = post_.flush(now_us_, backlog_us()) || worked;
     has_traffic_ = has_traffic_ || had_post;
-    charge(backlog() > 0 ? Activity::kExchanging : Activity::kWaiting);
+    charge(has_work() ? Activity::kExchanging : Activity::kWaiting);
   }
   links_.expect_replies_within(now_us_ - worked_us_ < pace_.report_us ? UINT64_MAX : 0, kBusyIntervals);
   if (is_report_due()) report();
@@ -343,7 +411,7 @@ bool Owner::work() {
 
 Activity Owner::rest() const {
   if (!has_started()) return Activity::kForming;
-  return backlog() == 0 ? Activity::kWaiting : post_.is_backed_up() ? Activity::kBlocked : Activity::kHost;
+  return !has_work() ? Activity::kWaiting : post_.is_backed_up() ? Activity::kBlocked : Activity::kHost;
 }
 
 uint64_t Owner::backlog_us() const {
@@ -351,12 +419,12 @@ uint64_t Owner::backlog_us() const {
   return static_cast<uint64_t>(static_cast<double>(backlog()) * state_us);
 }
 
-bool Owner::is_idle() const { return backlog() == 0 && !steps_.is_midway() && post_.is_empty(); }
+bool Owner::is_idle() const { return !has_work() && !steps_.is_midway() && post_.is_empty(); }
 
 // The leader's time is shared by all, so the gaps grow with the group.
 bool Owner::is_report_due() const {
   if (links_.to(leader_, search::Lane::kControl).blocked()) return false;
-  if (has_news_ || (told_.orders == 0 && next_.orders > 0)) return true;
+  if (has_news_ || (porter_.has_news() && next_.orders > 0)) return true;
   const uint64_t age_us = now_us_ - told_us_;
   if (!has_traffic_ || age_us < pace_.message_us * members_ + pace_.slice_us) return false;
   const uint64_t waiting_us = backlog_us();
@@ -369,15 +437,20 @@ void Owner::report() {
   Report report = std::move(next_);
   next_ = {.orders = report.orders, .answers = report.answers, .searching_us = report.searching_us};
   report.is_idle = is_idle();
-  report.least_band = to_file_.size() + to_expand_.size() > 0 ? 0 : holdings_.least_band();
+  report.least_band =
+      to_file_.size() + to_expand_.size() > 0 || porter_.has_filing() ? 0 : holdings_.least_band();
+  report.scouting_us = scouting_us_;
   report.fill = space_.fill();
+  report.copies_fill = space_.copies_fill();
+  report.pinned_bands = holdings_.pinned_bands();
+  report.inventory = porter_.take_inventory();
   report.backlog_us = backlog_us();
   report.found = books_.inserted.total().count;
   report.expanded = effort_.expanded;
   report.progress = holdings_.expanded_progress();
   report.memory_bytes = memory_bytes() + disk_bytes();
   post_.describe(report);
-  told_ = {.orders = report.orders, .backlog_us = report.backlog_us};
+  told_ = {.backlog_us = report.backlog_us};
   told_us_ = now_us_;
   has_news_ = has_traffic_ = false;
   links_.to(leader_, search::Lane::kControl).send(search::encode(Letter(std::move(report))));

@@ -13,11 +13,13 @@
 #include <vector>
 
 #include "cells/owner/holdings.h"
+#include "cells/owner/porter.h"
 #include "cells/owner/restorer.h"
 #include "cells/owner/room.h"
 #include "cells/owner/saver.h"
 #include "cells/tree/survey.h"
 #include "search/common/time_account.h"
+#include "search/proof/scout.h"
 
 namespace ringcheck::cells {
 
@@ -25,7 +27,7 @@ namespace ringcheck::cells {
 class Owner {
  public:
   Owner(const search::MemberSetup& setup, search::Links& links, MemberId leader, search::TimeAccount& time,
-        Shelf& shelf);
+        Shelf& shelf, Vault& vault);
 
   void take(const Order& order) { orders_.push_back(order); }
   // As SearchMember::work.
@@ -34,8 +36,8 @@ class Owner {
   // What its time goes to until the next call, if it has nothing to do at once.
   search::Activity rest() const;
   bool has_started() const { return deals_ > 0; }
-  uint64_t memory_bytes() const { return store_.arena.used_bytes(); }
-  uint64_t disk_bytes() const { return store_.file.used_bytes(); }
+  uint64_t memory_bytes() const { return store_.arena.used_bytes() + vault_.store.arena.used_bytes(); }
+  uint64_t disk_bytes() const { return store_.file.used_bytes() + vault_.store.file.used_bytes(); }
 
  private:
   void charge(search::Activity activity);
@@ -55,16 +57,23 @@ class Owner {
   void tell_labels();
   void tell_own_leaves();
   void tend_images();
+  bool obey(const RangeOrder& order);
+  bool obey(const PieceOrder& order);
+  bool obey(const CopyOrder& order);
+  bool obey(const FileOrder& order);
   bool for_audited_cells(const auto& act);
   void lose(MemberId member);
   bool take_parcels();
   void take_parcel(Peer& from, std::string_view payload);
   bool search();
+  void take_a_step();
   void expand();
+  void scout();
 
   uint64_t backlog() const {
     return (is_held_ ? 0 : holdings_.backlog()) + to_expand_.size() + to_file_.size();
   }
+  bool has_work() const { return backlog() > 0 || porter_.has_filing() || (!is_held_ && !scout_.is_done()); }
   uint64_t backlog_us() const;
   bool is_idle() const;
   bool is_report_due() const;
@@ -83,17 +92,23 @@ class Owner {
   Store store_{setup_.shard_options(), steps_.words};
   Post post_{setup_, links_, books_, store_};
   Holdings holdings_{setup_, steps_, books_, store_, post_};
-  Room space_{setup_, store_, post_, holdings_};
+  Vault& vault_;
+  Porter porter_{setup_.config, vault_, books_, post_, holdings_};
+  Room space_{setup_, store_, post_, holdings_, vault_};
   Pile to_file_{store_};  // These two are owed for a loss.
   Pile to_expand_{store_};
 
-  Saver saver_{shelf_, holdings_, post_};
+  Saver saver_{shelf_, holdings_, post_, vault_};
   std::optional<Restorer> restorer_;
   uint64_t syncing_cut_ = 0;
   bool is_held_ = false;
 
   std::deque<Order> orders_;
   bool is_stalled_ = false;  // The first of those waits for a peer.
+  Lap lap_;
+  search::Scout scout_{*setup_.model, steps_};
+  bool is_scouting_ = false;  // The last step was the scout's.
+  uint64_t scouting_us_ = 0;
   std::optional<Survey> survey_;
   std::vector<uint64_t> seeds_;  // The states of its surveys, until it starts.
   Tally seeds_tally_;

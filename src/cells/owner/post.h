@@ -21,7 +21,7 @@ struct Peer {
 
   const MemberId id;
   Account& account;
-  bool is_lost = false;
+  bool is_lost = id == kNobody;
   uint64_t in_transit = 0;  // These two are as in Report.
   uint64_t gifts_in_transit = 0;
 
@@ -60,6 +60,7 @@ class Post {
   void count_arrival(Peer& from) const { from.in_transit -= link_weight(from.id, self_); }
   void lose(Peer& peer);
 
+  bool is_blocked(const Peer& peer) { return lane_to(peer).blocked(); }
   bool is_empty() const { return waiting_.empty(); }
   // As of the last flush, so much is waiting for peers that take nothing that no more should be made.
   bool is_backed_up() const { return is_backed_up_; }

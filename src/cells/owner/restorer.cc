@@ -7,7 +7,7 @@ namespace ringcheck::cells {
 using search::Setback;
 
 Restorer::Restorer(const RestoreOrder& order, const search::MemberSetup& setup, search::Links& links,
-                   Shelf& shelf, Books& books, Holdings& holdings, Post& post)
+                   Shelf& shelf, Books& books, Holdings& holdings, Post& post, Vault& vault)
     : cut_(order.cut),
       self_(setup.config.self),
       words_(setup.model->state_words()),
@@ -16,7 +16,8 @@ Restorer::Restorer(const RestoreOrder& order, const search::MemberSetup& setup, 
       shelf_(shelf),
       books_(books),
       holdings_(holdings),
-      post_(post) {
+      post_(post),
+      vault_(vault) {
   for (const Bequest& bequest : order.bequests) {
     heirs_[bequest.author] = bequest.heir;
     if (bequest.holder == self_ || bequest.heir == self_) due_.push_back(bequest);
@@ -57,6 +58,7 @@ Restorer::Step Restorer::step() {
     take_block(block, *bytes);
   }
   if (next_block_ == image_->blocks.size()) {
+    if (to == nullptr) take_pieces(*image_);
     image_.reset();
     due_.pop_back();
   }
@@ -71,16 +73,24 @@ void Restorer::take_head(const Image& image) {
     if (heir != self_) post_.peer(heir);
     if (heir == kGone) post_.lose(post_.peer(heir));
   }
+  holdings_.begin(image.label.lap.bands);
+  for (const Piece& piece : image.pieces) pieces_[piece.name.maker] = std::make_unique<Pile>(vault_.store);
   holdings_.inherit(image.leaves);
   effort.expanded += image.effort.expanded;
-  effort.transitions += image.effort.transitions;
   search::add_coverage(image.effort.coverage, effort.coverage);
   searching_us += image.label.searching_us;
 }
 
+void Restorer::take_pieces(const Image& image) {
+  for (const auto& [name, states] : image.pieces) {
+    vault_.bases.try_emplace(name.base, image.label.lap.base);
+    vault_.pieces.try_emplace(name, states, std::move(pieces_.at(name.maker)));
+  }
+}
+
 // Two members that are now one can only be lost together, and so need no copies for each other.
 void Restorer::take_block(const Block& block, std::string_view bytes) {
-  Pile* copies = nullptr;
+  Pile* copies = block.role == Block::kPiece ? pieces_.at(block.peer).get() : nullptr;
   if (block.role == Block::kKept || block.role == Block::kTrusted) {
     if (heir_of(block.peer) == self_) return;
     Peer& peer = post_.peer(heir_of(block.peer));

@@ -13,6 +13,7 @@
 #include "cells/common/messages.h"
 #include "cells/owner/holdings.h"
 #include "cells/owner/shelf.h"
+#include "cells/owner/vault.h"
 
 namespace ringcheck::cells {
 
@@ -22,7 +23,7 @@ class Restorer {
   enum class Step : uint8_t { kMore, kWaits, kDone };
 
   Restorer(const RestoreOrder& order, const search::MemberSetup& setup, search::Links& links, Shelf& shelf,
-           Books& books, Holdings& holdings, Post& post);
+           Books& books, Holdings& holdings, Post& post, Vault& vault);
 
   // Deals with about a block.
   Step step();
@@ -36,6 +37,7 @@ class Restorer {
   std::optional<std::string> next_from(MemberId holder);
   MemberId heir_of(MemberId author) const;
   void take_head(const Image& image);
+  void take_pieces(const Image& image);
   void take_block(const Block& block, std::string_view bytes);
 
   const uint64_t cut_;
@@ -47,9 +49,11 @@ class Restorer {
   Books& books_;
   Holdings& holdings_;
   Post& post_;
+  Vault& vault_;
   std::map<MemberId, MemberId> heirs_;  // By author.
   std::vector<Bequest> due_;            // The last is in hand.
   std::optional<Image> image_;
+  std::map<MemberId, std::unique_ptr<Pile>> pieces_;  // Of that image, by their makers.
   size_t next_block_ = 0;
 };
 

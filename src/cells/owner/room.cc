@@ -16,6 +16,7 @@ constexpr uint64_t kPinnedShare = 16;     // Logs are dropped for this much at a
 bool Room::spill_piles(const std::vector<Cell*>& cells) {
   std::vector<Pile*> piles;
   for (auto& [id, peer] : post_.peers()) piles.insert(piles.end(), {&peer.kept, &peer.trusted});
+  for (auto& [name, held] : vault_.pieces) piles.push_back(held.pile.get());
   for (Cell* cell : cells) piles.push_back(&cell->done);
   uint64_t moved = 0;
   uint64_t left = 0;
@@ -30,8 +31,9 @@ bool Room::spill_piles(const std::vector<Cell*>& cells) {
 }
 
 bool Room::pin_cold_cells(std::vector<Cell*> cells) const {
-  std::erase_if(cells, [](const Cell* cell) { return cell->done.bytes() == 0; });
-  std::ranges::sort(cells, {}, &Cell::last_turn);
+  std::erase_if(
+      cells, [&](const Cell* cell) { return cell->done.bytes() == 0 || cell->band >= holdings_.due_bands; });
+  std::ranges::sort(cells, {}, [](const Cell* cell) { return std::pair(cell->band, cell->last_turn); });
   uint64_t dropped = 0;
   for (Cell* cell : cells) {
     if (dropped > store_.arena.used_bytes() / kPinnedShare) break;
@@ -45,6 +47,7 @@ bool Room::make(uint64_t now_us) {
   if (now_us < next_try_us_ || (store_.arena.fill() < kAmpleFill && !store_.arena.split_due)) return false;
   const std::vector<Cell*> cells = holdings_.live_cells();
   store_.file.forget_refusals();
+  vault_.store.file.forget_refusals();
   if (store_.arena.fill() >= kAmpleFill && spill_piles(cells)) return true;
   if (holdings_.overflow().make_room(std::vector<shard::Partition*>(cells.begin(), cells.end()))) return true;
   if (store_.arena.crowded() && !store_.arena.can_spill) {
@@ -57,12 +60,19 @@ bool Room::make(uint64_t now_us) {
   return false;
 }
 
+double Room::copies_fill() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, peer] : post_.peers()) bytes += peer.kept.bytes() + peer.trusted.bytes();
+  return static_cast<double>(bytes) / static_cast<double>(setup_.usable_bytes());
+}
+
 double Room::fill() const {
   const auto disk_bytes = static_cast<double>(setup_.capacity_bytes() - setup_.config.memory_bytes);
   const auto memory_bytes = static_cast<double>(setup_.usable_bytes()) - disk_bytes;
   const double fill = store_.arena.fill();
   const double of_both =
-      (fill * memory_bytes + static_cast<double>(store_.file.used_bytes())) / (memory_bytes + disk_bytes);
+      (fill * memory_bytes + static_cast<double>(store_.file.used_bytes() + vault_.store.file.used_bytes())) /
+      (memory_bytes + disk_bytes);
   return fill > kAmpleFill + (1 - kAmpleFill) / 2 ? std::max(fill, of_both) : of_both;
 }
 

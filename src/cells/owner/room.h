@@ -13,18 +13,20 @@
 #include <vector>
 
 #include "cells/owner/holdings.h"
+#include "cells/owner/vault.h"
 
 namespace ringcheck::cells {
 
 class Room {
  public:
-  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings)
-      : setup_(setup), store_(store), post_(post), holdings_(holdings) {}
+  Room(const search::MemberSetup& setup, Store& store, Post& post, Holdings& holdings, Vault& vault)
+      : setup_(setup), store_(store), post_(post), holdings_(holdings), vault_(vault) {}
 
   // Does a few milliseconds of that, if any is due. True if it did.
   bool make(uint64_t now_us);
   // How much is in use of what it can hold without going past step 1.
   double fill() const;
+  double copies_fill() const;  // The part of that which the end of a lap would free.
 
  private:
   bool spill_piles(const std::vector<Cell*>& cells);
@@ -34,6 +36,7 @@ class Room {
   Store& store_;
   Post& post_;
   Holdings& holdings_;
+  Vault& vault_;
   uint64_t next_try_us_ = 0;
 };
 

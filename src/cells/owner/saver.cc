@@ -40,6 +40,11 @@ void Saver::list_sources() {
     sources_.push_back({Block::kKept, id, &peer.kept});
     sources_.push_back({Block::kTrusted, id, &peer.trusted});
   }
+  for (auto& [name, held] : vault_.pieces) {
+    if (name.base != image_->label.lap.base.id) continue;
+    image_->pieces.push_back({name, held.states});
+    sources_.push_back({Block::kPiece, name.maker, held.pile.get()});
+  }
 }
 
 bool Saver::plan_room() {

@@ -11,12 +11,14 @@
 
 #include "cells/owner/holdings.h"
 #include "cells/owner/shelf.h"
+#include "cells/owner/vault.h"
 
 namespace ringcheck::cells {
 
 class Saver {
  public:
-  Saver(Shelf& shelf, Holdings& holdings, Post& post) : shelf_(shelf), holdings_(holdings), post_(post) {}
+  Saver(Shelf& shelf, Holdings& holdings, Post& post, Vault& vault)
+      : shelf_(shelf), holdings_(holdings), post_(post), vault_(vault) {}
 
   // Takes the label, books and effort. Of the earlier images, only that of `kept_cut` will stay. Until the
   // end, no state may be filed or expanded.
@@ -50,6 +52,7 @@ class Saver {
   Shelf& shelf_;
   Holdings& holdings_;
   Post& post_;
+  Vault& vault_;
   uint64_t base_cut_ = 0;           // Of the last image that it wrote,
   std::map<uint64_t, Saved> base_;  // and its piles, by Pile::serial().
   std::optional<Image> image_;      // In hand.

@@ -15,25 +15,30 @@ namespace ringcheck::cells {
 inline constexpr uint32_t kMostBands = 16;
 
 struct Bands {
-  explicit Bands(uint64_t final_progress)
-      : shift(std::bit_width(shard::capped_progress(final_progress) / kMostBands)),
-        count((shard::capped_progress(final_progress) >> shift) + 1) {}
+  // As many as there can be, up to the value `last`.
+  static Bands between(shard::Progress low, shard::Progress last) {
+    const uint32_t shift = std::bit_width((last - low) / kMostBands);
+    return {low, shift, ((last - low) >> shift) + 1};
+  }
 
-  uint32_t of(shard::Progress progress) const { return std::min(progress >> shift, count - 1); }
-  shard::Progress start_of(uint32_t band) const { return band << shift; }
+  uint32_t of(shard::Progress progress) const {
+    return std::min((std::max(progress, low) - low) >> shift, count - 1);
+  }
+  shard::Progress start_of(uint32_t band) const { return low + (band << shift); }
 
   Path path_to(uint32_t band) const {
     Path path;
-    for (uint32_t low = 0, high = count; high - low > 1;) {
-      const uint32_t middle = (low + high) / 2;
+    for (uint32_t first = 0, end = count; end - first > 1;) {
+      const uint32_t middle = (first + end) / 2;
       path.push_back({Test::of_progress(start_of(middle)), band >= middle});
-      (band >= middle ? low : high) = middle;
+      (band >= middle ? first : end) = middle;
     }
     return path;
   }
 
-  uint32_t shift;
-  uint32_t count;  // The last has no end.
+  shard::Progress low = 0;
+  uint32_t shift = 0;
+  uint32_t count = 1;  // The last has no end.
 };
 
 // A Tally for each band.

@@ -14,19 +14,48 @@ constexpr size_t kMostRounds = 2'000;         // On the way to the band, and aga
 constexpr size_t kMostSampleWords = 1 << 20;  // Wide states get a smaller budget.
 constexpr uint64_t kValuesBefore = 2;
 constexpr size_t kMostHalvings = 5;
+constexpr uint64_t kValuesAfterRuns = 6;  // In which the narrow beam can spend faults.
+
+Region region_of(const Bands& bands, uint32_t band) {
+  Path path = bands.path_to(band);
+  path.push_back({Test::of_progress(bands.low), true});
+  return Region(path);
+}
 
 }  // namespace
 
-Survey::Survey(search::Steps& steps, std::span<const uint64_t> initial_state, const Bands& bands,
-               uint32_t band, size_t states)
+Survey::Survey(const Model& model, search::Steps& steps, const Bands& bands, uint32_t band, bool is_horizon,
+               size_t states, const std::optional<search::Milestone>& milestone)
     : steps_(steps),
       near_(std::max<uint64_t>(bands.start_of(band), kValuesBefore) - kValuesBefore),
-      high_(band + 1 == bands.count ? UINT64_MAX : bands.start_of(band + 1)),
+      high_(is_horizon                ? bands.start_of(band) + 1
+            : band + 1 == bands.count ? UINT64_MAX
+                                      : bands.start_of(band + 1)),
       budget_(std::min(states, kMostSampleWords / steps.words)),
-      sample_(steps, Region(bands.path_to(band))),
+      sample_(steps, region_of(bands, band)),
       width_(kNarrowWidth),
-      front_(initial_state.begin(), initial_state.end()),
-      seen_{hash_of(initial_state.data())} {}
+      front_(model.initial_state().begin(), model.initial_state().end()),
+      seen_{hash_of(front_.data())} {
+  if (bands.low > 0) runs_.emplace(model, steps).resume(milestone, near_);
+}
+
+void Survey::run() {
+  if (runs_->milestones().back().progress + kValuesAfterRuns < near_ && !runs_->have_given_up()) {
+    do runs_->advance();
+    while (steps_.is_midway());
+    return;
+  }
+  milestone_ = runs_->milestones().back();
+  runs_.reset();
+  front_.clear();
+  seen_.clear();
+  for (const auto& [state, barren] : milestone_->runs) {
+    const size_t at = front_.size();
+    front_.insert(front_.end(), state.records.begin(), state.records.end());
+    steps_.check(std::span(front_).subspan(at), state.tally);
+    if (!seen_.insert(hash_of(&front_[at])).second) front_.resize(at);
+  }
+}
 
 // Its states become seeds, so one that no run reaches would be counted.
 void Survey::check_seen(const uint64_t* state) const {
@@ -34,6 +63,7 @@ void Survey::check_seen(const uint64_t* state) const {
 }
 
 bool Survey::step() {
+  if (runs_) return run(), true;
   if (front_.empty()) return false;
   const uint64_t* state = &front_[next_];
   if (restart_.empty() && steps_.fingerprinter.progress(state) >= near_) {

@@ -2,35 +2,42 @@
 // bands at the same time.
 //
 // A narrow beam goes from the initial state through the band, which shows how many rounds that takes. A beam
-// as wide as the budget allows then starts again from a little before the band. Not thread-safe.
+// as wide as the budget allows then starts again from a little before the band. In later laps, a scout's runs
+// go most of the way. Not thread-safe.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <unordered_set>
 #include <vector>
 
 #include "cells/tree/bands.h"
 #include "cells/tree/sample.h"
+#include "search/proof/runs.h"
 
 namespace ringcheck::cells {
 
 class Survey {
  public:
-  Survey(search::Steps& steps, std::span<const uint64_t> initial_state, const Bands& bands, uint32_t band,
-         size_t states);
+  // With `is_horizon`, only the band's first value is surveyed.
+  Survey(const Model& model, search::Steps& steps, const Bands& bands, uint32_t band, bool is_horizon,
+         size_t states, const std::optional<search::Milestone>& milestone);
 
   // Takes the steps of one state. False once it has ended.
   bool step();
   // Its states are reachable.
   const Sample& sample() const { return sample_; }
+  // Where the narrow beam began, if runs led it there.
+  const std::optional<search::Milestone>& milestone() const { return milestone_; }
 
  private:
   using Ranked = std::vector<std::pair<uint64_t, size_t>>;  // A hash, and a place in `found_`.
 
   uint64_t hash_of(const uint64_t* state) const { return steps_.fingerprinter.fingerprint(state).high; }
   void check_seen(const uint64_t* state) const;
+  void run();
   void end_round();
   void choose_front();
 
@@ -40,6 +47,8 @@ class Survey {
   const size_t budget_;
   Sample sample_;
 
+  std::optional<search::Runs> runs_;  // While they are under way.
+  std::optional<search::Milestone> milestone_;
   bool is_wide_ = false;
   size_t width_;
   size_t rounds_ = 0;

@@ -18,6 +18,7 @@ namespace ringcheck::cells {
 
 using Node = uint32_t;
 inline constexpr Node kRoot = 0;
+inline constexpr MemberId kNobody = 0;  // The owner of a leaf that has not been dealt.
 
 // What the tree asks of a state beside its words.
 using Tag = uint64_t;
@@ -68,6 +69,7 @@ class Region {
     return (wrong | static_cast<uint64_t>(progress_in(tag) - low_ > last_ - low_)) == 0;
   }
   shard::Progress least_progress() const { return low_; }
+  shard::Progress most_progress() const { return last_; }
   // So many of a fingerprint's lowest bits are fixed.
   uint32_t fingerprint_bits() const { return std::popcount(tag_.mask); }
 

@@ -13,6 +13,7 @@
 
 #include "search/common/encoding.h"
 #include "search/environment.h"
+#include "search/proof/milestone.h"
 #include "search/proof/steps.h"
 #include "shard/tally.h"
 
@@ -20,19 +21,13 @@ namespace ringcheck::stretch {
 
 using search::add_coverage;
 using search::alarm_outcome;
+using search::Milestone;
 using search::read_field;
 using search::Setback;
 using search::Steps;
+using search::Values;  // Within an epoch, `low` names a stretch.
 
 inline constexpr uint64_t kEndless = uint64_t{1} << 32;  // More than any progress.
-
-// The values of progress from `low` to before `high`. Within an epoch, `low` names a stretch.
-struct Values {
-  uint64_t low = 0;
-  uint64_t high = 0;
-
-  bool operator==(const Values&) const = default;
-};
 
 // The batches that have crossed from one stretch to the next, as each side counts them for itself.
 struct Flow {
@@ -67,24 +62,6 @@ struct Totals {
     return search::checksum(search::encode(line, states, transitions, exits, coverage), 0);
   }
   bool is_intact() const { return seal == checksum(); }
-};
-
-// States, and their tally as they were made, so that none can change unseen while it waits or travels.
-struct States {
-  std::vector<uint64_t> records;
-  Tally tally;
-};
-
-// Where one of a scout's runs has come to.
-struct Run {
-  States state;
-  uint64_t barren = 0;  // A bit for each stream on which it last failed to deliver.
-};
-
-// The first state of each run that has at least so much progress. Scouts go on from each other's.
-struct Milestone {
-  uint64_t progress = 0;
-  std::vector<Run> runs;
 };
 
 // Begins an epoch. The member answers with its Stock.

@@ -177,7 +177,8 @@ void Holdings::load_checkpoint(Open& open, Loading& loading) {
 }
 
 void Holdings::scout_for(Open& open) {
-  if (open.grant && !scout_.is_aimed_at(open.stretch.values)) scout_.aim(*open.grant);
+  if (open.grant && !scout_.is_aimed_at(open.stretch.values))
+    scout_.aim({open.grant->values, open.grant->scout_states, open.grant->milestone});
   open.stretch.sow(scout_.advance());
   open.needs_seeds = !scout_.is_done();
 }

@@ -15,8 +15,8 @@
 #include <optional>
 #include <vector>
 
+#include "search/proof/scout.h"
 #include "stretch/owner/courier.h"
-#include "stretch/owner/scout.h"
 #include "stretch/owner/stretch.h"
 
 namespace ringcheck::stretch {
@@ -110,7 +110,7 @@ class Holdings {
   Effort& effort_;
   Store store_;
   Steps steps_;
-  Scout scout_;
+  search::Scout scout_;
   Base base_;
   std::map<uint64_t, Open> open_;
   std::unique_ptr<Courier> courier_;

@@ -13,16 +13,16 @@
 #include <utility>
 #include <vector>
 
-#include "stretch/common/messages.h"
-#include "stretch/owner/runs.h"
+#include "search/proof/milestone.h"
+#include "search/proof/runs.h"
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 
 class Scout {
  public:
   Scout(const Model& model, Steps& steps) : model_(model), steps_(steps), runs_(model, steps) {}
 
-  void aim(const Grant& grant);
+  void aim(const Aim& aim);
   bool is_aimed_at(Values values) const { return values_ == values; }
   void stand_down() { values_ = {}; }
   // Takes one batch of steps, and gives the seeds that it met. They last until the next call.
@@ -66,4 +66,4 @@ class Scout {
   std::unordered_set<uint64_t> seen_;
 };
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

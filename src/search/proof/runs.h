@@ -13,9 +13,9 @@
 #include <span>
 #include <vector>
 
-#include "stretch/owner/leg.h"
+#include "search/proof/leg.h"
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 
 class Runs {
  public:
@@ -63,4 +63,4 @@ class Runs {
   Leg leg_;
 };
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

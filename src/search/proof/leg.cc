@@ -1,9 +1,9 @@
-#include "stretch/owner/leg.h"
+#include "search/proof/leg.h"
 
 #include <algorithm>
 #include <tuple>
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 namespace {
 
 constexpr uint64_t kMostStatesForShortest = 1'000;
@@ -76,4 +76,4 @@ void Leg::advance() {
   std::ranges::make_heap(waiting_, {}, order());
 }
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

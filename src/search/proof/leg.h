@@ -12,9 +12,10 @@
 #include <unordered_set>
 #include <vector>
 
-#include "stretch/common/messages.h"
+#include "search/proof/milestone.h"
+#include "search/proof/steps.h"
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 
 class Leg {
  public:
@@ -60,4 +61,4 @@ class Leg {
   uint64_t length_ = 0;
 };
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

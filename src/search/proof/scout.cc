@@ -1,9 +1,9 @@
-#include "stretch/owner/scout.h"
+#include "search/proof/scout.h"
 
 #include <algorithm>
 #include <utility>
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 namespace {
 
 constexpr uint64_t kLead = 8;  // The beam begins so many values before the stretch.
@@ -12,11 +12,11 @@ constexpr size_t kMostSuccessorWords = 256 << 10;  // Of one generation.
 
 }  // namespace
 
-void Scout::aim(const Grant& grant) {
-  values_ = grant.values;
-  allowance_ = grant.scout_states;
+void Scout::aim(const Aim& aim) {
+  values_ = aim.values;
+  allowance_ = aim.states;
   spent_ = 0;
-  runs_.resume(grant.milestone, values_.low + kLead);
+  runs_.resume(aim.milestone, values_.low + kLead);
   phase_ = Phase::kRun;
   expanded_words_ = 0;
   successors_.clear();
@@ -116,4 +116,4 @@ void Scout::extend_beam() {
   if (front_.records.empty() || --generations_left_ == 0) phase_ = Phase::kDone;
 }
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

@@ -1,4 +1,4 @@
-#include "stretch/owner/runs.h"
+#include "search/proof/runs.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,7 @@
 #include <random>
 #include <utility>
 
-namespace ringcheck::stretch {
+namespace ringcheck::search {
 namespace {
 
 constexpr uint32_t kMostDeadEnds = 12;
@@ -142,4 +142,4 @@ void Runs::pass(const Milestone& milestone) {
   furthest_ = std::max(furthest_, milestone.progress);
 }
 
-}  // namespace ringcheck::stretch
+}  // namespace ringcheck::search

@@ -1,0 +1,115 @@
+#include "cells/owner/porter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace ringcheck::cells {
+
+void Porter::begin_lap(const Base& base) {
+  vault_.drop_if([&](const Base& other) { return other.line <= base.line && other.id != base.id; });
+  has_changed_ = true;
+}
+
+void Porter::make_piece(const Base& next, const Base& own) {
+  vault_.drop_if([&](const Base& other) { return other.id != own.id; });
+  has_changed_ = true;
+  Vault::Held held{{}, std::make_unique<Pile>(vault_.store)};
+  for (Cell* cell : holdings_.live_cells()) {
+    if (cell->region.least_progress() < next.line) continue;
+    holdings_.for_runs(*cell, [&](std::string_view run, bool /*is_done*/) { held.pile->add(run, 0); });
+    held.states += cell->tally();
+  }
+  vault_.bases[next.id] = next;
+  if (held.states.count > 0) vault_.pieces[{next.id, config_.self}] = std::move(held);
+}
+
+// A piece that the disk has damaged must not be offered again.
+bool Porter::read_run(Errand& errand) {
+  try {
+    return vault_.pieces.at(errand.name).pile->read_run(errand.place, run_);
+  } catch (const ScratchError&) {
+    vault_.pieces.erase(errand.name);
+    throw;
+  }
+}
+
+bool Porter::send() {
+  bool has_sent = false;
+  while (!copies_.empty()) {
+    Errand& errand = copies_.front();
+    Peer& to = post_.peer(errand.to);
+    if (to.is_lost) {
+      copies_.pop_front();
+      continue;
+    }
+    if (post_.is_blocked(to)) break;
+    has_sent = true;
+    const auto held = vault_.pieces.find(errand.name);
+    if (held != vault_.pieces.end() && read_run(errand)) {
+      post_.send(to, search::encode(Parcel::kPiece, std::optional<PieceEnd>()), run_);
+      continue;
+    }
+    PieceEnd end;
+    if (held != vault_.pieces.end())
+      end = {vault_.bases.at(errand.name.base), {errand.name, held->second.states}};
+    post_.send(to, search::encode(Parcel::kPiece, std::optional(end)));
+    copies_.pop_front();
+  }
+  return has_sent;
+}
+
+void Porter::take(MemberId from, std::string_view payload) {
+  search::Reader reader(payload);
+  std::optional<PieceEnd> end;
+  reader(end);
+  if (!reader.ok()) throw search::Setback{search::Setback::kFailedCheck, "a piece is malformed"};
+  std::unique_ptr<Pile>& pile = arriving_[from];
+  if (!pile) pile = std::make_unique<Pile>(vault_.store);
+  if (!end) return pile->add(reader.rest(), 0);
+  Vault::Held held{end->piece.states, std::move(pile)};
+  if (held.states.count == 0) return;
+  vault_.bases.try_emplace(end->base.id, end->base);
+  vault_.pieces.try_emplace(end->piece.name, std::move(held));
+  has_changed_ = true;
+}
+
+bool Porter::is_filed(const PieceName& name) const {
+  return std::ranges::any_of(books_.pieces, [&](const Piece& piece) {
+    return piece.name == name && piece.states == vault_.pieces.at(name).states;
+  });
+}
+
+void Porter::file(const PieceName& name) {
+  check_own_work(vault_.pieces.contains(name), "a member lacks a piece that it had");
+  if (!is_filed(name) && std::ranges::count(filings_, name, &Errand::name) == 0) filings_.push_back({name});
+}
+
+void Porter::file_a_run() {
+  Errand& errand = filings_.front();
+  if (errand.place.page + errand.place.byte == 0) books_.pieces.push_back({errand.name});
+  Tally& filed = books_.pieces.back().states;
+  if (!read_run(errand)) {
+    const bool is_whole = filed == vault_.pieces.at(errand.name).states;
+    if (!is_whole) vault_.pieces.erase(errand.name);
+    check_own_work(is_whole, shard::kChangedState);
+    return filings_.pop_front();
+  }
+  for_records(run_, vault_.store.words, [&](std::span<const uint64_t> records) {
+    const Sums sums = holdings_.file(records);
+    books_.initial += sums;
+    filed += sums.total();
+  });
+}
+
+std::optional<Inventory> Porter::take_inventory() {
+  if (!std::exchange(has_changed_, false)) return std::nullopt;
+  Inventory inventory{config_.domain};
+  for (const auto& [id, base] : vault_.bases) inventory.bases.push_back(base);
+  for (const auto& [name, held] : vault_.pieces) {
+    inventory.pieces.push_back({name, held.states});
+    if (is_filed(name)) inventory.filed.push_back(name);
+  }
+  return inventory;
+}
+
+}  // namespace ringcheck::cells

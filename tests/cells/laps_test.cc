@@ -1,0 +1,117 @@
+// Proofs of many laps, by ranges and by surveyed bands.
+#include "cells/storms.h"
+
+namespace ringcheck {
+namespace {
+
+// 36 states for each of 600 values.
+const LanesOptions kLong{
+    .lanes = 3, .length = 6, .progress_lanes = 1, .back_edges = true, .first_length = 600};
+
+// With the second, no value is small enough for one member.
+MemberConfig laps_config(bool by_ranges, const LanesOptions& lanes = kLong) {
+  MemberConfig config = cells_config(lanes);
+  config.final_progress = lanes.first_length - 1;
+  config.tuning.message_us = 40;
+  config.tuning.slice_states = 32;
+  config.tuning.range_us = by_ranges ? 2'000 : 1;
+  return config;
+}
+
+class CellLaps : public testing::TestWithParam<bool> {
+ protected:
+  static const SearchOutcome& by_levels() {
+    static const SearchOutcome outcome = on_one_thread(kLong);
+    return outcome;
+  }
+  void begin(size_t members) {
+    for (size_t member = 0; member < members; ++member) {
+      group.config.domain = member % 3 == 2 ? "b" : "a";
+      group.add_members(1);
+    }
+    group.assign();
+  }
+  // The fewest states that the leader tells of from now on.
+  uint64_t least_states() {
+    uint64_t least = UINT64_MAX;
+    group.run_for(20'000);
+    group.run_until([&] { return least = std::min(least, group.leader().status().states), false; });
+    expect_same_states(group.finish(), by_levels());
+    EXPECT_EQ(group.leader().status().failed_checks, 0);
+    return least;
+  }
+
+  TestGroup group{lanes_model(kLong), laps_config(GetParam())};
+  std::vector<MemberId>& members = group.assignment.members;
+};
+
+INSTANTIATE_TEST_SUITE_P(ByRanges, CellLaps, testing::Bool());
+
+TEST_P(CellLaps, EveryGroupGivesTheSame) {
+  for (const size_t size : {1, 2, 5, 20}) {
+    TestGroup other(lanes_model(kLong), laps_config(GetParam()));
+    other.max_delay_us = 2'000;
+    begin_with(other, size);
+    expect_same_proof(other.finish(), by_levels());
+    EXPECT_EQ(other.leader().status().failed_checks, 0);
+  }
+}
+
+TEST_P(CellLaps, MemoryIsFlat) {
+  const auto peak_bytes = [&](uint32_t values) {
+    LanesOptions lanes = kLong;
+    lanes.first_length = values;
+    TestGroup other(lanes_model(lanes), laps_config(GetParam(), lanes));
+    begin_with(other, 3);
+    uint64_t peak = 0;
+    other.run_until([&] { return peak = std::max(peak, other.leader().status().group_memory_bytes), false; });
+    EXPECT_EQ(other.finish().states, 36 * values);
+    return peak;
+  };
+  EXPECT_LT(peak_bytes(1'200), peak_bytes(400) * 3 / 2);
+}
+
+TEST_P(CellLaps, ABaseOutlastsADomain) {
+  begin(6);
+  run_to_states(group, 15'000);
+  for (const size_t index : {4, 3, 1, 0}) group.kill(members[index]);
+  group.assign();
+  EXPECT_GT(least_states(), 5'000);
+}
+
+TEST_P(CellLaps, ABaseOutlastsAllWhoMadeIt) {
+  begin(3);
+  run_to_states(group, 12'000);
+  for (const MemberId old : std::vector(members)) {
+    group.kill(old);
+    begin_with(group, 1);
+    group.run_for(20'000);
+  }
+  EXPECT_GT(least_states(), 5'000);
+}
+
+TEST_P(CellLaps, LeaversStayUntilTheBaseHasMoved) {
+  begin(3);
+  run_to_states(group, 15'000);
+  group.assignment.leaving = std::exchange(members, {});
+  begin_with(group, 1);
+  ASSERT_TRUE(group.run_until([&] { return group.leader().status().released.size() == 3; }));
+  while (!group.assignment.leaving.empty()) group.kill(group.assignment.leaving[0]);
+  group.assign();
+  EXPECT_GT(least_states(), 5'000);
+}
+
+TEST_P(CellLaps, NoStormChangesTheAnswerOrFailsACheck) {
+  LanesOptions lanes{.lanes = 3, .length = 4, .progress_lanes = 1, .first_length = 300};
+  const SearchOutcome expected = on_one_thread(lanes);
+  for (uint64_t seed = 1; seed <= chaos_seeds(40) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    const Ending ending =
+        prove_in_a_storm(lanes, laps_config(GetParam(), lanes), seed + seed % 2 * kSavingSeeds);
+    expect_same_states(ending.outcome, expected);
+    EXPECT_EQ(ending.failed_checks, 0);
+  }
+}
+
+}  // namespace
+}  // namespace ringcheck
