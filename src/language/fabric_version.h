@@ -64,7 +64,10 @@ struct OldRules {
   bool ends_are_sure = false;  // The end of a service is a way out for its goals, however optional.
   bool records_mix = false;    // One can stand where another belongs.
   // On in versions 1 to 6.
-  bool infers_intent = false;  // No line says when a thread may give up, or what it owes.
+  bool infers_intent = false;            // No line says when a thread may give up, or what it owes.
+  bool death_ends_service = false;       // A dead adapter accepts nothing, and loses all at once or never.
+  bool giving_up_drops_results = false;  // None lands after a time-out, a refusal or an `ACCESS`.
+  bool errors_end_reads = false;         // A responder forgets an accepted read as its requester fails.
 };
 
 constexpr OldRules old_rules_of(uint32_t version) {
@@ -86,7 +89,8 @@ constexpr OldRules old_rules_of(uint32_t version) {
   old.code_counts_as_written = old.records_mix = version <= 5;
   old.processes_never_idle = old.half_resets_help = old.loans_ignore_buffers = version <= 5;
   old.death_stops_requests = old.resets_start_low = old.ends_are_sure = version <= 5;
-  old.infers_intent = version <= 6;
+  old.infers_intent = old.death_ends_service = version <= 6;
+  old.giving_up_drops_results = old.errors_end_reads = version <= 6;
   return old;
 }
 

@@ -23,7 +23,7 @@ namespace ringcheck {
 //   kOvertake     Which of the words that have yet to be accepted.
 //   kLand         Which of the words that can land.
 //   of a piece    Which of the pieces that can take the step.
-//   kKillAdapter  Its actor is the adapter's first unreliable end.
+//   kKillAdapter  Its actor is the adapter's first unreliable end, as is that of kStopAdapter.
 //   kFallSilent   0, and its actor is the end.
 using ActionKind = StepKind;
 

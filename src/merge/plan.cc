@@ -52,6 +52,15 @@ bool has_late_successes(const Plan& plan, EndId end, const Direction& direction)
           queue_pair.is_ud());
 }
 
+// A result that lands between a time-out and its completion could as well land before both, unless a thread
+// can learn of the error meanwhile. Its peer can tell it, but could also have paid for the first time-out
+// itself. That leaves a discard, which needs a reset.
+bool can_land_after_time_out(const Plan& plan, EndId end, const Direction& direction) {
+  const Guards error = of(Condition::kInError, Condition::kIsDrained);
+  return direction.lands_early &&
+         (!plan.usage.ends[end].threads(&EndUse::tests, error).empty() || plan.usage.resets_either_end(end));
+}
+
 // An error completion can come at once unless something could tell that it has not: a test, the end's falling
 // silent, a word that the request can still read or write, or its `OK`. Nor may it overrun a queue.
 bool has_late_errors(const Plan& plan, EndId end, const Direction& direction) {
@@ -62,6 +71,7 @@ bool has_late_errors(const Plan& plan, EndId end, const Direction& direction) {
   return direction.used && plan.can_fail[end] &&
          (!usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty() ||
           can_fall_silent(program, end) || usage.posts_any(has_source) || succeeds ||
+          can_land_after_time_out(plan, end, direction) ||
           can_overrun(program, program.completion_queue_of(end)));
 }
 
@@ -111,7 +121,7 @@ Direction plan_direction(const Plan& plan, EndId end) {
       !disturbed && !is_timed && !has_sources && !flush_can_wait && !direction.flushes_ranges &&
       direction.word_places == 0 && responder.settlers().empty() && !seen(StepKind::kAcknowledge) &&
       !seen(StepKind::kAccept, of(Condition::kIsDrained) | (early_notices ? 0 : of(Condition::kNotice)));
-  const bool can_be_lost = plan.program.nic_failures > 0 && !queue_pair.reliable;
+  const bool can_be_lost = can_die(plan.program, end);
   // Where only sends follow a notice, delaying it does no more than free its place in the placement queue.
   // An early notice has no such place, so only a delay lets even its own acknowledgement pass it.
   const bool notice_is_timed = seen(StepKind::kPlace) || can_be_lost;

@@ -234,32 +234,35 @@ class ModelLimits {
       return pair.is_srd() && !pair.reliable &&
              program_.loss + program_.link_failures + program_.nic_failures > 0;
     };
+    const OldRules& old = program_.old;
     add_if(fails([](const EndUsage& end, const QueuePair&) { return end.posts_any(has_result); }),
-           "no result lands after a time-out, a refusal or an `ACCESS`, or twice, or if it is served after "
-           "an error");
+           fmt::format("no result lands after {}a time-out, a refusal or an `ACCESS`, or twice, or if it is "
+                       "served after an error",
+                       old.giving_up_drops_results ? "" : "the completion of "));
     const auto reads_a_region = [](const Post* post) { return is_read(post->verb) && post->region != kNone; };
     add_if(an_end([&](EndId id, const EndUsage& end) {
              return (can_fail_[id] || end.resets()) && std::ranges::any_of(end.posts, reads_a_region);
            }),
-           "no read is denied once it is sampled, nor once it is accepted if its requester has failed or "
-           "reset");
-    const auto dies = [&](EndId id) {
-      return program_.nic_failures > 0 && !program_.queue_pair_of(id).reliable;
-    };
+           fmt::format(
+               "no read is denied once it is sampled{}",
+               old.errors_end_reads ? ", nor once it is accepted if its requester has failed or reset" : ""));
     const auto lends = [](const EndUsage& end) {
       return end.posts_any(has_source) || end.posts_any(has_result);
     };
     add_if(an_end([&](EndId id, const EndUsage& end) { return outlives_death(program_, id) && lends(end); }),
            "a dead adapter uses a request's words only while it still owes that a completion");
     add_if(an_end([&](EndId id, const EndUsage& end) {
-             return dies(id) && !outlives_death(program_, id) && (lends(end) || looks(end));
+             return can_die(program_, id) && !outlives_death(program_, id) && (lends(end) || looks(end));
            }),
            fmt::format("{}a dead adapter reads no source, lands no result and makes no `OK` completion",
-                       program_.old.death_stops_requests ? "" : "on `srd` and `ud`, "));
-    add_if(an_end([&](EndId id, const EndUsage& end) { return dies(peer_of(id)) && !end.posts.empty(); }),
-           program_.old.death_stops_requests
-               ? "a dead adapter serves and places nothing more"
-               : "a dead adapter accepts nothing more, and places all that it has accepted or none of it");
+                       old.death_stops_requests ? "" : "on `srd` and `ud`, "));
+    add_if(an_end([&](EndId id, const EndUsage& end) {
+             return can_die(program_, peer_of(id)) && !end.posts.empty();
+           }),
+           old.death_stops_requests ? "a dead adapter serves and places nothing more"
+           : old.death_ends_service
+               ? "a dead adapter accepts nothing more, and places all that it has accepted or none of it"
+               : "a dead adapter accepts nothing once its end is closed");
     add_if(fails([&](const EndUsage& end, const QueuePair& pair) {
              return is_lossy_srd(pair) && pair.rnr_fails && end.posts_notices();
            }),

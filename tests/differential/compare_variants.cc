@@ -113,6 +113,7 @@ const std::vector<VariantSource> kVariantSources = {
     {"--handshakes", random_handshakes, "resets that name their connections"},
     {"--doorbells", random_doorbells, "news of a receive that can outrun it"},
     {"--failures", random_failure, "the completions and the words of failed requests"},
+    {"--late-runs", random_late_run, "dead adapters that still serve, late results and orphans"},
     {"--consumers", random_consumers, "deliveries that only seem due"},
     {"--gates", random_gates, "commits that only seem gated"},
     {"--heartbeats", random_heartbeats, "hangs beside steps that a proof joins or defers"},

@@ -228,6 +228,11 @@ TEST_P(RandomVariants, EnginesAgreeOnFailedRequests) {
   }
 }
 
+TEST_P(RandomVariants, EnginesAgreeOnLateRuns) {
+  const Variant variant = random_late_run(GetParam());
+  EXPECT_EQ(compare_engines(build_program(variant), 5'000, false).disagreement, "") << variant.files[0].text;
+}
+
 // Both engines get the same early tests from the front end, so the judge here is the fabric's rule for loads.
 TEST_P(RandomVariants, ATestIsAsEarlyAsALoad) {
   constexpr int kSeeds = 25;

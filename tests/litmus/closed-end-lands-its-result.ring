@@ -1,5 +1,4 @@
-// After a `close`, the denial of a peer's key or a death, a result can land until its completion. A requester that has
-// timed out takes no more responses.
+// After a `close`, the denial of a peer's key, a time-out or a death, a result can land until its completion.
 // expect with ERROR=CLOSE: violation assertion
 // expect with ERROR=DENIAL: violation assertion
 // expect with WAITS=DRAINED: violation assertion
@@ -7,7 +6,8 @@
 // expect with ERROR=CLOSE WAITS=RESET: safe
 // expect with ERROR=DENIAL WAITS=POLL: safe
 // expect with ERROR=DENIAL WAITS=RESET: safe
-// expect with ERROR=TIME_OUT: safe
+// expect with ERROR=TIME_OUT: violation assertion
+// expect with ERROR=TIME_OUT WAITS=POLL,RESET: safe
 // expect with ERROR=DEATH: violation assertion
 // expect with ERROR=DEATH WAITS=POLL,RESET: safe
 // expect with ORDERED=true: violation assertion

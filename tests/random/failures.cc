@@ -210,6 +210,83 @@ FailureTheme failure_theme_of(uint64_t seed) {
   }
 }
 
+// The receiver learns that its adapter has died, and what it does next races with what that still accepts.
+FailureTheme theme_of_dead_responders(Texts settings, Texts posts, std::string declarations = "") {
+  return {
+      std::move(settings),
+      std::move(posts),
+      {"send(side, 0);", "note(recv(side));", "send(q, 0);"},
+      {"await (failed(q)); x = 2;", "await (failed(q)); settle(q); note(x); note(y);",
+       "await (failed(q)); close(q); settle(q); x = 2; note(y);", "note(failed(q)); note(has_notice(q));",
+       "send(q, 1); note(poll(q)); settle(q); note(x);", "await (failed(q)); send(side, 1); note(y);",
+       "close(q); settle(q); note(has_notice(q));", "note(recv(q));", "note(y); note(x);"},
+      std::move(declarations),
+      {"nic_failures = 1;", "nic_failures = 1; dead_adapter = flushes;",
+       "nic_failures = 1; dead_adapter = flushes; loss = 1;", "nic_failures = 2; dead_adapter = flushes;"},
+      {"", "note(poll(q));", "note(poll(q));", "await (failed(q));", "recv(side); send(q, 2);"}};
+}
+
+FailureTheme theme_of_deaths(uint64_t kind) {
+  const Texts writes = {"write(q, b.x, 3);", "write(q, b.y, 2, imm = 1);", "send(q, 1);",
+                        "write_from(q, b.y, buf[0]);", "read(q, b.x, buf[1]);"};
+  Texts posts = writes;
+  posts.insert(posts.end(),
+               {"fetch_add(q, b.x, 1, buf[0]);", "write(q, b.y, 3, signaled = false);", "flush(q);"});
+  FailureTheme theme = theme_of_dead_responders(
+      {"", "", "placement = any;", "atomics = ordered;", "landing = ordered;", "notice = early;"}, posts);
+  if (kind == 1) {
+    theme = theme_of_dead_responders({"transport = srd;"}, writes);
+    theme.looks.insert(theme.looks.end(),
+                       {"buf[0] = 2;", "buf[1] = 2; note(buf[1]);", "note(has_completion(q));"});
+  } else if (kind == 2) {
+    theme = theme_of_dead_responders(
+        {"transport = ud; receives = pool;", "receives = pool;", "receives = pool; rnr = fail;"},
+        {"send(q, 1);", "send(q, 2);"}, "receives pool on b: 2 = 1;");
+    theme.looks.emplace_back("note(has_completion(q));");
+    theme.on_b.emplace_back("await (failed(q)); post_recv(pool); note(has_notice(q));");
+  } else if (kind == 3) {
+    theme.settings = {"reuse = fresh;", "reuse = fresh; placement = any;", "reuse = same;"};
+    theme.on_b.insert(theme.on_b.end(),
+                      {"await (failed(q)); reset(q); x = 2;", "reset(q); note(failed(q));"});
+  } else if (kind == 4) {
+    theme.declarations = "qp twin: a <-> b { }";
+    theme.posts = {"write(q, b.x, 3);", "write(twin, b.y, 2);", "send(twin, 1);", "send(q, 1);"};
+  }
+  return theme;
+}
+
+FailureTheme theme_of_late_results(const Texts& results, const Texts& reuses, bool denies) {
+  FailureTheme theme = {
+      {"", "", "placement = any;", "atomics = ordered;", "signaled = false;", "completions = wide;",
+       "reuse = fresh;", "reuse = same;"},
+      results,
+      reuses,
+      {"note(x);", "x = 2;", "close(q);", "send(q, 1); note(poll(q)); send(side, 1);", "reset(q);"},
+      "",
+      {"loss = 1;", "link_failures = 1;", ""},
+      {"await (failed(q));", "await (failed(q)); buf[0] = 3; buf[1] = 3;", "note(poll(q));",
+       "note(failed(q));", "await (drained(q));", "recv(side);"}};
+  if (denies) {
+    theme.declarations = "region w on b { m }";
+    theme.on_b.emplace_back("revoke(w);");
+  }
+  return theme;
+}
+
+FailureTheme theme_of_orphans() {
+  return {{"", "", "placement = any;", "reuse = fresh;", "reuse = fresh;", "reuse = same;"},
+          {"read(q, b.m[0], buf[0]);", "read(q, b.m[0], buf[0], words = 2);", "read(q, b.x, buf[1]);",
+           "read(q, b.m[1], buf[1]); write(q, b.y, 2);", "read(q, b.m[1], buf[1], key = 1);",
+           "read(q, b.m[0], buf[0]); fetch_add(q, b.y, 1, sink);", "write_from(q, b.y, buf[1]);"},
+          {"send(side, 0);", "send(side, 0);", "await (quiet()); send(side, 0);", "write(q, b.y, 3);"},
+          {"recv(side); revoke(w); note(failed(q));", "await (y == 2); revoke(w); note(failed(q));",
+           "revoke(w); send(q, 1); note(poll(q));", "revoke(v); note(failed(q));", "revoke(w);", "close(q);",
+           "note(failed(q));", "reset(q);"},
+          "region w on b { m }\nregion v on b { x }",
+          {"", "loss = 1;", "link_failures = 1;", "nic_failures = 1;"},
+          {"close(q);", "close(q); send(side, 0);", "note(poll(q));", "await (failed(q));", "reset(q);"}};
+}
+
 std::string some(Dice& dice, const Texts& among, int least, int most) {
   std::string text;
   for (int count = among.empty() ? 0 : dice.between(least, most); count > 0; --count) {
@@ -225,11 +302,8 @@ std::string service(const std::string& name, const std::string& body) {
       {name, body});
 }
 
-}  // namespace
-
-Variant random_failure(uint64_t seed) {
+Variant variant_on(const FailureTheme& theme, uint64_t seed) {
   Dice dice(seed);
-  const FailureTheme theme = failure_theme_of(seed);
   const std::string settings = dice.among(theme.settings);
   const std::string queue = settings.starts_with("completions = wide")     ? "wide"
                             : settings.starts_with("completions = narrow") ? "narrow"
@@ -262,6 +336,19 @@ Variant random_failure(uint64_t seed) {
                     "final a.buf[0] == 0 || a.buf[1] == 0;", "invariant a.buf[0] != 3;",
                     "process waiter on a { await (buf[0] != 0); }"})});
   return {{{"random.ring", text}}, {}};
+}
+
+}  // namespace
+
+Variant random_failure(uint64_t seed) { return variant_on(failure_theme_of(seed), seed); }
+
+Variant random_late_run(uint64_t seed) {
+  const FailureTheme of_results = failure_theme_of(1);
+  const uint64_t kind = seed % 9;
+  return variant_on(kind < 5   ? theme_of_deaths(kind)
+                    : kind < 7 ? theme_of_late_results(of_results.posts, of_results.looks, kind == 6)
+                               : theme_of_orphans(),
+                    seed);
 }
 
 }  // namespace ringcheck

@@ -94,7 +94,8 @@ TEST(Fabric, AnAdapterDiesWithoutItsReliableEnds) {
                                            {kTransmit, 2},
                                            {kAccept, 0},
                                            {kAccept, 2},
-                                           {kKillAdapter, fabric.adapter_of(1)}});
+                                           {kKillAdapter, fabric.adapter_of(1)},
+                                           {kStopAdapter, fabric.adapter_of(1)}});
   EXPECT_TRUE(state.ends[1].error && state.ends[1].placement.empty());
   EXPECT_TRUE(!state.ends[3].error && state.ends[3].placement.size() == 1);
   EXPECT_TRUE(fabric.enabled(state, {kAcknowledge, 0}));

@@ -108,7 +108,7 @@ TEST(Grounds, EachLimitOfTheModelIsNamedWhereItApplies) {
         std::array{"", "write(q, b.x, 1); await (quiet());", "outlasts all"},
         std::array{"", "write(q, b.x, 1); reset(q);", "outlives 2^23"},
         std::array{"", "write(q, b.x, 1); reset(q);", "numbers of retransmitted copies"},
-        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "accepts nothing more"},
+        std::array{"nic_failures = 1;", "write(q, b.x, 1);", "once its end is closed"},
         std::array{"", "atomic { y = 1; }", "one lock"}}) {
     EXPECT_THAT(assumed_of(two_hosts_with(fabric, code)), HasSubstr(phrase));
     EXPECT_THAT(plain, Not(HasSubstr(phrase)));
@@ -150,13 +150,11 @@ TEST(Grounds, WhatAFailedRequestCannotDoIsNamedWhereItCanFail) {
   const std::string read = "read(q, b.x, y); poll(q); assert(y == 0);";
   const std::string look = "write(q, b.x, 1); if (failed(q)) { assert(has_completion(q)); }";
   for (const auto& [fault, settings, code, phrase] : std::to_array<Case>({
-           {"loss = 1;", "", read, "no result lands after a time-out"},
-           {"loss = 1;", "landing = ordered;", read, "no result lands after a time-out"},
+           {"loss = 1;", "", read, "no result lands after the completion of a time-out"},
+           {"loss = 1;", "landing = ordered;", read, "no result lands after the completion of a time-out"},
            {"nic_failures = 1;", "", "write_from(q, b.x, y);", "only while it still owes"},
            {"nic_failures = 1;", "", read, "only while it still owes"},
-           {"nic_failures = 1;", "transport = srd;", "write_from(q, b.x, y);",
-            "a dead adapter reads no source"},
-           {"nic_failures = 1;", "transport = srd;", look, "no `OK` completion"},
+           {"nic_failures = 1;", "transport = srd;", "write_from(q, b.x, y);", "only while it still owes"},
            {"loss = 1;", "transport = srd;", "send(q, 0);", "no copy of a refused notice"},
            {"loss = 1;", "transport = srd;", look, "no sooner than its completion"},
        })) {

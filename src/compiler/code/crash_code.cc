@@ -34,6 +34,7 @@ void lose_thread(const Writing& at, uint32_t thread) {
 int64_t lose_end(const Writing& at, EndId end) {
   const DirectionCode& sending = at.directions[end];
   see_doorbells(at.codegen, end);
+  sending.leave_orphans();
   at.layout.directions[end].requests.truncate(at.code, 0);
   const int64_t wakes = fail_end(at.directions, end, kFlushed);
   sending.stop_failed_requests();

@@ -24,6 +24,12 @@ struct PostOperands {
   Value key;
 };
 
+// Whether the end serves nothing as a responder.
+inline Value is_deaf(const Codegen& codegen, EndId end) {
+  const DirectionLayout& state = codegen.layout.directions[end];
+  return state.error.get(codegen.code) && !state.serving.get(codegen.code);
+}
+
 class DirectionCode {
  public:
   DirectionCode(const Codegen& codegen, EndId end);
@@ -100,6 +106,8 @@ class DirectionCode {
   void deny(Value choice) const;  // Leaves unless it can. The caller then puts the responder in error.
   Value denied() const { return state_.denied.get(code_); }
   Value denial_is_next() const;
+  Value orphans() const { return state_.orphans.get(code_); }
+  void leave_orphans() const;  // The requester is about to give up its requests.
   void await_words(uint32_t region, int64_t revoke_bit) const;
   Value has_awaited_words(uint32_t region, int64_t revoke_bit) const;
 
@@ -134,6 +142,7 @@ class DirectionCode {
   void pay_for_time_out(ActionKind kind) const;
   void requester_fails(int64_t first_status);
   void responder_fails() const;
+  Value has_accepted() const { return placing() || delayed() || unexecuted(); }  // And could lose it.
   void lose_placement_queue();
   void drop_packets() const;
   void truncate_items(Value size) const;
@@ -159,7 +168,7 @@ class DirectionCode {
 
   Value error() const { return state_.error.get(code_); }
   Value has_failed() const { return error() || state_.timed_out.get(code_); }
-  Value responder_error() const { return codegen_.layout.directions[peer_of(end_)].error.get(code_); }
+  Value responder_error() const { return is_deaf(codegen_, peer_of(end_)); }
   Value placing() const { return state_.placing.get(code_); }
   Value has_packets() const { return state_.items.size(code_) > placing(); }
   Value has_requests() const {  // That have not failed.
@@ -212,7 +221,7 @@ class DirectionCode {
   void keep_results(Value accepted, Value untouched = 0) const;
   void drop_held_packets(Value entries, Value senders) const;
   Value first_held_for_good(Value entries) const;
-  void fail_requests(Value gives_up) const;  // If the requester itself does, no result lands.
+  void fail_requests(Value gives_up) const;  // If the requester itself does, none succeeds.
   void post_in_error(Value id) const;
   void note_late_transmission() const;
   Value has_unsent_packets() const { return first_untransmitted() != state_.items.size(code_); }
@@ -266,6 +275,7 @@ class DirectionCode {
   void complete_any(Value first, Value index, Value request) const;
   Value has_wrong_key(const Queue& queue, Value index) const;
   Value item_has_wrong_key(const Queue& queue, Value index) const;
+  void add_orphan(const Queue& queue, Value index) const;
   void revoke_for(Value region) const;
   static void add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry);
   void clear_grant(const Queue& queue, Value index) const;

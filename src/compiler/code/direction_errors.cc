@@ -60,6 +60,7 @@ void DirectionCode::pay_for_time_out(ActionKind kind) const {
 void DirectionCode::requester_fails(int64_t first_status) {
   call(Routine::kFail, failure_code(first_status), [&] {
     code_.leave_if(error(), 0);
+    leave_orphans();
     fail_requests(code_.argument() != failure_code(kFlushed));
     forget_marks();
     state_.forestalled.set(code_, 0);
@@ -72,6 +73,7 @@ void DirectionCode::requester_fails(int64_t first_status) {
 }
 
 std::pair<Value, Value> DirectionCode::drop_last_requests(Value digits) const {
+  leave_orphans();
   const Cell requests = code_.cell(count_requests(state_.requests, 0));
   const Value base = requests.get() + 2;
   const Value rest = divide_signed(digits, base);
@@ -99,6 +101,8 @@ void DirectionCode::responder_fails() const {
   flush_receives();
   abandon_atomics();
   lose_late_pieces();
+  state_.orphans.set(code_, 0);
+  codegen_.layout.directions[peer_of(end_)].serving.set(code_, 0);
   if (plan_.drops_packets) {
     drop_packets();
   }
@@ -161,7 +165,8 @@ constexpr NativeRule time_out_rule(ActionKind kind, Offered (*exists)(const Site
 
 Value may_vanish(const Writing& at) {
   const DirectionCode& direction = at.direction();
-  return direction.late_pieces() || (direction.error() && (direction.has_packets() || direction.pieces()));
+  return direction.late_pieces() || direction.orphans() ||
+         (direction.error() && (direction.has_packets() || direction.pieces()));
 }
 
 void fire_vanish(const Writing& at, Value /*choice*/) {
@@ -172,41 +177,60 @@ void fire_vanish(const Writing& at, Value /*choice*/) {
         vanished.total_bits() == 0 ? 0 : direction.sending() != 0 && !vanished.get(at.code),
         [&] { vanished.set(at.code, 1); }, [&] { direction.drop_packets(); });
   };
-  at.code.when(direction.late_pieces(), [&] { direction.lose_late_pieces(); }, vanish_in_error);
+  at.state().orphans.set(at.code, 0);
+  at.code.when(direction.error(), vanish_in_error, [&] { direction.lose_late_pieces(); });
 }
 
-Offered offers_kill(const Site& at) {
-  const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
-  return only_if(at.program.nic_failures > 0 && !ends.empty() && ends.front() == at.actor, true);
+bool leads_mortal_adapter(const Site& at) {
+  return can_die(at.program, at.actor) &&
+         unreliable_ends_of_adapter(at.program, at.actor).front() == at.actor;
 }
 
 void fire_kill(const Writing& at, Value way) {
-  const bool silently = at.action.choice != 0 && can_fall_silent(at.program, at.actor);
-  const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
-  Value digits = at.action.choice == 0 ? 0 : silently ? way - 1 : way;
+  Value digits = at.action.choice == 0 ? 0 : way - 1;
   at.codegen.spend(kNicFailures);
   at.layout.failed_paths.set(at.code, at.queue_pair().path, 1);
   at.code.reach(Points::kNicFailure);
   int64_t wakes = 0;
-  Value can_place = 0;
-  for (const EndId end : ends) {
-    const DirectionCode& arriving = at.directions[peer_of(end)];
-    can_place = can_place || arriving.placing() || arriving.delayed() || arriving.unexecuted();
+  for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor)) {
+    DirectionCode& sending = at.directions[end];
     Value falls_silent = 0;
-    if (silently) {
-      std::tie(digits, falls_silent) = at.directions[end].drop_last_requests(digits);
+    if (at.action.choice != 0) {
+      std::tie(digits, falls_silent) = sending.drop_last_requests(digits);
     }
-    wakes |= fail_end(at.directions, end, kFlushed);
-    at.code.when(outlives_death(at.program, end) ? falls_silent : 1,
-                 [&] { at.directions[end].stop_failed_requests(); });
-    at.directions[end].fade();
-    at.code.when(falls_silent, [&] { at.directions[end].fall_silent(); });
+    at.layout.directions[end].dying.set(at.code, 1);
+    at.layout.directions[end].serving.set(at.code, !is_deaf(at.codegen, end));
+    sending.requester_fails(kFlushed);
+    wakes |= sending.wake_self() | sending.wake_senders();
+    at.code.when(falls_silent, [&] { sending.stop_failed_requests(); });
+    sending.fade();
+    at.code.when(falls_silent, [&] { sending.fall_silent(); });
   }
-  // The last digit says whether its ends still place what they have accepted.
-  at.code.when(digits == 0, [&] {
-    for (const EndId end : ends) at.directions[peer_of(end)].lose_placement_queue();
-  });
-  at.code.leave(select(digits == 0 || (digits == 1 && can_place), wakes, kNoMoreChoices));
+  at.code.leave(select(digits == 0, wakes, kNoMoreChoices));
+}
+
+Value may_stop(const Writing& at) {
+  Value dying = 0;
+  for (const EndId end : unreliable_ends_of_adapter(at.program, at.actor))
+    dying = dying || at.layout.directions[end].dying.get(at.code);
+  return dying;
+}
+
+void fire_stop(const Writing& at, Value /*choice*/) {
+  const std::vector<EndId> ends = unreliable_ends_of_adapter(at.program, at.actor);
+  Value can_lose = 0;
+  for (const EndId end : ends) {
+    can_lose = can_lose ||
+               (at.layout.directions[end].dying.get(at.code) && at.directions[peer_of(end)].has_accepted());
+  }
+  at.code.leave_if(!can_lose, kNotEnabled);
+  int64_t wakes = 0;
+  for (const EndId end : ends) {
+    wakes |= fail_end(at.directions, end, kFlushed);
+    at.directions[peer_of(end)].lose_placement_queue();
+    at.layout.directions[end].dying.set(at.code, 0);
+  }
+  at.code.leave(wakes);
 }
 
 constexpr auto kErrorTable = std::to_array<NativeRule>({
@@ -225,9 +249,17 @@ constexpr auto kErrorTable = std::to_array<NativeRule>({
      .fire = fire_vanish,
      .is_pulled = true},
     {.kind = ActionKind::kKillAdapter,
-     .exists = offers_kill,
+     .exists =
+         [](const Site& at) {
+           return only_if(leads_mortal_adapter(at), can_fall_silent(at.program, at.actor));
+         },
      .may_be_enabled = [](const Writing& at) { return at.layout.nic_failures.get(at.code); },
      .fire = fire_kill,
+     .is_pulled = true},
+    {.kind = ActionKind::kStopAdapter,
+     .exists = [](const Site& at) { return only_if(leads_mortal_adapter(at)); },
+     .may_be_enabled = may_stop,
+     .fire = fire_stop,
      .is_pulled = true},
     {.kind = ActionKind::kFallSilent,
      .exists = [](const Site& at) { return only_if(at.state().fading.total_bits() != 0); },

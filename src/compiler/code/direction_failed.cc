@@ -114,7 +114,8 @@ void DirectionCode::fail_requests(Value gives_up) const {
   }
   const Value entries = plan_.late_successes ? select(gives_up, 0, count_served_entries()) : 0;
   drop_held_packets(entries, count_requests(state_.requests, 0));
-  keep_results(select(gives_up, 0, state_.accepted.get(code_)), entries);
+  keep_results(state_.accepted.get(code_), entries);
+  state_.gave_up.set(code_, gives_up);
   state_.accepted.set(code_, entries);
 }
 
@@ -148,6 +149,7 @@ void DirectionCode::stop_failed_requests() const {
     drop_unsent_packets();
     keep_results(0);
     Column::set_all(code_, {{&state_.accepted, 0}, {&state_.answered, 0}});
+    state_.gave_up.set(code_, state_.gave_up.get(code_) && has_failed_requests());
     code_.when(!has_failed_requests() && !state_.failures.get(code_),
                [&] { state_.first_failure.set(code_, 0); });
   }
@@ -161,14 +163,19 @@ Value DirectionCode::oldest_is_sending() const {
 }
 
 Value DirectionCode::oldest_is_spent() const {
-  return !oldest_is_sending() && !due_is(0, Due::kResult) && (plan_.acknowledgements_act ? served() == 0 : 1);
+  const Cell drops_result = code_.cell(due_is(0, Due::kResult));
+  code_.for_range(0, select(state_.gave_up.get(code_), state_.requests.size(code_), 0),
+                  [&](Value index) { drops_result.set(drops_result.get() || due_is(index, Due::kResult)); });
+  return !oldest_is_sending() && !drops_result.get() && (plan_.acknowledgements_act ? served() == 0 : 1);
 }
 
 void DirectionCode::complete_in_error() const {
   fail_served_requests();
   code_.when(queue_pair_.is_srd() ? 0 : oldest_is_sending(), [&] { drop_unsent_packets(); });
-  code_.when(queue_pair_.placement == Placement::kAny ? 0 : due_is(0, Due::kResult),
-             [&] { keep_results(0); });
+  code_.when(
+      state_.gave_up.get(code_) || (queue_pair_.placement == Placement::kAny ? 0 : due_is(0, Due::kResult)),
+      [&] { keep_results(0); });
+  state_.gave_up.set(code_, 0);
   state_.sending.add(code_, 0 - (sending() != 0));
   complete_with_error(due(0, Part::kId));
   code_.repeat_while([&] { return !due(0, Part::kLast); }, [&] { state_.requests.remove(code_, 0); });

@@ -140,8 +140,7 @@ void post_receive(const Codegen& codegen, uint32_t pool) {
   const SharedQueue& declared = codegen.program.pools[pool];
   const Column& posted = codegen.layout.receives[pool];
   codegen.code.leave_if(posted.get(codegen.code) == declared.size, status_of(ViolationKind::kOverflow));
-  const Value added =
-      declared.is_private() ? !codegen.layout.directions[declared.ends[0]].error.get(codegen.code) : 1;
+  const Value added = declared.is_private() ? !is_deaf(codegen, declared.ends[0]) : 1;
   posted.add(codegen.code, added);
   if (const Column* unseen = unseen_at(codegen, declared.ends[0])) {
     unseen->add(codegen.code, added);

@@ -1,11 +1,31 @@
 // Regions and their keys. An item or a read's word carries its region and key until it is served.
 #include "compiler/code/native_rule.h"
+#include "language/failures.h"
 
 namespace ringcheck::compiler {
 
 void change_key(const Codegen& codegen, uint32_t region) {
   const Column& key = codegen.layout.keys[region];
   key.set(codegen.code, (key.get(codegen.code) + 1) % Region::kKeys);
+  for (const DirectionLayout& direction : codegen.layout.directions) {
+    const Value orphans = direction.orphans.get(codegen.code);
+    direction.orphans.set(codegen.code, select(orphans & orphan_in(region), kWrongOrphan, orphans));
+  }
+}
+
+void DirectionCode::add_orphan(const Queue& queue, Value index) const {
+  Value all = orphans();
+  for (int64_t region = 0; region < queue.range(Part::kRegion).high; ++region)
+    all = all | select(queue.get(code_, index, Part::kRegion) == region + 1, orphan_in(region), 0);
+  state_.orphans.set(code_, select(all & kWrongOrphan || has_wrong_key(queue, index), kWrongOrphan, all));
+}
+
+void DirectionCode::leave_orphans() const {
+  if (state_.orphans.total_bits() == 0) return;
+  code_.for_range(0, select(responder_error() || peer_is_rejoining(), 0, state_.accepted.get(code_)),
+                  [&](Value index) {
+                    code_.when(due_is(index, Due::kSample), [&] { add_orphan(state_.requests, index); });
+                  });
 }
 
 void DirectionCode::add_grant(const Post& post, const PostOperands& operands, Queue::Entry& entry) {
@@ -120,6 +140,11 @@ void fire_deny(const Writing& at, Value choice) {
   at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed));
 }
 
+Value may_deny_orphan(const Writing& at) {
+  const DirectionCode& direction = at.direction();
+  return direction.orphans() == kWrongOrphan && !direction.unexecuted() && !direction.reaches_no_responder();
+}
+
 void fire_get_denial(const Writing& at, Value /*choice*/) {
   at.code.leave_if(!at.direction().denial_is_next(), kNotEnabled);
   at.code.leave(fail_end(at.directions, at.actor, kAccess));
@@ -133,6 +158,12 @@ constexpr auto kRegionTable = std::to_array<NativeRule>({
          },
      .may_be_enabled = may_deny,
      .fire = fire_deny,
+     .is_pulled = true},
+    {.kind = ActionKind::kDenyOrphan,
+     .exists = [](const Site& at) { return only_if(at.state().orphans.total_bits() != 0); },
+     .may_be_enabled = may_deny_orphan,
+     .fire = [](const Writing& at,
+                Value) { at.code.leave(fail_end(at.directions, peer_of(at.actor), kFlushed)); },
      .is_pulled = true},
     {.kind = ActionKind::kGetDenial,
      .exists = [](const Site& at) { return only_if(at.plan.usage.ends[at.actor].posts_keys()); },

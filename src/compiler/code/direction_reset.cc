@@ -83,14 +83,15 @@ void DirectionCode::requester_resets(Value connection) {
     code_.when(queue_pair_.reuses || !is_disconnected(), [&] { make_stale(); });
     drop_packets();
   }
+  leave_orphans();
   strays_meet_requesters_reset();
   code_.for_range(0, unexecuted(),
                   [&](Value index) { state_.unexecuted.set(code_, index, Part::kStale, 1); });
   state_.requests.truncate(code_, 0);
   clear_completions();
   end_loans();
-  for (const Column* column :
-       {&state_.accepted, &state_.answered, &state_.severed, &state_.denied, &state_.fading}) {
+  for (const Column* column : {&state_.accepted, &state_.answered, &state_.severed, &state_.denied,
+                               &state_.fading, &state_.serving, &state_.gave_up}) {
     column->set(code_, 0);
   }
   state_.error.set(code_, state_.silent.get(code_));
@@ -113,6 +114,7 @@ void DirectionCode::responder_resets() {
   });
   abandon_atomics();
   state_.displaced.set(code_, 0);
+  state_.orphans.set(code_, 0);
   if (plan_.mixes_connections) {
     close_last_request();
     code_.when(placing() != 0, [&] { state_.items.set(code_, placing() - 1, Part::kEndsConnection, 1); });

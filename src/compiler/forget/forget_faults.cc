@@ -8,11 +8,14 @@ Value stays_in_error(const Forgetting& forgetting, EndId end) {
   return !forgetting.codegen.plan.usage.ends[end].resets() && forgetting.directions[end].error();
 }
 
+Value stays_deaf(const Forgetting& forgetting, EndId end) {
+  return !forgetting.codegen.plan.usage.ends[end].resets() && is_deaf(forgetting.codegen, end);
+}
+
 // Whether the end has, or may yet have, a request that only a fault makes time out.
 Value may_wait(const Forgetting& forgetting, EndId end) {
   const DirectionCode& direction = forgetting.directions[end];
-  return !stays_in_error(forgetting, end) &&
-         (direction.denied() || !stays_in_error(forgetting, peer_of(end))) &&
+  return !stays_in_error(forgetting, end) && (direction.denied() || !stays_deaf(forgetting, peer_of(end))) &&
          (direction.has_requests() || forgetting.may_post(end));
 }
 
@@ -36,10 +39,12 @@ void forget_deaths(const Forgetting& forgetting) {
       if (!forgetting.codegen.plan.usage.ends[end].resets()) {
         forget_silence(forgetting, end);
       }
-      over = over && stays_in_error(forgetting, end) && !forgetting.directions[end].has_failed_requests() &&
-             !forgetting.directions[peer_of(end)].placing() &&
-             !forgetting.directions[peer_of(end)].delayed() &&
-             !forgetting.directions[peer_of(end)].unexecuted() && !forgetting.may_post(end);
+      const Value has_placed_all =
+          stays_deaf(forgetting, end) && !forgetting.directions[peer_of(end)].has_accepted();
+      const Column& dying = forgetting.codegen.layout.directions[end].dying;
+      dying.set(forgetting.code, dying.get(forgetting.code) && !has_placed_all);
+      over = over && has_placed_all && !forgetting.directions[end].has_failed_requests() &&
+             !forgetting.may_post(end);
     }
   }
   forgetting.code.when(over, [&] { forgetting.codegen.layout.nic_failures.set(forgetting.code, 0); });

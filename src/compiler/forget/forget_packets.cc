@@ -39,9 +39,17 @@ class PacketForgetter {
       forget_unread_words();
     }
     code_.when(rules_.peer_error && direction_.error() && !direction_.responder_error(), [&] {
-      code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(),
-                 [&] { Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}}); });
+      code_.when(!direction_.has_packets() && !direction_.pieces() && peer_is_abandoned(), [&] {
+        Column::set_all(code_, {{&peer_.error, 1}, {&peer_.timed_out, 0}, {&state_.orphans, 0}});
+      });
     });
+  }
+
+  void write_for_service() const {
+    const Value sends =
+        direction_.has_packets() || direction_.pieces() || direction_.unexecuted() || direction_.orphans();
+    code_.when(rules_.service && (direction_.error() || !codegen_.plan.directions[end_].used) && !sends,
+               [&] { peer_.serving.set(code_, 0); });
   }
 
  private:
@@ -196,13 +204,16 @@ class PacketForgetter {
 
 }  // namespace
 
-// An end is abandoned only once its requests have gone, so those go first.
+// An end is abandoned only once its requests have gone, so those go first. That can end what it sends.
 void forget_packets(const Forgetting& forgetting) {
   for (EndId end = 0; end < forgetting.directions.size(); ++end) {
     PacketForgetter(forgetting, end).write_for_requests();
   }
   for (EndId end = 0; end < forgetting.directions.size(); ++end) {
     PacketForgetter(forgetting, end).write();
+  }
+  for (EndId end = 0; end < forgetting.directions.size(); ++end) {
+    PacketForgetter(forgetting, end).write_for_service();
   }
 }
 

@@ -9,6 +9,7 @@
 #include "compiler/compile.h"
 #include "language/crashes.h"
 #include "language/doorbells.h"
+#include "language/failures.h"
 #include "language/frontend.h"
 #include "language/sequences.h"
 #include "language/signals.h"
@@ -200,6 +201,12 @@ void lay_out_completions(const Plan& plan, EndId end, DirectionLayout& layout, P
   for (Column* column : {&layout.silent, &layout.fading}) {
     counter(*column, can_fall_silent(plan.program, end) && (depth > 0 || usage.resets()) ? 1 : 0);
   }
+  for (Column* column : {&layout.dying, &layout.serving}) {
+    counter(*column, can_die(plan.program, end) ? 1 : 0);
+  }
+  counter(layout.gave_up, plan.directions[end].late_errors && plan.directions[end].lands_early ? 1 : 0);
+  const int64_t last_orphan = orphan_in(plan.program.regions.size() - 1);
+  counter(layout.orphans, leaves_orphans(plan.program, end) ? last_orphan | (last_orphan - 1) : 0);
 }
 
 void lay_out_unexecuted(const Plan& plan, EndId end, uint32_t placeable, DirectionLayout& layout,

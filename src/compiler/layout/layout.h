@@ -112,6 +112,7 @@ struct UnderWayLayout {
   Column has_old_answers;
   Queue pieces;    // Under `srd`, as in the reference checker. kKind is the stage, and kStrict `resends`.
   Column delayed;  // So many of the newest notices cannot be received yet.
+  Column orphans;  // As in the reference checker.
 };
 
 // All that an end has posted, up to its peer's notice queue. In `items` and `requests`, kLast marks a
@@ -120,6 +121,8 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   // For each field of those parts, the column that is 0 unless the field is set.
   std::vector<const Column*> under_way() const;
   std::vector<const Column*> activity() const;  // Of both.
+  // Whether the end serves nothing as a responder.
+  bool is_deaf(const uint64_t* state) const { return error.read(state) != 0 && serving.read(state) == 0; }
 
   Column error;      // Of the requester.
   Column rejoining;  // Likewise, as in the reference checker's EndState.
@@ -156,6 +159,9 @@ struct DirectionLayout : OwedLayout, UnderWayLayout {
   Column unsignaled;     // Places held for a later completion.
   Column silent;         // Its adapter has died, and gives no more completions.
   Column fading;         // It has died, and the end can still fall silent.
+  Column dying;          // It has died, and has yet to stop.
+  Column serving;        // The end is in error only by that death, and still works as a responder.
+  Column gave_up;        // No result lands after the next error completion.
   Column places;         // All that are taken in the send queue.
 
   AddressSpace targets;  // Of items.

@@ -59,7 +59,8 @@ void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& l
   if (!spares_served) {
     list_pending(returns, list);
   }
-  const bool results_can_land = spares_served && table_.plan.directions[end].lands_early;
+  const bool results_can_land =
+      table_.plan.directions[end].late_errors && table_.plan.directions[end].lands_early;
   for (EventId id = returns.first; results_can_land && id < returns.end; ++id) {
     list_pending(is_pending(id) ? at(id).needs[1] : EventSpan(), list);
   }
@@ -74,7 +75,6 @@ void Events::list_cut_off(EndId end, bool spares_served, std::vector<EventId>& l
   if (!lanes(end).atomics.empty()) {
     std::reverse(list.begin() + first, list.end());
   }
-  list_service(peer_of(end), list);
 }
 
 // Whether it places a value that no event can change.
@@ -245,6 +245,7 @@ void Events::list_clashes(EventId id, std::vector<EventId>& list) const {
     list_pending(event.success, list);
   } else if (event.kind == ActionKind::kTimeOut) {
     list_cut_off(event.actor, false, list);
+    list_service(peer_of(event.actor), list);
   } else if (event.kind == ActionKind::kVanish || event.kind == ActionKind::kLoseStale) {
     list_pending(lanes(event.actor).accepts, list);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "language/failures.h"
+
 namespace ringcheck::compiler {
 namespace {
 
@@ -36,7 +38,7 @@ DirectionReader::DirectionReader(const PullTable& table, Shapes& shapes, const u
 
 bool DirectionReader::is_refused() const {
   const DirectionLayout& peer = table_.layout.directions[peer_of(end_)];
-  return peer.error.read(state_) != 0 ||
+  return peer.is_deaf(state_) ||
          (queue_pair_.reuses ? layout_.severed.read(state_)
                              : layout_.rejoining.read(state_) | peer.rejoining.read(state_)) != 0;
 }
@@ -50,6 +52,10 @@ bool DirectionReader::needs_explicit_steps() {
       has_wrong_key(layout, state_, layout_.requests)) {
     return true;
   }
+  // In error, orphans go with the packets that vanish.
+  if (const int64_t orphans = layout_.orphans.read(state_);
+      orphans == kWrongOrphan || (orphans != 0 && !error_))
+    return true;
   if (queue_pair_.reuses && items_ > placing_ && layout.directions[peer_of(end_)].rejoining.read(state_) != 0)
     return true;  // A packet could be discarded.
   for (uint32_t index = 0; plan_.mixes_connections && index < placing_; ++index) {
@@ -213,7 +219,7 @@ void DirectionReader::add_execute(EventSpan accept, uint32_t ahead, BitField add
 
 void DirectionReader::read_items() {
   const uint32_t served = placing_ == items_ || is_refused() ? placing_ : items_;
-  const bool serves_stale = stale_ != 0 && table_.layout.directions[peer_of(end_)].error.read(state_) == 0;
+  const bool serves_stale = stale_ != 0 && !table_.layout.directions[peer_of(end_)].is_deaf(state_);
   accepts_from_ = lanes_.accepts.first + placing_;
   notices_ = layout_.notices.read_size(state_);
   for (uint32_t index = 0, request = 0; index < items_ + (serves_stale ? stale_ : 0); ++index) {
@@ -424,7 +430,8 @@ void DirectionReader::read_failures() {
     failure.needs = {error_ ? failure.follows : acknowledgement_before(request),
                      index < fetches.size() ? fetches[index] : EventSpan()};
     if (plan_.lands_early) {
-      failure.results = returns_of(request);
+      failure.results =
+          index == 0 && layout_.gave_up.read(state_) != 0 ? lanes_.returns : returns_of(request);
     }
     if (error_) {
       failure.counted = {id, static_cast<EventId>(lanes_.failures.first + requests.size())};

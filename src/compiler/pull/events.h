@@ -34,7 +34,8 @@ class Events {
   void list_pending(EventSpan span, std::vector<EventId>& list) const;  // But not the automatic ones.
   void list_service(EndId end, std::vector<EventId>& list) const;       // What its responder has yet to do.
   void list_results(EndId end, std::vector<EventId>& list) const;
-  // By an error of the end. If what was served can still land and succeed, it cuts off the service instead.
+  // Of its own requests, by an error of the end. If what was served can still land and succeed, it cuts off
+  // the service instead.
   void list_cut_off(EndId end, bool spares_served, std::vector<EventId>& list) const;
 
   // Device memory (device_events.cc). `state` is one that events have led to.

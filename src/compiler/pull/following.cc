@@ -180,7 +180,8 @@ bool Puller::follows(uint32_t thread, const PullTable::OfPosition& rest, const T
                      State state) {
   const Instruction& at = *rest.at;
   const auto in_error = [&] {
-    return tape_.read(table_.layout.directions[at.pick.ids[step.pick]].error, state) != 0;
+    const DirectionLayout& end = table_.layout.directions[at.pick.ids[step.pick]];
+    return tape_.read(end.error, state) != 0 && tape_.read(end.serving, state) == 0;
   };
   switch (rest.follows) {
     case Follows::kNever:

@@ -273,7 +273,8 @@ bool Histories::advance(EventId id, State& state) {
   const DirectionLayout& direction = table_.layout.directions[event.actor];
 
   if (event.automatic || has_succeeded(event) ||
-      (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0) ||
+      (event.kind == ActionKind::kVanish && in_flight(event.actor, state) == 0 &&
+       tape_.read(direction.orphans, state) == 0) ||
       (event.kind == ActionKind::kDropAtomics && tape_.read(direction.abandoned, state) == 0)) {
     if (event.kind == ActionKind::kAccept &&
         in_flight(event.actor, state) >= events_.lanes(event.actor).accepts.end - id) {

@@ -28,7 +28,7 @@ PieceReader::PieceReader(const PullTable& table, Shapes& shapes, const uint64_t*
       requests_(layout_.requests.read_size(state)),
       error_(layout_.error.read(state) != 0),
       late_(error_ ? pieces_ : layout_.late_pieces.read(state)),
-      is_served_(table.layout.directions[peer_of(end)].error.read(state) == 0),
+      is_served_(!table.layout.directions[peer_of(end)].is_deaf(state)),
       rests_need_orders_(has_step(table.program, Code::kQuiet) || has_avoidable_end(table.program)) {}
 
 Event& PieceReader::add(EventId id, ActionKind kind, uint32_t piece) {

@@ -234,8 +234,10 @@ void PullTable::sort_actions() {
     const Action& action = table.actions[index];
     const auto name = [&](Choices& choices) { (action.choice == 0 ? choices.first : choices.later) = index; };
     const auto add_to = [&](ActionSet& set) { set[index / 64] |= uint64_t{1} << index % 64; };
-    const bool is_of_death = action.kind == ActionKind::kKillAdapter ||
-                             action.kind == ActionKind::kFallSilent || is_of_host(action.kind);
+    const bool fails_adapter =
+        action.kind == ActionKind::kKillAdapter || action.kind == ActionKind::kStopAdapter;
+    const bool is_of_death =
+        fails_adapter || action.kind == ActionKind::kFallSilent || is_of_host(action.kind);
     if (action.kind != ActionKind::kThread && !is_of_death) {
       add_to(of_fabric);
     }
@@ -263,8 +265,7 @@ void PullTable::sort_actions() {
       touched_by[index] = arrays_in_roles(layout.directions[action.actor], kSteps[action.kind].words);
     } else if (is_of_death) {
       add_to(deaths);
-      killed[index] = action.kind == ActionKind::kKillAdapter
-                          ? unreliable_ends_of_adapter(program, action.actor)
+      killed[index] = fails_adapter                       ? unreliable_ends_of_adapter(program, action.actor)
                       : action.kind == ActionKind::kCrash ? ends_of_host(program, action.actor)
                                                           : std::vector<EndId>();
     } else {

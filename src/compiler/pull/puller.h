@@ -115,7 +115,9 @@ class Puller final : private Histories::Listener {
   void list_time_out(EndId end);
   void list_faulty_time_out(EndId end);  // Only if it would spend a fault.
   void list_failures(EndId end);
+  void list_for_closing(EndId end);
   void list_for_death(EndId end);
+  void list_for_stop(EndId end);
   void list_for_crash(EndId end);
   void list_commits(uint32_t thread);
 

@@ -258,8 +258,13 @@ void Puller::pull_for_death(uint32_t action, State state) {
   };
   take(state, 0);
   const std::vector<EndId>& ends = table_.killed.at(action);
-  const bool is_crash = table_.table.actions[action].kind == ActionKind::kCrash;
-  std::ranges::for_each(ends, [&](EndId end) { is_crash ? list_for_crash(end) : list_for_death(end); });
+  const ActionKind kind = table_.table.actions[action].kind;
+  const bool is_crash = kind == ActionKind::kCrash;
+  for (const EndId end : ends) {
+    is_crash                           ? list_for_crash(end)
+    : kind == ActionKind::kStopAdapter ? list_for_stop(end)
+                                       : list_for_death(end);
+  }
   std::ranges::for_each(ends, [&](EndId end) { list_time_out(end); });
   if (is_crash) {
     std::ranges::for_each(ends, [&](EndId end) { list_faulty_time_out(peer_of(end)); });

@@ -34,6 +34,7 @@ BitSet shape_bits(const Layout& layout, EndId end) {
     bits.add(word, masks[word]);
   }
   bits.add(layout.directions[peer_of(end)].error.bit_field());
+  bits.add(layout.directions[peer_of(end)].serving.bit_field());
   bits.add(layout.directions[peer_of(end)].rejoining.bit_field());
   if (own.items.range(Part::kRegion).high != 0 || own.requests.range(Part::kRegion).high != 0) {
     std::ranges::for_each(layout.keys, [&](const Column& key) { bits.add(key.bit_field()); });

@@ -1,7 +1,6 @@
 // The events that a thread's step needs, or that could not equally well come after it. A step that has no
 // rule here has the events that it might see offered, which is slow but loses no run.
 #include "compiler/pull/puller.h"
-#include "language/failures.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -40,16 +39,29 @@ void Puller::list_failures(EndId end) {
 
 void Puller::list_commits(uint32_t thread) { events_.list_pending(events_.commits(thread), histories_.list); }
 
-// A death cuts off what a `close` does, or at an end that falls silent what a time-out does. It also loses
-// what its responders have accepted.
+// Of the end's own requests, a death cuts off what a `close` does, or if it falls silent what a time-out
+// does. The end still serves its peer.
 void Puller::list_for_death(EndId end) {
   std::vector<EventId>& list = histories_.list;
-  const Lanes& arriving = events_.lanes(peer_of(end));
   events_.list_pending(events_.lanes(end).fetches, list);
-  const bool spares_served =
-      table_.plan.directions[end].late_successes && outlives_death(table_.program, end);
+  const bool spares_served = table_.plan.directions[end].late_successes;
   if (!spares_served || can_fall_silent(table_.program, end)) events_.list_cut_off(end, false, list);
   if (spares_served) events_.list_cut_off(end, true, list);
+}
+
+void Puller::list_for_closing(EndId end) {
+  if (tape_.read(table_.layout.directions[end].error, State::kFirst) == 0) {
+    events_.list_cut_off(end, table_.plan.directions[end].late_successes || fails_alone(table_.program, end),
+                         histories_.list);
+  }
+  events_.list_service(peer_of(end), histories_.list);
+}
+
+// It closes the end, and loses what that has accepted.
+void Puller::list_for_stop(EndId end) {
+  std::vector<EventId>& list = histories_.list;
+  const Lanes& arriving = events_.lanes(peer_of(end));
+  list_for_closing(end);
   events_.list_pending(arriving.places, list);
   std::ranges::copy(events_.updates(peer_of(end)), std::back_inserter(list));
   events_.list_pending(arriving.raises, list);
@@ -114,15 +126,14 @@ Puller::Pull Puller::list_for(uint32_t thread, Pc pc, uint32_t operand, bool is_
   switch (at.code) {
     case Code::kClose:
       // A time-out is a fault only while both ends are out of error. A `loss` matters only to the coverage.
-      if (!is_ready || tape_.read(table_.layout.directions[operand].error, state) != 0) {
+      if (const DirectionLayout& end = table_.layout.directions[operand];
+          !is_ready || (tape_.read(end.error, state) != 0 && tape_.read(end.serving, state) == 0)) {
         return Pull::kNothing;
       }
       if (fails_alone(table_.program, operand) && events_.lanes(operand).time_out != kNone) {
         return Pull::kOffer;  // Any of its requests can time out first.
       }
-      events_.list_cut_off(
-          operand, table_.plan.directions[operand].late_successes || fails_alone(table_.program, operand),
-          list);
+      list_for_closing(operand);
       list_time_out(operand);
       list_faulty_time_out(peer_of(operand));
       return Pull::kEachChoice;

@@ -62,6 +62,8 @@ enum class StepKind : uint8_t {
   kCrash,
   kWriteBack,  // Step::which counts the host's persistent words. It costs nothing, but only a crash can show
                // it.
+  kStopAdapter,  // One that has died loses what it has accepted, and accepts no more. It costs nothing more.
+  kDenyOrphan,  // A responder denies a read that it had accepted, and that its requester no longer waits for.
 };
 
 struct StepRow {
@@ -162,6 +164,10 @@ constexpr StepRow aftermath_row(StepKind kind) {
         .told_of_word = "drops {request} of {word} on {qp}|, which it had accepted but not run"};
     case kFallSilent: return {.name = "fall_silent", .actor = kAdapter, .has_choices = true, .is_fault = true, .words = kNoWords,
         .told = "gives no more completions"};
+    case kStopAdapter: return {.name = "stop_adapter", .actor = kAdapter, .is_fault = true, .words = kNoWords,
+        .told = "stops|, and loses what it has accepted but not placed"};
+    case kDenyOrphan: return {.name = "deny_orphan", .actor = kPeer, .words = kNoWords,
+        .told = "denies a read on {qp} that it had accepted|, whose key is now wrong, and goes into error"};
     case kDiscard: return {.name = "discard", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
         .told = "takes {request} on {qp} for a duplicate|, because a reset has left its sequence number used"};
     case kCatchUp: return {.name = "catch_up", .actor = kPeer, .subject = kOldestPacket, .words = kNoWords,
@@ -203,12 +209,12 @@ constexpr StepRow step_row(StepKind kind) {
     case kTransmit: return {.name = "transmit", .grain = StepRow::kOnlyLiteral, .subject = kNextToSend, .words = kNoWords,
         .enables = of(kFetch, kAccept, kOvertake, kAnswer, kAcknowledge, kNoReceive, kLosePacket), .disables = of(), .told = "transmits {request} on {qp}"};
     case kAccept: return {.name = "accept", .actor = kPeer, .subject = kOldestPacket, .words = {Access::kUpdated, 0},
-        .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement),
+        .enables = of(kNoReceive, kNotice, kIsDrained, kPlace, kAccept, kOvertake, kSample, kExecute, kAnswer, kAcknowledge, kLosePacket, kLoseAcknowledgement, kKillAdapter),
         .disables = of(kExecute, kOvertake, kAccept, kRevoked, kSample, kVanish, kLosePacket),
         .told = "accepts {request} on {qp}", .told_of_word = "accepts {request} of {word} on {qp}"};
     case kAtomic: return {.name = "atomic", .grain = StepRow::kOnlyAction, .actor = kPeer, .subject = kOldestPacket};
     case kPlace: return {.name = "place", .subject = kItem, .has_choices = true, .words = {0, Access::kTarget},
-        .enables = of(kDrain, kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(kSample),
+        .enables = of(kDrain, kNotice, kIsDrained, kSettled, kRevoked, kAccept, kOvertake, kSample, kExecute), .disables = of(kSample, kKillAdapter),
         .told = "raises a notice| of {value} ({request}on {qp})",
         .told_of_word = "places {word}| = {value} ({request}on {qp})"};
     case kSample: return {.name = "sample", .actor = kPeer, .subject = kAnyRequest, .has_choices = true,
@@ -238,14 +244,14 @@ constexpr StepRow step_row(StepKind kind) {
         .disables = kErrorDisables | of(kPlace, kKillAdapter), .told = "dies"};
     case kExecute: return {.name = "execute", .actor = kPeer, .subject = kUnexecuted, .has_choices = true,
         .words = {Access::kUpdated, 0}, .enables = of(kIsDrained, kSettled, kAccept, kPlace, kRevoked, kAnswer, kAcknowledge, kLoseAcknowledgement),
-        .disables = of(kAccept, kPlace, kSample, kExecute), .told_of_word = "runs {request} of {word} on {qp}"};
+        .disables = of(kAccept, kPlace, kSample, kExecute, kKillAdapter), .told_of_word = "runs {request} of {word} on {qp}"};
     case kAcceptStale: return {.name = "accept_stale", .actor = kPeer, .subject = kStalePacket, .has_choices = true,
         .words = {Access::kUpdated, 0}, .told = "accepts the stale {request} on {qp}",
         .told_of_word = "accepts the stale {request} of {word} on {qp}"};
     case kLoseStale: return {.name = "lose_stale", .subject = kStalePacket, .words = kNoWords,
         .enables = of(kIsDrained), .disables = of(kAccept, kVanish), .told = "loses a stale packet of {request} on {qp}"};
     case kOvertake: return {.name = "overtake", .actor = kPeer, .subject = kAnyPacket, .has_choices = true, .words = kNoWords,
-        .enables = of(kNoReceive, kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement), .disables = of(kRevoked, kAccept, kVanish, kLosePacket),
+        .enables = of(kNoReceive, kAccept, kPlace, kAcknowledge, kLosePacket, kLoseAcknowledgement, kKillAdapter), .disables = of(kRevoked, kAccept, kVanish, kLosePacket),
         .told_of_word = "accepts {request} of {word} on {qp}"};
     case kNoReceive: return {.name = "no_receive", .subject = kOldestRequest, .words = kNoWords,
         .enables = kErrorEnables, .disables = kErrorDisables, .told = "gives up {request} on {qp}|, because it finds no receive"};
@@ -266,11 +272,11 @@ constexpr StepRow step_row(StepKind kind) {
         .enables = of(kPlace, kAccept, kOvertake, kSample, kExecute), .disables = of(kPlace),
         .told = "holds back a notice| of {value} ({request}on {qp})"};
     case kRaise: return {.name = "raise", .words = kNoWords,
-        .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace), .told = "raises a notice| of {value} ({request}on {qp})"};
+        .enables = of(kNotice, kIsDrained, kSettled), .disables = of(kPlace, kKillAdapter), .told = "raises a notice| of {value} ({request}on {qp})"};
     case kInvalidate: return {.name = "invalidate", .words = kNoWords, .told = "revokes a key for {request} on {qp}"};
     case kAcceptDatagram: case kRepeatDatagram: case kDrop: case kDropByLoss: case kDropByLinkFailure:
     case kDatagramOutruns: return datagram_row(kind);
-    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError:
+    case kDropAtomics: case kFallSilent: case kDiscard: case kCatchUp: case kExpire: case kCompleteInError: case kStopAdapter: case kDenyOrphan:
     case kNoReceiveByFault: case kAcceptCopy: case kOldAcknowledgement: case kCrash: case kWriteBack: return aftermath_row(kind);
   }
   return {};
@@ -294,7 +300,7 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
   using enum StepKind;
   // clang-format off
   switch (kind) {
-    case kAcceptStale: case kAcceptCopy: case kDiscard: case kCatchUp: case kDeny: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
+    case kAcceptStale: case kAcceptCopy: case kDiscard: case kCatchUp: case kDeny: case kDenyOrphan: case kPieceAtResponder: case kNoticeOutruns: case kInvalidate: return kAccept;
     case kLoseStale: case kExpire: return kVanish;
     case kGetDenial: return kTimeOut;
     case kPieceAtRequester: return kFetch;
@@ -303,7 +309,7 @@ constexpr StepKind as_named_in_rows(StepKind kind) {
     case kNoReceiveByFault: return kNoReceive;
     case kDelayNotice: case kRaise: return kPlace;
     case kDropAtomics: return kExecute;
-    case kFallSilent: return kKillAdapter;
+    case kFallSilent: case kStopAdapter: return kKillAdapter;
     default: return kSteps[kind].subject == StepRow::kDatagram ? kAccept : kind;
   }
   // clang-format on

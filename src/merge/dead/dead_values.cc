@@ -34,7 +34,7 @@
 // - That packet itself: dead once it is the only one, and the responder is abandoned. It could only put the
 //   responder in error.
 // - Whether an abandoned responder is in error: dead once its peer is in error and has nothing in flight.
-//   Nothing can tell.
+//   Nothing can tell. An orphan could only cause that error, so it then vanishes.
 //
 // The last four need a queue pair that is never reset and is not `ud`. An end is abandoned if it has no
 // request, no pool of its own and no atomic to run, and no thread may name it again. A key is old if it is
@@ -61,6 +61,10 @@
 //   failed request, an empty placement queue and no delayed notice, and will get no post.
 // - That a dead adapter is silent, or can yet fall silent: dead at an end that has no failed request, and
 //   will get no post and no reset.
+// - That a dead adapter still serves an end: dead if its peer never posts, or is in error for good and has
+//   nothing left to arrive or run. The end has no pool of its own and no doorbell, which its error would
+//   empty.
+// - That it has yet to stop: dead at an end that is in error for good, and has nothing to lose or to accept.
 // - That a path has failed: dead once no end on it that is not `reliable` has anything under way, may post or
 //   can be reset.
 //
@@ -73,7 +77,7 @@
 #include <ranges>
 
 #include "language/doorbells.h"
-
+#include "language/failures.h"
 #include "language/intervals.h"
 #include "language/traverse.h"
 #include "merge/phases.h"
@@ -325,25 +329,29 @@ DeadRules rules_of(const Plan& plan, const std::vector<Prospects>& threads, EndI
   const Program& program = plan.program;
   const QueuePair& queue_pair = program.queue_pair_of(end);
   const EndUsage& usage = plan.usage.ends[end];
+  const uint32_t pool = program.pool_of(peer_of(end));
+  const bool keeps_receives = pool == kNone || !program.pools[pool].is_private();
+  const bool service = can_die(program, peer_of(end)) && keeps_receives && !usage.resets() &&
+                       doorbell_at(program, peer_of(end)) == kNone;
   if (!plan.directions[end].used) {
-    return {};
+    return {.service = service};
   }
   const bool resets = plan.usage.resets_either_end(end);
   const bool unseen = usage.threads(&EndUse::two_way, of(Condition::kIsDrained)).empty();
   const bool late_for_good = plan.can_fail[end] && unseen && !resets;
-  const uint32_t pool = program.pool_of(peer_of(end));
-  DeadRules rules{.completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone,
-                  .notices = plan.can_fail[peer_of(end)] && usage.posts_notices(),
-                  .late_probes = late_for_good && !queue_pair.is_srd() &&
-                                 !is_behind_a_doorbell(program, end) && usage.posts_any(is_sampled),
-                  .old_keys = late_for_good && usage.posts_keys(),
-                  .fresh_reset = resets && unseen && !queue_pair.reuses,
-                  .pieces = unseen && queue_pair.is_srd(),
-                  .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
-                  .datagram_order = queue_pair.is_ud(),
-                  .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] &&
-                                (pool == kNone || !program.pools[pool].is_private()),
-                  .can_linger = can_linger(plan, end)};
+  DeadRules rules{
+      .completions = plan.can_fail[end] && program.completion_queue_of(end) == kNone,
+      .notices = plan.can_fail[peer_of(end)] && usage.posts_notices(),
+      .late_probes = late_for_good && !queue_pair.is_srd() && !is_behind_a_doorbell(program, end) &&
+                     usage.posts_any(is_sampled),
+      .old_keys = late_for_good && usage.posts_keys(),
+      .fresh_reset = resets && unseen && !queue_pair.reuses,
+      .pieces = unseen && queue_pair.is_srd(),
+      .placement_order = queue_pair.has_pieces() && !usage.posts_any(is_read),
+      .datagram_order = queue_pair.is_ud(),
+      .peer_error = late_for_good && !queue_pair.is_ud() && plan.can_fail[peer_of(end)] && keeps_receives,
+      .service = service,
+      .can_linger = can_linger(plan, end)};
   rules.unread_words = unseen && !resets && has_unread_words(plan, end);
   rules.late_unread_words =
       rules.unread_words && late_for_good && !rules.late_probes && !is_behind_a_doorbell(program, end);

@@ -27,6 +27,7 @@ struct DeadRules {
   bool placement_order = false;    // Under `srd` and `ud`.
   bool datagram_order = false;
   bool peer_error = false;  // Whether the responder is in error, once nothing can reach it or tell.
+  bool service = false;     // That a dead responder still serves, once nothing can reach it.
   bool can_linger = false;  // What it sends can outlast any number of later messages.
   std::set<Ending> ids;     // The ids of the completions that end so.
 };

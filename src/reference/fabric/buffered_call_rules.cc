@@ -31,7 +31,7 @@ bool buffer_call(Move& move, uint32_t thread, Code code, EndId end, uint32_t tak
 }
 
 void give_back_receive(Move& move, EndId end) {
-  if (move.program.pool_of(end) == kNone && !move.state.ends[end].error) {
+  if (move.program.pool_of(end) == kNone && !move.state.ends[end].is_deaf()) {
     ring_doorbell(move, end);
   }
 }

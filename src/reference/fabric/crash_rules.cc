@@ -40,6 +40,7 @@ void lose_memory(const Move& move, uint32_t host) {
 void lose_end(Move& move, EndId id) {
   EndState& end = move.state.ends[id];
   see_doorbells(move, id);
+  leave_orphans(move, id);
   end.requests.clear();
   cut_off(move, id);
   stop_failed_requests(end);

@@ -31,10 +31,10 @@ bool results_keep_order(const Program& program, EndId id) {
   return program.queue_pair_of(id).placement != Placement::kAny;
 }
 
-// Only what the responder has served can still land, and nothing if the requester itself has given up.
+// Only what the responder has served can still land.
 void drop_unserved_results(const Program& program, EndState& end, EndId id) {
-  bool blocked = end.next_error != Status::kFlushed || program.queue_pair_of(id).ordered_landing ||
-                 program.queue_pair_of(id).has_pieces();
+  bool blocked = (end.next_error != Status::kFlushed && program.old.giving_up_drops_results) ||
+                 program.queue_pair_of(id).ordered_landing || program.queue_pair_of(id).has_pieces();
   for (Request& request : std::span(end.requests).subspan(end.served)) {
     request.ahead = request.device_ahead = 0;
     if (blocked || is_flush(request.verb)) {
@@ -113,7 +113,9 @@ void complete_in_error(Move& move, EndId id) {
   if (is_unsent(request)) {  // What follows it would be out of sequence.
     drop_unsent_packets(end);
   }
-  if (has_result(request.verb) && !has_landed(request) && results_keep_order(move.program, id)) {
+  // An adapter that gives up writes that completion behind all the results that it has taken.
+  if (end.next_error != Status::kFlushed ||
+      (has_result(request.verb) && !has_landed(request) && results_keep_order(move.program, id))) {
     std::ranges::for_each(end.requests, drop_result);
   }
   end.with_pieces -= end.with_pieces != 0 ? 1 : 0;

@@ -7,14 +7,10 @@
 
 namespace ringcheck::rules {
 
-void go_into_error(Move& move, EndId id, Status first) {
-  flush_receives(move, id);
-  abandon_atomics(move.program, move.state.ends[peer_of(id)]);
-  if (EndState& peer = move.state.ends[peer_of(id)]; !peer.error) {
-    lose_late_pieces(peer);
-  }
+static void fail_as_requester(Move& move, EndId id, Status first) {
   EndState& end = move.state.ends[id];
   if (!std::exchange(end.error, true)) {
+    leave_orphans(move, id);
     fail_requests(move, id, first);
   }
   end.late_pieces = 0;
@@ -24,19 +20,32 @@ void go_into_error(Move& move, EndId id, Status first) {
   complete_at_once_in_old_fabrics(move, id);
 }
 
+void go_into_error(Move& move, EndId id, Status first) {
+  EndState& peer = move.state.ends[peer_of(id)];
+  flush_receives(move, id);
+  abandon_atomics(move.program, peer);
+  if (!peer.error) {
+    lose_late_pieces(peer);
+  }
+  peer.orphans = 0;
+  move.state.ends[id].serving = false;
+  fail_as_requester(move, id, first);
+}
+
 // What has yet to be sent would be out of sequence.
 void vanish(EndState& end) {
-  end.in_flight.clear();
+  end.orphans = 0;
   end.vanished = false;
   lose_late_pieces(end);
   if (end.error) {
+    end.in_flight.clear();
     drop_unsent_packets(end);
   }
 }
 
 bool reaches_no_responder(const Program& program, const State& state, EndId requester) {
   const QueuePair& queue_pair = program.queue_pair_of(requester);
-  return state.ends[peer_of(requester)].error || state.ends[requester].vanished ||
+  return state.ends[peer_of(requester)].is_deaf() || state.ends[requester].vanished ||
          (!queue_pair.reliable && state.failed_paths[queue_pair.path] == kPathCut);
 }
 
@@ -137,11 +146,18 @@ void repair_loss(Move& move, EndId end, StepKind kind) {
 
 // Kill an adapter. In way 0 every end still gives its completions, for now. Any other way, less one, has a
 // digit for each of its ends: how many of that end's requests complete before it falls silent, or one more
-// than all if it does not yet. In all of those, its ends lose what they have accepted. If there is any such
-// thing, the ways with digits then come once more, or else way 0 does, and in these they still place it.
+// than all if it does not yet.
+//
+// Up to fabric 6 its ends lost what they had accepted in all of those. If there was any such thing, the ways
+// with digits then came once more, or else way 0 did, and in these they still placed it.
 
 static uint32_t ways_of_end(const Program& program, const EndState& end) {
   return end.requests.size() + (program.old.silence_is_at_death ? 1 : 2);
+}
+
+static bool has_accepted(const State& state, EndId id) {
+  const EndState& end = state.ends[id];
+  return !end.placement.empty() || end.delayed != 0 || !state.ends[peer_of(id)].unexecuted.empty();
 }
 
 static uint32_t silent_ways(const Fabric& fabric, const State& state, uint32_t adapter) {
@@ -156,11 +172,9 @@ uint32_t ways_to_die(const Fabric& fabric, const State& state, uint32_t adapter)
   if (state.nic_failures == 0 || ends.empty()) {
     return 0;
   }
-  const bool can_place =
-      !fabric.program().old.death_stops_requests && std::ranges::any_of(ends, [&](EndId id) {
-        const EndState& end = state.ends[id];
-        return !end.placement.empty() || end.delayed != 0 || !state.ends[peer_of(id)].unexecuted.empty();
-      });
+  const OldRules& old = fabric.program().old;
+  const bool can_place = old.death_ends_service && !old.death_stops_requests &&
+                         std::ranges::any_of(ends, [&](EndId id) { return has_accepted(state, id); });
   const uint32_t silent = silent_ways(fabric, state, adapter);
   return 1 + silent + (can_place ? std::max(silent, 1U) : 0);
 }
@@ -190,13 +204,20 @@ void kill(Move& move, uint32_t adapter, uint32_t way) {
     const uint32_t answered = way == 0 || silent == 0 ? kNone : digits % ways;
     digits /= ways;
     end.fading = !end.silent && can_fall_silent(move.program, id) && !move.program.old.silence_is_at_death;
+    leave_orphans(move, id);
     if (answered <= end.requests.size()) {
       end.unanswered += end.requests.size() - answered;
       end.requests.resize(answered);
       end.next_error = answered == 0 ? Status::kFlushed : end.next_error;
       fall_silent(end);
     }
-    way > silent ? go_into_error(move, id, Status::kFlushed) : cut_off(move, id);
+    if (move.program.old.death_ends_service) {
+      way > silent ? go_into_error(move, id, Status::kFlushed) : cut_off(move, id);
+    } else {
+      end.dying = true;
+      end.serving = !end.is_deaf();
+      fail_as_requester(move, id, Status::kFlushed);
+    }
     if (answered <= end.requests.size() || !outlives_death(move.program, id)) stop_failed_requests(end);
   }
 }
@@ -217,7 +238,7 @@ namespace {
 
 Subject timed_out_request(const Attempt& at) {
   Subject subject = usual_subject(at);
-  if (at.step.kind == StepKind::kTimeOut && !at.state.ends[peer_of(at.step.actor)].error) {
+  if (at.step.kind == StepKind::kTimeOut && !at.state.ends[peer_of(at.step.actor)].is_deaf()) {
     subject.told = "times out on {qp}|, because only one end has been reset";
   }
   return subject;
@@ -266,7 +287,7 @@ void track_lost_acknowledgement(Tracking& taken) {
 
 bool can_vanish(const Attempt& at) {
   const EndState& end = at.end();
-  return end.late_pieces != 0 ||
+  return end.late_pieces != 0 || end.orphans != 0 ||
          (end.error && (!end.in_flight.empty() || !end.pieces.empty() || has_unsent_packets(end)));
 }
 
@@ -280,7 +301,21 @@ void fire_vanish(Move& move, Step step) {
   }
 }
 
+bool only_orphans_vanish(const EndState& end) {
+  return end.orphans != 0 && (!end.error || (end.in_flight.empty() && !has_unsent_packets(end)));
+}
+
+Subject what_vanishes(const Attempt& at) {
+  return {.told =
+              only_orphans_vanish(at.end()) ? "has no read left that its peer is still serving on {qp}" : ""};
+}
+
+void track_vanishing(Tracking& taken) {
+  if (!only_orphans_vanish(taken.before.ends[taken.step.actor])) taken.lose_packets();
+}
+
 uint32_t first_to_vanish(const Attempt& at, const Tracked& tracked) {
+  if (only_orphans_vanish(at.end())) return kNone;
   if (!at.end().in_flight.empty() || !at.end().pieces.empty()) return usual_request(at, tracked);
   const std::vector<Request>& requests = at.end().requests;
   const auto has_packet_left = [](const Request& request) {
@@ -315,6 +350,19 @@ void track_kill(Tracking& taken) {
   }
 }
 
+// With nothing to lose, stopping would only rule out what need not happen anyway.
+bool can_stop(const Attempt& at) {
+  return std::ranges::any_of(at.fabric.adapters()[at.step.actor].unreliable_ends,
+                             [&](EndId id) { return at.state.ends[id].dying && has_accepted(at.state, id); });
+}
+
+void stop(Move& move, Step step) {
+  for (const EndId id : move.fabric.adapters()[step.actor].unreliable_ends) {
+    cut_off(move, id);
+    move.state.ends[id].dying = false;
+  }
+}
+
 Subject silenced_end(const Attempt& at) {
   return {.remark = " on " + at.program.queue_pair_of(end_to_fall_silent(at.fabric, at.state, at.step)).name};
 }
@@ -329,8 +377,9 @@ constexpr auto kFaultTable = std::to_array<Rule>({
     {.kind = StepKind::kVanish,
      .enabled = can_vanish,
      .fire = fire_vanish,
+     .subject = what_vanishes,
      .request = first_to_vanish,
-     .track = [](Tracking& taken) { taken.lose_packets(); }},
+     .track = track_vanishing},
     {.kind = StepKind::kKillAdapter,
      .choices = [](const Attempt& at) -> uint32_t { return ways_to_die(at.fabric, at.state, at.step.actor); },
      .enabled =
@@ -338,6 +387,7 @@ constexpr auto kFaultTable = std::to_array<Rule>({
      .fire = [](Move& move, Step step) { kill(move, step.actor, step.which); },
      .subject = way_of_death,
      .track = track_kill},
+    {.kind = StepKind::kStopAdapter, .enabled = can_stop, .fire = stop, .track = track_kill},
     {.kind = StepKind::kFallSilent,
      .choices = [](const Attempt& at) -> uint32_t {
        return at.fabric.adapters()[at.step.actor].unreliable_ends.size();

@@ -107,7 +107,7 @@ void post_receive(Move& move, uint32_t thread, uint32_t index, Location where) {
                  fmt::format("{} posts a receive to {}, which already holds its {}",
                              move.program.threads[thread].name, pool.name, pool.size),
                  where);
-  } else if (!pool.is_private() || !move.state.ends[pool.ends[0]].error) {
+  } else if (!pool.is_private() || !move.state.ends[pool.ends[0]].is_deaf()) {
     ++posted;
     ring_doorbell(move, pool.ends[0]);
   }

@@ -1,6 +1,7 @@
 // Regions and their keys.
 #include <algorithm>
 
+#include "language/failures.h"
 #include "reference/fabric/rules.h"
 
 namespace ringcheck::rules {
@@ -33,6 +34,26 @@ bool has_wrong_key(const State& state, Verb verb, Grant grant) {
 
 void change_key(State& state, uint32_t region) {
   state.keys[region] = (state.keys[region] + 1) % Region::kKeys;
+  for (EndState& end : state.ends) {
+    if ((end.orphans & orphan_in(region)) != 0) end.orphans = kWrongOrphan;
+  }
+}
+
+void add_orphan(Move& move, EndId id, Grant grant) {
+  if (grant.region == kNone || !leaves_orphans(move.program, id)) return;
+  int64_t& orphans = move.state.ends[id].orphans;
+  const bool is_wrong = orphans == kWrongOrphan || move.state.keys[grant.region] != grant.key;
+  orphans = is_wrong ? kWrongOrphan : orphans | orphan_in(grant.region);
+}
+
+// A responder that is in error or has reset has none.
+void leave_orphans(Move& move, EndId id) {
+  const EndState& responder = move.state.ends[peer_of(id)];
+  if (responder.is_deaf() || responder.rejoining) return;
+  for (const Request& request : move.state.ends[id].requests) {
+    if (is_sampled(request.verb) && request.accepted > 0 && is_awaited(request))
+      add_orphan(move, id, request.grant);
+  }
 }
 
 void begin_revoke(Move& move, uint32_t region, int64_t revoke_bit) {
@@ -98,6 +119,13 @@ uint32_t denied_request(const Attempt& at, const Tracked& tracked) {
                                             : end.in_flight)[denied.index];
 }
 
+bool can_deny_orphan(const Attempt& at) {
+  return at.end().orphans == kWrongOrphan && at.end().unexecuted.empty() &&
+         !reaches_no_responder(at.program, at.state, at.step.actor);
+}
+
+void track_denial(Tracking& taken) { taken.fail_all(peer_of(taken.step.actor)); }
+
 constexpr auto kRegionTable = std::to_array<Rule>({
     {.kind = StepKind::kDeny,
      .choices = [](const Attempt& at) -> uint32_t { return at.program.regions.empty() ? 0 : 2; },
@@ -107,7 +135,11 @@ constexpr auto kRegionTable = std::to_array<Rule>({
      .subject =
          [](const Attempt& at) { return Subject{name_of(denied_by(at.program, at.state, at.step).verb)}; },
      .request = denied_request,
-     .track = [](Tracking& taken) { taken.fail_all(peer_of(taken.step.actor)); }},
+     .track = track_denial},
+    {.kind = StepKind::kDenyOrphan,
+     .enabled = can_deny_orphan,
+     .fire = [](Move& move, Step step) { go_into_error(move, peer_of(step.actor), Status::kFlushed); },
+     .track = track_denial},
     {.kind = StepKind::kGetDenial,
      .enabled = [](const Attempt& at) { return at.step.which == 0 && can_get_denial(at.end()); },
      .fire = [](Move& move, Step step) { go_into_error(move, step.actor, Status::kAccess); },

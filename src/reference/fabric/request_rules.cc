@@ -276,6 +276,9 @@ void accept(Move& move, EndId requester) {
         {.packet = packet, .ahead = ahead_of_atomic(move.program, move.state, requester, packet)});
   }
 
+  if (sender.error && is_sampled(packet.verb)) {
+    add_orphan(move, requester, packet.grant);
+  }
   // A late packet's request is gone, so any result is dropped.
   if (Request* request = note_accepted(sender, packet)) {
     if (runs) {

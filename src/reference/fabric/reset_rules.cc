@@ -83,6 +83,7 @@ void reset_requester(Move& move, EndId id) {
   if (queue_pair.reuses || !is_disconnected(move.state, id)) {
     make_stale(move, id);
   }
+  leave_orphans(move, id);
   strays_meet_requesters_reset(move, id);
   close_last_request(move.state.ends[peer_of(id)].placement);
   if (move.program.old.errors_drop_atomics && end.unexecuted.size() > queue_pair.depth) {
@@ -97,7 +98,7 @@ void reset_requester(Move& move, EndId id) {
   end.unsignaled = end.unanswered = end.answered = end.served = 0;
   end.next_error = Status::kFlushed;
   end.displaced |= reuses_sequence_numbers(move.program, id) && !move.state.ends[peer_of(id)].rejoining;
-  end.severed = end.denied = end.fading = false;
+  end.severed = end.denied = end.fading = end.serving = false;
   end.error = end.silent;
 }
 
@@ -119,6 +120,7 @@ void reset_responder(Move& move, EndId id) {
   }
   abandon_atomics(move.program, peer);
   peer.displaced = false;
+  peer.orphans = 0;
   strays_meet_responders_reset(move, peer_of(id));
   if (!move.program.queue_pair_of(id).reuses) {
     if (!move.program.old.connections_keep_order && !move.program.queue_pair_of(id).has_pieces()) {
@@ -218,7 +220,7 @@ bool is_refused(const Program& program, const State& state, EndId requester) {
 bool peer_is_gone(const State& state, EndId requester) {
   const EndState& end = state.ends[requester];
   return !end.denied &&
-         (state.ends[peer_of(requester)].error || end.severed || is_disconnected(state, requester));
+         (state.ends[peer_of(requester)].is_deaf() || end.severed || is_disconnected(state, requester));
 }
 
 void reset(Move& move, EndId end, int64_t number) {

@@ -198,6 +198,9 @@ struct Denied {
 Denied denied_by(const Program& program, const State& state, Step deny);
 void deny(Move& move, Step step);
 bool can_get_denial(const EndState& end);
+// The end is about to give up its requests, but its responder keeps the reads that it has yet to serve.
+void leave_orphans(Move& move, EndId id);
+void add_orphan(Move& move, EndId id, Grant grant);
 
 // Takes the end's newest request apart.
 void make_pieces(EndState& end);

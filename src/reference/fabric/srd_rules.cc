@@ -32,7 +32,7 @@ bool is_owned(const EndState& end, uint32_t piece) {
 // Whether anything of the request could still arrive if it timed out.
 bool would_linger(const State& state, EndId id, uint32_t request) {
   const EndState& end = state.ends[id];
-  return !state.ends[peer_of(id)].error &&
+  return !state.ends[peer_of(id)].is_deaf() &&
          std::ranges::any_of(request_around(end, first_piece_of(end, request)), [](const SrdPiece& piece) {
            return piece.stage == kWord || piece.stage == kArrived || piece.stage == kNotice;
          });

@@ -165,6 +165,7 @@ struct EndOutbound {
   bool has_old_answers = false;  // Some of those responses are to an earlier connection.
   // Under `srd`, in place of packets: those of `requests`, or late ones. Under `ud`, the datagrams in flight.
   std::vector<SrdPiece> pieces;
+  int64_t orphans = 0;  // Reads that its peer has accepted, and that no request waits for. See failures.h.
   bool operator==(const EndOutbound&) const = default;
 };
 
@@ -203,6 +204,8 @@ struct EndAtRest {
   bool silent = false;       // Its adapter has died, and gives completions only to `requests`.
   uint32_t unanswered = 0;   // The places of those that get none.
   bool fading = false;       // Its adapter has died, and it can still fall silent.
+  bool dying = false;        // Its adapter has died, and has yet to stop.
+  bool serving = false;      // It is in error only by that death, and still works as a responder.
   // Of the next packet that its peer takes. Unless strays are followed, only those count that come while it
   // rejoins.
   Precursor precursor = Precursor::kNothing;
@@ -212,6 +215,7 @@ struct EndAtRest {
 
 // It declares no field of its own.
 struct EndState : EndOwed, EndOutbound, EndInbound, EndAtRest {
+  bool is_deaf() const { return error && !serving; }  // As a responder.
   bool has_failed() const { return error || timed_out; }
   bool operator==(const EndState&) const = default;
 };

@@ -77,7 +77,7 @@ bool could_lose_for_good(const Program& program, const State& state, EndId id) {
   const QueuePair& queue_pair = program.queue_pair_of(id);
   const bool has_faults = state.loss + state.link_failures + state.nic_failures != 0 ||
                           state.failed_paths[queue_pair.path] != kPathWorks;
-  return !state.ends[peer_of(id)].error &&
+  return !state.ends[peer_of(id)].is_deaf() &&
          (program.strays(id).notify || (!queue_pair.reliable && has_faults));
 }
 

@@ -25,7 +25,7 @@ bool can_move_datagram(const Program& program, const State& state, Step step) {
     return false;
   }
   const bool arrives = !reaches_no_responder(program, state, step.actor);
-  const bool drops_freely = state.ends[peer_of(step.actor)].error ||
+  const bool drops_freely = state.ends[peer_of(step.actor)].is_deaf() ||
                             (!queue_pair.reliable && state.failed_paths[queue_pair.path] != kPathWorks);
   switch (step.kind) {
     case StepKind::kAcceptDatagram:
@@ -75,8 +75,8 @@ namespace {
 Subject moved_datagram(const Attempt& at) {
   if (at.step.kind == StepKind::kDrop) {
     return {.verb = "send",
-            .remark = at.state.ends[peer_of(at.step.actor)].error ? ", because the other end is in error"
-                                                                  : ", because its path has failed"};
+            .remark = at.state.ends[peer_of(at.step.actor)].is_deaf() ? ", because the other end is in error"
+                                                                      : ", because its path has failed"};
   }
   return {.verb = "send",
           .remark = kSteps[at.step.kind].actor == StepRow::kPeer ? remark_on_receive(at) : ""};

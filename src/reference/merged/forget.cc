@@ -60,12 +60,13 @@ void forget_queues(const Plan& plan, const Fabric& fabric, State& state, EndId i
     end.served = plan.directions[id].acknowledgements_act ? end.served : 0;
     end.completions.clear();
     end.unsignaled = end.unanswered = 0;
-    end.next_error = Status::kFlushed;
+    const bool ends_results = plan.directions[id].lands_early && end.next_error != Status::kFlushed;
+    end.next_error = ends_results ? Status::kRetryExceeded : Status::kFlushed;
   }
   if (end.requests.empty()) {  // No completion will tell the two apart.
     end.unsignaled += std::exchange(end.unanswered, 0);
   }
-  if (plan.dead().ends[peer_of(id)].notices && end.error &&
+  if (plan.dead().ends[peer_of(id)].notices && end.is_deaf() &&
       !may_use(plan, fabric, state, id, Use::kNotices)) {
     end.notices.assign(end.delayed, 0);
   }
@@ -116,6 +117,9 @@ State without_dead_values(const Plan& plan, const Fabric& fabric, State state) {
   forget_values(plan, fabric, state);
   for (EndId end = 0; end < state.ends.size(); ++end) {
     forget_packets(plan, fabric, state, end);
+  }
+  for (EndId end = 0; end < state.ends.size(); ++end) {
+    forget_service(plan, state, end);
   }
   for (EndId end = 0; end < state.ends.size(); ++end) {
     forget_queues(plan, fabric, state, end);

@@ -49,8 +49,13 @@ bool oldest_is_spent(const Plan& plan, const EndState& end, EndId id) {
   const Request& oldest = end.requests.front();
   const bool returns =
       plan.directions[id].late_successes && end.served != 0 && plan.directions[id].acknowledgements_act;
+  const auto can_land = [](const Request& request) {
+    return has_result(request.verb) && !has_landed(request);
+  };
+  const bool drops_result =
+      end.next_error != Status::kFlushed ? std::ranges::any_of(end.requests, can_land) : can_land(oldest);
   return oldest.transmitted == packets_of(oldest) && end.with_pieces == 0 && !returns &&
-         !(plan.directions[id].lands_early && has_result(oldest.verb) && !has_landed(oldest));
+         !(plan.directions[id].lands_early && drops_result);
 }
 
 // Whether nothing could tell if the end went into error.
@@ -64,7 +69,7 @@ bool is_abandoned(const Plan& plan, const Fabric& fabric, const State& state, En
 // Whether its requests can only get completions, and nothing could tell which.
 bool requests_are_dead(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   const EndState& end = state.ends[id];
-  return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].error &&
+  return plan.dead().ends[id].requests && !end.error && state.ends[peer_of(id)].is_deaf() &&
          (end.timed_out || !plan.directions[id].shows_time_outs) &&
          completions_are_dead(plan, fabric, state, id);
 }
@@ -73,7 +78,7 @@ bool requests_are_dead(const Plan& plan, const Fabric& fabric, const State& stat
 void add_live_pieces(const Plan& plan, const State& state, EndId id, std::span<const SrdPiece> request,
                      std::vector<SrdPiece>& kept) {
   const auto count = [&](PieceStage stage) { return std::ranges::count(request, stage, &SrdPiece::stage); };
-  const bool serves = !state.ends[peer_of(id)].error;
+  const bool serves = !state.ends[peer_of(id)].is_deaf();
   const bool repeats = serves && state.loss > 0 && !plan.program.queue_pair_of(id).reliable;
   const bool arrives = count(kWord) != 0 || (count(kNotice) != 0 && count(kUnfetched) == 0);
   if (state.ends[id].error && !is_sending(state.ends[id]) &&
@@ -106,14 +111,14 @@ std::vector<SrdPiece> live_pieces(const Plan& plan, const State& state, EndId id
 
 bool a_reset_will_drop_packets(const Plan& plan, const State& state, EndId end) {
   const EndState& responder = state.ends[peer_of(end)];
-  return plan.dead().ends[end].fresh_reset && (responder.error || responder.rejoining) &&
+  return plan.dead().ends[end].fresh_reset && (responder.is_deaf() || responder.rejoining) &&
          !state.ends[end].rejoining;
 }
 
 std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, const State& state, EndId id) {
   const DeadRules& rules = plan.dead().ends[id];
   const EndState& end = state.ends[id];
-  if (rules.fresh_reset && !end.stale.empty() && state.ends[peer_of(id)].error) {
+  if (rules.fresh_reset && !end.stale.empty() && state.ends[peer_of(id)].is_deaf()) {
     return Step{StepKind::kLoseStale, id};
   }
   if (rules::can_complete_in_error(end) && oldest_is_spent(plan, end, id) &&
@@ -129,8 +134,12 @@ std::optional<Step> step_that_forgets(const Plan& plan, const Fabric& fabric, co
       is_unread(queue[0].address)) {
     return Step{StepKind::kPlace, peer_of(id)};
   }
-  if (!end.error || is_sending(end) || (end.in_flight.empty() && end.pieces.empty())) {
+  if (!end.error || is_sending(end)) {
     return std::nullopt;
+  }
+  if (end.in_flight.empty() && end.pieces.empty()) {
+    const bool is_idle = end.orphans == 0 || !is_abandoned(plan, fabric, state, peer_of(id));
+    return is_idle ? std::nullopt : std::optional(Step{StepKind::kVanish, id});
   }
   if (rules.late_probes && is_late_probe(end.in_flight.front())) {
     return Step{StepKind::kAccept, id};
@@ -165,6 +174,15 @@ void forget_packets(const Plan& plan, const Fabric& fabric, State& state, EndId 
       is_abandoned(plan, fabric, state, peer_of(id))) {
     state.ends[peer_of(id)].error = true;
     state.ends[peer_of(id)].timed_out = false;
+  }
+}
+
+void forget_service(const Plan& plan, State& state, EndId id) {
+  const EndState& end = state.ends[id];
+  const bool is_over = !plan.directions[id].used || (end.error && !is_sending(end));
+  if (plan.dead().ends[id].service && is_over && end.in_flight.empty() && end.pieces.empty() &&
+      end.unexecuted.empty() && end.orphans == 0) {
+    state.ends[peer_of(id)].serving = false;
   }
 }
 

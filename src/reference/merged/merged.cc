@@ -95,6 +95,7 @@ class MergedSteps {
       case ActionKind::kReturn: return list_returns(actor);
       case ActionKind::kVanish: return offer_if(!plan_.directions[actor].eager, take);
       case ActionKind::kKillAdapter: return list_kill(literal);
+      case ActionKind::kStopAdapter: return offer_stop(literal);
       case ActionKind::kFallSilent: return list_silences(literal);
       case ActionKind::kLand: return list_landings(actor);
       case ActionKind::kRaise: case ActionKind::kInvalidate:
@@ -300,6 +301,13 @@ class MergedSteps {
     for (; fabric_.enabled(state_, kill); ++kill.which) {
       offer(ActionKind::kKillAdapter, ends.front(), kill.which,
             [&](StepBuilder& run) { return run.take(kill); });
+    }
+  }
+
+  void offer_stop(Step stop) const {
+    if (fabric_.enabled(state_, stop)) {
+      offer(stop.kind, fabric_.adapters()[stop.actor].unreliable_ends.front(), 0,
+            [&](StepBuilder& run) { return run.take(stop); });
     }
   }
 

@@ -47,7 +47,9 @@ StepKind outbound_queue_of(const EndState& end, Step step) {
   if (kind == kExpire || kind == kAcceptCopy || kind == kOldAcknowledgement) return kExpire;
   if (kind == kDropAtomics || (kind == kExecute && end.unexecuted[step.which].stale)) return kDropAtomics;
   const bool is_late_piece = kSteps[kind].subject == StepRow::kPiece && step.which < end.late_pieces;
-  return kind == kVanish || is_late_piece || (end.error && kind != kCompleteInError) ? kVanish : kTransmit;
+  return kind == kVanish || kind == kDenyOrphan || is_late_piece || (end.error && kind != kCompleteInError)
+             ? kVanish
+             : kTransmit;
 }
 
 Duty queue_served_by(const Program& program, const State& state, Step step) {

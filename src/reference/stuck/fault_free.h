@@ -24,7 +24,7 @@ inline State without_faults(const Program& program, State state) {
   if (program.old.infers_intent) state.tally = kOldHangTally;
   state.seeks_way_out = !program.old.half_resets_help;
   for (EndState& end : state.ends) {
-    end.fading = false;
+    end.fading = end.dying = false;
   }
   std::ranges::replace(state.failed_paths, kPathFailed, program.old.faults_pass ? kPathWorks : kPathCut);
   return state;

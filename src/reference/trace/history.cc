@@ -161,10 +161,10 @@ Fate History::fate_of(uint32_t number, const State& last) const {
   }
   const bool may_arrive =
       std::ranges::count(tracked_.ends[end].unexecuted, number) != 0 ||
-      (!last.ends[peer_of(end)].error && std::ranges::count(tracked_.ends[end].in_flight, number) +
-                                                 std::ranges::count(tracked_.ends[end].stale, number) +
-                                                 std::ranges::count(tracked_.ends[end].pieces, number) >
-                                             0);
+      (!last.ends[peer_of(end)].is_deaf() && std::ranges::count(tracked_.ends[end].in_flight, number) +
+                                                     std::ranges::count(tracked_.ends[end].stale, number) +
+                                                     std::ranges::count(tracked_.ends[end].pieces, number) >
+                                                 0);
   return may_arrive ? Fate::kStillInFlight : Fate::kNeverRan;
 }
 

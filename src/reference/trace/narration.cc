@@ -127,7 +127,7 @@ class Narrator {
     } else if (is_of_thread(step.kind)) {
       locate_thread(event);
     } else {
-      event.where = history_.story(event.request).where;
+      if (event.request != kNone) event.where = history_.story(event.request).where;  // An orphan has none.
       event.queue_pair = step.actor / 2;
       const EndId end = scene_of(step);
       event.lane = adapter_lane(end);

@@ -209,13 +209,14 @@ std::string Summary::why_failed(uint32_t number) const {
   const RequestStory& story = history_.story(number);
   const Step step = failing_.at(story.failed).step;
   const std::string& queue_pair = fabric_.program().queue_pair_of(story.end).name;
-  if (step.kind == StepKind::kKillAdapter) {
+  if (step.kind == StepKind::kKillAdapter || step.kind == StepKind::kStopAdapter) {
     return adapter_name(fabric_, step.actor) + " died";
   }
   if (step.kind == StepKind::kCrash) {
     return fabric_.program().hosts[step.actor] + " crashed";
   }
-  if (step.kind == StepKind::kDeny || step.kind == StepKind::kGetDenial) {
+  if (step.kind == StepKind::kDeny || step.kind == StepKind::kDenyOrphan ||
+      step.kind == StepKind::kGetDenial) {
     return queue_pair + " went into error over a wrong key";
   }
   if (step.kind == StepKind::kNoReceive || step.kind == StepKind::kNoReceiveByFault) {

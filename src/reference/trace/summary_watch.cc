@@ -60,7 +60,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     if (!is_atomic(packet.verb) || fabric_.program().queue_pair_of(step.actor).ordered_atomics) {
       watch_run(before, packet, event.request, index);
     }
-  } else if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].error) {
+  } else if (step.kind == StepKind::kTimeOut && !before.ends[peer_of(step.actor)].is_deaf()) {
     const bool both = before.ends[step.actor].rejoining && before.ends[peer_of(step.actor)].rejoining;
     told_ = event.request;
     found_[Hazard::kStale] = {
@@ -88,7 +88,7 @@ void Summary::watch(const State& before, const Event& event, uint32_t index, con
     watch_answer(before, step.actor, index);
   } else if (step.kind == StepKind::kExecute) {
     watch_run(before, before.ends[step.actor].unexecuted[step.which].packet, event.request, index);
-  } else if (step.kind == StepKind::kKillAdapter && !event.lost.empty()) {
+  } else if (is_of_adapter(step.kind) && !event.lost.empty()) {
     const uint32_t number = event.lost.front();
     found_[Hazard::kLostWithAdapter] = {
         index, fmt::format("{} was {}, but {} died before it became visible.", named(number),
@@ -135,16 +135,22 @@ void Summary::watch_errors(const State& before, const Event& event, uint32_t ind
     const QueuePair& pair = program.queue_pair_of(step.actor);
     const bool now = step.kind == StepKind::kTimeOutByLinkFailure;
     const std::string failed = fmt::format("path {} {}failed", pair.path_number, now ? "" : "had ");
-    why_timed_out_[index] = failed;
+    why_timed_out_[index] =
+        before.ends[peer_of(step.actor)].serving ? why_in_error_[peer_of(step.actor)] : failed;
     blame(step.actor, fmt::format("path {} had failed", pair.path_number));
     if (now) {
       lasting_faults_.push_back(
           {failed, {index, fmt::format("{} timed out, because {}.", pair.name, failed)}});
     }
-  } else if (step.kind == StepKind::kTimeOut && before.ends[peer_of(step.actor)].error) {
+  } else if (step.kind == StepKind::kTimeOut && before.ends[peer_of(step.actor)].is_deaf()) {
     why_timed_out_[index] = why_in_error_[peer_of(step.actor)];
   } else if (step.kind == StepKind::kDeny) {
     blame(peer_of(step.actor), fmt::format("its peer had denied the key of #{}", event.request));
+  } else if (step.kind == StepKind::kDenyOrphan) {
+    blame(peer_of(step.actor), "its peer had denied the key of an accepted read");
+  } else if (step.kind == StepKind::kStopAdapter) {
+    for (const EndId end : fabric_.adapters()[step.actor].unreliable_ends)
+      blame(end, adapter_name(fabric_, step.actor) + " died");
   } else if (step.kind == StepKind::kInvalidate) {
     revoked_[before.ends[step.actor].revocations.front().region] = named(event.request);
   } else if (step.kind == StepKind::kThread) {
@@ -247,7 +253,7 @@ void Summary::watch_ud(const State& before, const Event& event, uint32_t index) 
   } else if (step.kind == StepKind::kDatagramOutruns) {
     return;
   } else if (is_of_datagram(step.kind) && !event.lost.empty()) {
-    const bool is_closed = step.kind == StepKind::kDrop && before.ends[peer_of(step.actor)].error;
+    const bool is_closed = step.kind == StepKind::kDrop && before.ends[peer_of(step.actor)].is_deaf();
     tell(Hazard::kDropped,
          fmt::format("was lost{}, and transport = ud tells its sender nothing",
                      step.kind == StepKind::kDropByLoss ? ""
