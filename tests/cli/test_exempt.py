@@ -23,6 +23,10 @@ HIDDEN_HANGS = {
         process primary on a { deliver(out, 1); } service standby on b { stand_by(false); }""",
     "an empty range leaves an arm out": LIVE + """fn serve() { progress; }
         service lane on h { loop { choose { when (i in 0..-1: !work) { serve(); } when (stop) { } } } }""",
+    "an empty range leaves out a goal with an index": LIVE + """service lane[r in 2] on h {
+        loop { choose { when (i in 1..r: !work) { progress(ring[r]); } when (stop) { } } } }""",
+    "an empty range leaves out a whole array of goals": LIVE + """service lane[r in 2] on h {
+        loop { choose { when (i in 1..r: !work) { progress(ring[r][i]); } when (stop) { } } } }""",
     "the consumer is a process": LIVE + DEAD % "process" + OPERATOR % "service" + EXEMPT,
     "the operator is a process": LIVE + DEAD % "service" + OPERATOR % "process" + EXEMPT,
     "a process waits for the shutdown":
@@ -47,6 +51,15 @@ def check(tmp_path):
 @pytest.mark.parametrize("case", HIDDEN_HANGS)
 def test_no_constant_or_shutdown_hides_a_hang(check, case):
     assert check(HIDDEN_HANGS[case], status=1)["violation"]["kind"] == "stuck"
+
+
+def test_an_empty_range_owes_an_array_of_goals_only_if_no_other_arm_has_one(check):
+    text = LIVE + """param N = 1; service lane on h { loop { choose {
+        when (i in 1..N: !work) { progress(ring[i]); }
+        when (i in N + 1..N: !work) { progress(ring[i]); } } } }"""
+    check(text, status=0)
+    check(text, "-DN=0", status=1)
+    check(text + "exempt ring when N == 0;", "-DN=0", status=0)
 
 
 def test_a_hang_after_a_crash_names_the_line_that_mends_it(check):

@@ -50,7 +50,7 @@ void Lowering::choose(const Statement& statement) {
     }
     if (values.count > 0 || builder_.program.old.infers_intent) continue;
     // No constant lifts a goal, so an arm that is left out keeps its `progress`, where no run comes.
-    for (const std::string& goal : goals_named_in(arm.body, *scope_)) {
+    for (const std::string& goal : goals_named_in(builder_, arm.body, *scope_, condition.name.text)) {
       out_.place(out_.label(condition.where));
       mark_progress(goal, statement);
       out_.jump(after);

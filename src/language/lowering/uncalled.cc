@@ -1,5 +1,7 @@
 #include "language/lowering/uncalled.h"
 
+#include <fmt/format.h>
+
 #include <functional>
 #include <set>
 
@@ -39,6 +41,14 @@ bool is_progress(const Statement& statement, const Scope& scope) {
           (statement.is_fair || scope.find("progress", Symbol::kRoutine) == nullptr));
 }
 
+bool is_known(const Node& index, const Scope& scope, const std::string& unknown) {
+  if (index.is_bare_name())
+    return index.name.text != unknown && scope.find(index.name.text, Symbol::kConstant) != nullptr;
+  return (index.kind == Node::kNumber || index.kind == Node::kOperator) &&
+         std::ranges::all_of(index.children,
+                             [&](const Node& part) { return is_known(part, scope, unknown); });
+}
+
 // A library's spare routines are there for other variants, but a cover says that something must happen.
 void mark_as_unreached(ProgramBuilder& builder, const Statement& statement, bool is_of_library) {
   if (statement.kind == Statement::kConst || statement.kind == Statement::kRoutine) return;
@@ -53,7 +63,8 @@ void mark_as_unreached(ProgramBuilder& builder, const Statement& statement, bool
 
 }  // namespace
 
-std::set<std::string> goals_named_in(const Block& block, const Scope& scope) {
+std::set<std::string> goals_named_in(ProgramBuilder& builder, const Block& block, const Scope& scope,
+                                     const std::string& unknown) {
   std::set<std::string> goals;
   std::set<const Routine*> seen;
   for (std::vector<const Block*> left = {&block}; !left.empty();) {
@@ -64,8 +75,14 @@ std::set<std::string> goals_named_in(const Block& block, const Scope& scope) {
       if (statement.kind == Statement::kProgress) {
         goals.emplace();
       } else if (const std::vector<Node>& names = statement.operands[0].children;
-                 names.size() == 1 && names[0].is_bare_name()) {
-        goals.insert(names[0].name.text);
+                 names.size() == 1 && names[0].is_unowned()) {
+        std::string name = names[0].name.text;
+        for (const Node& index : names[0].children) {
+          name += "[";
+          if (&body != &block || !is_known(index, scope, unknown)) break;
+          name += fmt::format("{}]", builder.constant(index, scope));
+        }
+        goals.insert(std::move(name));
       }
     });
     std::vector<std::string> called;

@@ -9,8 +9,10 @@ namespace ringcheck::language {
 
 void mark_uncalled_routines(ProgramBuilder& builder, const std::vector<Declaration>& declarations);
 
-// The goals that a block would serve if it were lowered, also by way of the routines that it calls. Those
-// with an index are left out, and a thread's own has no name.
-std::set<std::string> goals_named_in(const Block& block, const Scope& scope);
+// The goals that a block would serve if it were lowered, also by way of the routines that it calls. A
+// thread's own has no name. A name ends in the `[` of its first index that only lowering could tell, such as
+// one that has the constant `unknown`.
+std::set<std::string> goals_named_in(ProgramBuilder& builder, const Block& block, const Scope& scope,
+                                     const std::string& unknown);
 
 }  // namespace ringcheck::language

@@ -56,6 +56,25 @@ struct Duty {
   std::string in_words() const { return fmt::format("{} {}", kind, name); }
 };
 
+// An arm with an empty range names only the start of its goals, as `lane[`. If other code has such a goal,
+// the range has only left some indexes out. Otherwise the whole array is owed, as one goal that nothing
+// serves.
+void complete_names_of_goals(Program& program) {
+  std::set<std::string> whole;
+  std::vector<Instruction*> begun;
+  for (Thread& thread : program.threads) {
+    for (Instruction& at : thread.code) {
+      if (at.code == Code::kProgress)
+        at.text.ends_with('[') ? begun.push_back(&at) : void(whole.insert(at.text));
+    }
+  }
+  for (Instruction* at : begun) {
+    const auto other = whole.lower_bound(at->text);
+    at->text = other != whole.end() && other->starts_with(at->text) ? *other
+                                                                    : at->text.substr(0, at->text.size() - 1);
+  }
+}
+
 std::vector<Duty> duties_of(const Program& program) {
   std::vector<Duty> duties;
   std::set<GoalKey> goals;
@@ -215,6 +234,7 @@ uint32_t settle(Program& program, Duty& duty) {
 
 void find_duties(ProgramBuilder& builder, const std::vector<Declaration>& declarations) {
   Program& program = builder.program;
+  complete_names_of_goals(program);
   std::vector<Duty> duties = duties_of(program);
   for (const Declaration& line : declarations) {
     if (line.kind == Declaration::kExempt) read_line(builder, line, duties);
