@@ -179,6 +179,21 @@ def test_a_slot_whose_mark_a_reader_scans_is_not_reused(check, slot, fill, free,
     assert "was reused" not in check(text, "-DN=3")
 
 
+def test_a_scanned_mark_is_no_reuse_though_a_slot_holds_two_messages(check):
+    text = """fabric { } host tx { mem slot[2]: 0..3; } host rx { mem copy[2]: 0..3; }
+        qp q: tx <-> rx; stream s: 4;
+        process p on tx { for (n in 1..2) { slot[n - 1] = n; send(q, 0); recv(q); slot[n - 1] = %d; } }
+        process c on rx {
+          for (n in 1..2) {
+            recv(q); read(q, tx.slot[0], copy[0], words = 2); poll(q);
+            var got: 0..3 = copy[0] == n ? copy[0] : copy[1];
+            deliver(s, 2 * got - 1); deliver(s, 2 * got); send(q, 0); poll(q);
+          }
+        }"""
+    for free in (0, 3):
+        assert "was reused" in check(text % free)
+
+
 def test_the_look_for_progress_without_a_crash_seeks_no_hang_from_each_state(check):
     assert "No run reached" in check("""fabric { crashes = 1; }
         host h crashes { mem n: 0..3000; mem x: bool; }

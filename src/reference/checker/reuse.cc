@@ -2,10 +2,10 @@
 // reused if a remote write changes it after that, and it is used again. If no such thread loads its array, it
 // is enough that a second remote write changes it. A retry can look the same, so runs with faults or repeated
 // packets speak only of the arrays that nothing writes without them. A word of a source array is reused if
-// one of its fields is filled and taken twice. To fill is to change to a value other than the first. A verb
-// takes a word when it is posted. But a `read` may only be polling, so if a thread that makes progress loads
-// where it lands, it takes the word once that is used. Such a thread may scan slots that are only marked as
-// free, so the readers must also have made progress more often than they have taken slots.
+// one of its fields is filled and taken twice. To fill is to change to a value other than the first or a
+// mark. A verb takes a word when it is posted. But a `read` may only be polling, so if a thread that makes
+// progress loads where it lands, it takes the word once that is used. Such a thread may scan slots whose mark
+// varies, so the readers must also have made progress more often than they have taken slots.
 #include "reference/checker/reuse.h"
 
 #include <array>
@@ -51,19 +51,42 @@ uint32_t words_of_slot(const Array& array, const Post& read) {
   return std::max(array.shape.size() > 1 ? array.shape.back() : 1, read.words < array.size ? read.words : 1);
 }
 
-// A bit for each. A word that is no record is one field.
-uint64_t filled_fields(const Program& program, const Array& array, int64_t old, int64_t value) {
-  int64_t initial = array.initial;
-  if (array.type.notation == kNone || program.notations[array.type.notation].fields.empty())
-    return value != old && value != initial ? 1 : 0;
-  uint64_t filled = 0;
+// A word that is no record is one field.
+std::vector<int64_t> fields_of(const Program& program, const Array& array, int64_t word) {
+  if (array.type.notation == kNone || program.notations[array.type.notation].fields.empty()) return {word};
+  std::vector<int64_t> fields;
   for (const auto& [name, type] : program.notations[array.type.notation].fields) {
     const int64_t values = type.high - type.low + 1;
-    filled = 2 * filled + (value % values != old % values && value % values != initial % values ? 1 : 0);
-    for (int64_t* record : {&initial, &old, &value}) *record /= values;
+    fields.push_back(word % values);
+    word /= values;
   }
-  return filled;
+  return fields;
 }
+
+// The values that say something of a slot, and are no message: each is all that some statement ever stores
+// in its field, while another store to the array does vary.
+class SlotMarks {
+ public:
+  void note(const Instruction& store, const std::vector<int64_t>& fields) {
+    std::vector<std::optional<int64_t>>& seen =
+        stored_[store.word.array].try_emplace(&store, fields.begin(), fields.end()).first->second;
+    for (size_t field = 0; field < fields.size(); ++field) {
+      if (seen[field] == fields[field]) continue;
+      seen[field].reset();
+      varying_.insert(store.word.array);
+    }
+  }
+
+  bool has(uint32_t array, size_t field, int64_t value) const {
+    return varying_.contains(array) && std::ranges::any_of(stored_.at(array), [&](const auto& store) {
+             return store.second[field] == value;
+           });
+  }
+
+ private:
+  std::map<uint32_t, std::map<const Instruction*, std::vector<std::optional<int64_t>>>> stored_;
+  std::set<uint32_t> varying_;
+};
 
 struct WitnessedStep final : Observer {
   void reached(uint32_t /*point*/) override { ++statements; }
@@ -120,6 +143,7 @@ class ReuseWitness {
     loaded_.assign(program_.threads.size(), {});
     source_at_.clear();
     readers_.clear();
+    ++runs_;
     loaded_sources_.assign(program_.threads.size(), {});
     idle_ = 0;
     State state;
@@ -147,6 +171,7 @@ class ReuseWitness {
     if (step.kind == StepKind::kThread) {
       note_load(state, step.actor);
       note_post(state, step.actor);
+      note_statement(state, step.actor);
     }
     WitnessedStep effects;
     const Outcome outcome = fabric_.apply(state, step, &effects);
@@ -171,7 +196,11 @@ class ReuseWitness {
     if (!reads_word(at.code)) return;
     const uint32_t address = fabric_.address(state, thread, at.word);
     loaded_[thread][address] = words_[address];
-    if (source_at_.contains(address)) loaded_sources_[thread][address] = source_at_.at(address);
+    if (!source_at_.contains(address)) return;
+    const uint32_t source = loaded_sources_[thread][address] = source_at_.at(address);
+    // The word may have been filled between the post and the sample.
+    if (memory_[address] == memory_[source])
+      fields_[source].posted |= std::exchange(fields_[source].filled, 0);
   }
 
   void note_progress(uint32_t thread) {
@@ -237,15 +266,35 @@ class ReuseWitness {
     return is_again;
   }
 
+  void note_statement(const State& state, uint32_t thread) {
+    const Instruction& at = fabric_.instruction(state, thread);
+    if (at.code == Code::kStore && sources_.contains(at.word.array))
+      marks_.note(
+          at, fields_of(program_, program_.arrays[at.word.array], fabric_.operand(state, thread, at.value)));
+  }
+
+  // A bit for each.
+  uint64_t filled_fields(uint32_t id, int64_t old, int64_t value) const {
+    const Array& array = program_.arrays[id];
+    const std::vector<int64_t> first = fields_of(program_, array, array.initial);
+    const std::vector<int64_t> before = fields_of(program_, array, old);
+    uint64_t filled = 0;
+    for (size_t field = 0; const int64_t now : fields_of(program_, array, value)) {
+      filled =
+          2 * filled + (now != before[field] && now != first[field] && !marks_.has(id, field, now) ? 1 : 0);
+      ++field;
+    }
+    return filled;
+  }
+
   void note_store(uint32_t address, int64_t old, int64_t value) {
     const uint32_t array = fabric_.array_of(address);
-    const uint64_t filled =
-        sources_.contains(array) ? filled_fields(program_, program_.arrays[array], old, value) : 0;
+    const uint64_t filled = sources_.contains(array) ? filled_fields(array, old, value) : 0;
     if (filled == 0) return;
     written_arrays_.insert(array);
     Fields& fields = fields_[address];
     if (!std::exchange(fields.was_filled, true)) idle_ = 0;
-    fields.filled |= filled;
+    if (runs_ > 1) fields.filled |= filled;  // The first run only learns the marks.
   }
 
   void note_reuse(uint32_t address) {
@@ -260,6 +309,8 @@ class ReuseWitness {
   std::set<uint32_t> written_arrays_;
   std::set<uint32_t> open_;
   std::set<uint32_t> reused_;
+  SlotMarks marks_;
+  uint64_t runs_ = 0;
   int64_t budget_ = kMostWitnessSteps;
 
   // Of the run.
