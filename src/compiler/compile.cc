@@ -54,8 +54,20 @@ std::span<const uint8_t> NativeModel::start() {
   return initial_coverage_;
 }
 
-std::string NativeModel::code(CodeEffort effort) const {
-  return source_ ? source_(effort) : write_kernel(plan, layout, table, effort);
+std::unique_ptr<const NativeModule> NativeModel::code(CodeEffort effort) const {
+  // The source would first have to analyse the variant again. So few take at most some 30 ms and 20 MB.
+  constexpr size_t kFewInstructionsOfThreads = 4'000;
+  constexpr size_t kFewInstructions = 300'000;
+  if (!source_) return load_object(effort, write_kernel(plan, layout, table, effort));
+  size_t length = 0;
+  for (const Thread& thread : program.threads) length += thread.code.size();
+  if (effort == CodeEffort::kQuickToRun || length > kFewInstructionsOfThreads)
+    return load_object(effort, source_(effort));
+  try {
+    return load_object(effort, write_kernel(plan, layout, table, effort, kFewInstructions));
+  } catch (const InputError&) {
+    return load_object(effort, source_(effort));
+  }
 }
 
 std::unique_ptr<Expander> NativeModel::expander() const { return pulled_expander(*this, false); }

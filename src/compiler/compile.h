@@ -35,7 +35,7 @@ enum class CodeEffort : uint8_t { kQuickToCompile, kQuickToRun };
 // An object file for this processor. It may take minutes and gigabytes. Throws InputError if it is far more.
 std::string generate_code(const Program& program, Reductions reductions, CodeEffort effort);
 
-// Stands in for generate_code(), and may throw InputError.
+// Stands in for generate_code() where that may take much time or memory, and may throw InputError.
 using CodeSource = std::function<std::string(CodeEffort)>;
 
 // Throws InputError as check_state_width does. The model does not refer to `program`. Thread-safe.

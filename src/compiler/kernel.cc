@@ -167,25 +167,26 @@ class KernelWriter {
 
 }  // namespace
 
-std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table,
-                         CodeEffort effort) {
-  return make_object(effort,
-                     [&](Emitter& code) { KernelWriter(Codegen(plan, layout, code), table).write(); });
+std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table, CodeEffort effort,
+                         size_t most_instructions) {
+  return make_object(
+      effort, [&](Emitter& code) { KernelWriter(Codegen(plan, layout, code), table).write(); },
+      most_instructions);
 }
 
-Kernel::Kernel(const ActionTable& table, std::string_view object)
-    : module(object),
-      start(module.find("start")),
-      scan(module.find("scan")),
-      shape_keys(module.find("shape_keys")),
-      resume(module.find("resume")),
-      forget(module.find("forget")),
-      progress(module.find("progress")),
-      can_be_cut(module.find("can_be_cut")),
-      owes_goal(module.find("owes_goal")),
-      check_finals(module.find("check_finals")) {
+Kernel::Kernel(const ActionTable& table, std::unique_ptr<const NativeModule> code)
+    : module(std::move(code)),
+      start(module->find("start")),
+      scan(module->find("scan")),
+      shape_keys(module->find("shape_keys")),
+      resume(module->find("resume")),
+      forget(module->find("forget")),
+      progress(module->find("progress")),
+      can_be_cut(module->find("can_be_cut")),
+      owes_goal(module->find("owes_goal")),
+      check_finals(module->find("check_finals")) {
   for (size_t index = 0; index < table.actions.size(); ++index) {
-    actions.push_back(module.find(fmt::format("action{}", index)));
+    actions.push_back(module->find(fmt::format("action{}", index)));
   }
 }
 

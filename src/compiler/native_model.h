@@ -34,7 +34,7 @@ class NativeModel final : public Model {
   const ActionTable table;
 
  private:
-  std::string code(CodeEffort effort) const;
+  std::unique_ptr<const NativeModule> code(CodeEffort effort) const;
   std::span<const uint8_t> start();  // Gives the initial coverage.
 
   const CodeSource source_;

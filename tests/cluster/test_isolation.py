@@ -22,21 +22,20 @@ def cluster(start_shared_cluster):
     return start_shared_cluster(1, "--worker-memory", "1G")
 
 
-def long_program(folder, statement):
-    """Within the limits of the language, but LLVM can take gigabytes over it."""
-    body = "\n".join(statement.format(line % 250) for line in range(6_000))
+def long_program(folder):
+    """Within the limits of the language, but its analysis takes most of a gigabyte."""
     path = folder / "long.ring"
-    path.write_text("fabric { }\nhost h { mem x: 0..255; mem y: 0..255; }\n"
-                    f"process p on h {{ var a: mod 251 = any(0, 3); var b: mod 251 = 1;\n{body}\nx = a; }}\n"
-                    "process q on h { var b: mod 251 = 0; b = x; y = b; }\n")
+    path.write_text("fabric { } host h { mem x: 0..3; } process writer on h { x = 1; } "
+                    "process reader on h { %s }" % ("assert(x != 3);" * 6000))
     return path
 
 
 def slow_to_compile(folder):
-    """Within the limits of the language, but LLVM takes minutes over it."""
+    """Within the limits of the language, but its search is large, and LLVM takes minutes over it."""
     path = folder / "slow.ring"
     path.write_text("""fabric { } host h { mem w[64]: 0..3; mem ix[64]: 0..64; }
         process p on h { w[0] = 1; ix[1] = 1; }
+        service counter[3] on h { var n: mod 1000; loop { n += 1; w[2] = n == 0; mfence; } }
         invariant forall (k in 0..3) forall (i in 0..63) forall (j in 0..63)
           h.w[h.ix[i]] < 2 + k % 2 || h.w[h.ix[i]] != h.w[h.ix[j]];""")
     return path
@@ -79,7 +78,7 @@ def test_a_job_delays_no_other_and_leaves_nothing_once_cancelled(cluster, tmp_pa
 
 
 def test_a_variant_that_takes_too_much_memory_to_compile_is_incomplete(cluster, tmp_path):
-    path = long_program(tmp_path, "x = a; a = y + {} % 5;")
+    path = long_program(tmp_path)
     pid = cluster.nodes()["worker-0"]["pid"]
     for command in (["submit", path, "--wait"], ["check", path, "--memory", "1G"]):
         [job] = cluster.jobs(*command)

@@ -36,9 +36,8 @@ std::set<uint32_t> relocations_of(const std::string& object) {
 
 TEST(GeneratedCode, ReachesItsTablesAtAnyDistance) {
   const Program program = build_program(load_variant(RINGCHECK_SOURCE_DIR "/bench/failover-ring.ring"));
-  for (const CodeEffort effort : {CodeEffort::kQuickToCompile, CodeEffort::kQuickToRun}) {
-    EXPECT_THAT(relocations_of(generate_code(program, {}, effort)), testing::ElementsAre(R_X86_64_64));
-  }
+  EXPECT_THAT(relocations_of(generate_code(program, {}, CodeEffort::kQuickToRun)),
+              testing::ElementsAre(R_X86_64_64));
 }
 
 // A column and a queue between two neighbours, all in one word.
@@ -55,16 +54,17 @@ class Spills : public testing::Test {
 
   // Whether the code, given that argument, notes a spill. It must leave the neighbours alone.
   bool spills(int64_t argument, const std::function<void(Emitter&, Value)>& write) const {
-    const NativeModule module(make_object(CodeEffort::kQuickToCompile, [&](Emitter& code) {
-      code.define("run", [&] {
-        write(code, code.argument());
-        code.leave(code.noted(Emitter::kSpillSlot));
-      });
-    }));
+    const auto module =
+        load_object(CodeEffort::kQuickToCompile, make_object(CodeEffort::kQuickToCompile, [&](Emitter& code) {
+                      code.define("run", [&] {
+                        write(code, code.argument());
+                        code.leave(code.noted(Emitter::kSpillSlot));
+                      });
+                    }));
     uint64_t state = 0;
     std::array<uint64_t, 3> notes{};
     const int64_t noted =
-        module.find("run")(&state, reinterpret_cast<uint8_t*>(&notes[2]), argument, nullptr);
+        module->find("run")(&state, reinterpret_cast<uint8_t*>(&notes[2]), argument, nullptr);
     EXPECT_EQ(state & ~components_[0].mask[0], 0U) << argument;
     return noted != 0;
   }

@@ -16,12 +16,13 @@ enum ScanFlag : uint16_t {
 };
 
 // The object file of a Kernel.
-std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table, CodeEffort effort);
+std::string write_kernel(const Plan& plan, const Layout& layout, const ActionTable& table, CodeEffort effort,
+                         size_t most_instructions = kMostInstructions);
 
 struct Kernel {
-  Kernel(const ActionTable& table, std::string_view object);
+  Kernel(const ActionTable& table, std::unique_ptr<const NativeModule> code);
 
-  NativeModule module;
+  std::unique_ptr<const NativeModule> module;
 
   // Takes a blank state to the initial one, and gives a Status.
   NativeFunction start;

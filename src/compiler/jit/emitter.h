@@ -1,4 +1,4 @@
-// A small language for writing native code in C++ syntax, over LLVM's IR builder.
+// A small language for writing native code in C++ syntax.
 //
 // Every value is a 64-bit integer. Constants fold as code is written, and a branch on a constant writes only
 // the side that is taken, so code for features that a variant does not use costs nothing. Not thread-safe.
@@ -6,16 +6,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <initializer_list>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
-struct LLVMOpaqueValue;
-struct LLVMOpaqueBasicBlock;
-struct LLVMOpaqueBuilder;
-struct LLVMOpaqueModule;
-struct LLVMOpaqueType;
+#include "compiler/jit/ir.h"
 
 namespace ringcheck::compiler {
 
@@ -23,13 +20,17 @@ class Emitter;
 
 struct Value {
   Value(int64_t number = 0) : constant(number) {}  // Implicit, so that numbers mix with values.
-  Value(Emitter* owner, LLVMOpaqueValue* value) : emitter(owner), llvm(value) {}
+  Value(Emitter* owner, ir::Operand made_by) : emitter(owner), instruction(made_by) {}
 
-  bool is_constant() const { return llvm == nullptr; }
+  bool is_constant() const { return emitter == nullptr; }
+  bool is_same_as(Value other) const {
+    return emitter == other.emitter && instruction == other.instruction && constant == other.constant;
+  }
+  bool is_bit() const;  // It is no constant, and was made as a truth value.
   bool is(int64_t number) const { return is_constant() && constant == number; }
 
   Emitter* emitter = nullptr;
-  LLVMOpaqueValue* llvm = nullptr;
+  ir::Operand instruction = 0;
   int64_t constant = 0;
 };
 
@@ -63,17 +64,17 @@ Value select(Value condition, Value if_true, Value if_false);
 // A local variable of the function being written. It starts at 0, unless it is made unset.
 class Cell {
  public:
-  Cell(Emitter& emitter, LLVMOpaqueValue* address) : emitter_(&emitter), address_(address) {}
+  Cell(Emitter& emitter, uint32_t number) : emitter_(&emitter), number_(number) {}
   Value get() const;
   void set(Value value) const;
 
  private:
   Emitter* emitter_;
-  LLVMOpaqueValue* address_;
+  uint32_t number_;
 };
 
-using Block = LLVMOpaqueBasicBlock*;
-using Function = LLVMOpaqueValue*;
+using Block = ir::Block*;
+using Function = ir::Function*;
 
 // Every function has this type. `other` is a second array of words, which only some use. The word
 // before `coverage` counts work, and those before that take notes, from slot 0 down.
@@ -83,8 +84,8 @@ class Emitter {
  public:
   using Body = std::function<void()>;
 
-  explicit Emitter(LLVMOpaqueModule* module);
-  ~Emitter();
+  Emitter(ir::Module& module, size_t most_instructions)
+      : module_(module), instructions_left_(most_instructions) {}
   Emitter(const Emitter&) = delete;
   Emitter& operator=(const Emitter&) = delete;
 
@@ -132,21 +133,17 @@ class Emitter {
   void branch(Value condition, Block if_true, Block if_false);
   void dispatch(Value value, const std::vector<std::pair<int64_t, Block>>& cases, Block otherwise);
 
-  // For the operators.
-  LLVMOpaqueBuilder* builder() const { return builder_; }
-  LLVMOpaqueType* word_type() const { return word_; }
-  LLVMOpaqueValue* wide(Value value);
-  LLVMOpaqueValue* truth(Value value);
+  // For values and cells. Throws InputError once the module is too long.
+  Value add(ir::Opcode op, std::initializer_list<Value> operands, uint32_t number = 0);
+  ir::Opcode op_of(Value value) const { return function_->instructions[value.instruction].op; }
 
  private:
-  LLVMOpaqueValue* element(unsigned parameter, LLVMOpaqueType* type, Value index);
+  void end_block(ir::Opcode op, Value operand, std::vector<const ir::Block*> targets);
 
-  LLVMOpaqueModule* module_;
-  LLVMOpaqueBuilder* builder_;
-  LLVMOpaqueType* word_;
-  LLVMOpaqueType* byte_;
-  LLVMOpaqueType* signature_;
+  ir::Module& module_;
+  size_t instructions_left_;
   Function function_ = nullptr;
+  Block block_ = nullptr;
   std::set<Function> abandoning_;  // Those that may.
 };
 

@@ -4,17 +4,22 @@
 #include <llvm-c/LLJIT.h>
 #include <llvm-c/Target.h>
 #include <llvm-c/Transforms/PassBuilder.h>
+#include <sys/mman.h>
 
+#include <algorithm>
 #include <bit>
+#include <cstring>
 #include <memory>
 #include <mutex>
 
 #include "base/error.h"
+#include "base/wire.h"
+#include "compiler/jit/llvm_module.h"
+#include "compiler/jit/quick_code.h"
 
 namespace ringcheck::compiler {
 namespace {
 
-constexpr const char* kQuickPasses = "function(simplifycfg,mem2reg)";
 // Inlining, instcombine and GVN would double the time to compile, and gain nothing that can be measured.
 constexpr const char* kThoroughPasses =
     "function(simplifycfg,mem2reg,early-cse<memssa>,dse,adce,simplifycfg)";
@@ -27,7 +32,7 @@ void check(LLVMErrorRef error) {
 
 using Message = std::unique_ptr<char, decltype(&LLVMDisposeMessage)>;
 
-LLVMTargetMachineRef host_machine(CodeEffort effort) {
+LLVMTargetMachineRef host_machine() {
   static std::once_flag initialised;
   std::call_once(initialised, [] {
     LLVMInitializeNativeTarget();
@@ -41,45 +46,27 @@ LLVMTargetMachineRef host_machine(CodeEffort effort) {
          "LLVM can generate code for this machine");
   // The loader maps each section by itself, at any distance from the others, and cuts short an offset that
   // does not fit. In this model every reference between them is a whole address.
-  return LLVMCreateTargetMachine(
-      target, triple.get(), cpu.get(), features.get(),
-      effort == CodeEffort::kQuickToRun ? LLVMCodeGenLevelLess : LLVMCodeGenLevelNone, LLVMRelocStatic,
-      LLVMCodeModelLarge);
+  return LLVMCreateTargetMachine(target, triple.get(), cpu.get(), features.get(), LLVMCodeGenLevelLess,
+                                 LLVMRelocStatic, LLVMCodeModelLarge);
 }
 
 // LLVM's time grows with the square of a function's length, and with its variables times its blocks. These
-// counts are the same on every machine, so a refusal depends on no clock. Either limit is some minutes' work.
-void refuse_if_too_long(LLVMModuleRef module) {
-  constexpr uint64_t kMostSquaredLength = 4'000'000'000'000;
+// counts are the same on every machine. Either limit is some minutes' work.
+bool is_too_long_for_llvm(const ir::Module& module) {
+  constexpr uint64_t kMostSquaredLength = 2'000'000'000'000;
   constexpr uint64_t kMostVariablesTimesBlocks = 4'000'000'000;
   uint64_t squared_length = 0;
   uint64_t variables_times_blocks = 0;
-  for (auto* function = LLVMGetFirstFunction(module); function != nullptr;
-       function = LLVMGetNextFunction(function)) {
-    uint64_t length = 0;
-    uint64_t variables = 0;
-    for (auto* block = LLVMGetFirstBasicBlock(function); block != nullptr;
-         block = LLVMGetNextBasicBlock(block)) {
-      for (auto* at = LLVMGetFirstInstruction(block); at != nullptr; at = LLVMGetNextInstruction(at)) {
-        ++length;
-        variables += LLVMIsAAllocaInst(at) != nullptr ? 1 : 0;
-      }
-    }
-    squared_length += length * length;
-    variables_times_blocks += variables * LLVMCountBasicBlocks(function);
+  for (const ir::Function& function : module.functions) {
+    squared_length += function.instructions.size() * function.instructions.size();
+    variables_times_blocks += function.cells * function.blocks.size();
   }
-  if (squared_length > kMostSquaredLength || variables_times_blocks > kMostVariablesTimesBlocks) {
-    throw InputError(
-        "the variant would take too long to compile; write a long thread as a loop, and split a long "
-        "invariant or cover into several");
-  }
+  return squared_length > kMostSquaredLength || variables_times_blocks > kMostVariablesTimesBlocks;
 }
 
-}  // namespace
-
-std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write) {
+std::string compile_with_llvm(const ir::Module& written) {
   const std::unique_ptr<LLVMOpaqueTargetMachine, decltype(&LLVMDisposeTargetMachine)> target(
-      host_machine(effort), LLVMDisposeTargetMachine);
+      host_machine(), LLVMDisposeTargetMachine);
   const std::unique_ptr<LLVMOpaqueContext, decltype(&LLVMContextDispose)> context(LLVMContextCreate(),
                                                                                   LLVMContextDispose);
   LLVMTargetMachineRef machine = target.get();
@@ -88,14 +75,9 @@ std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& 
   LLVMSetModuleDataLayout(module, layout);
   LLVMDisposeTargetData(layout);
   LLVMSetTarget(module, Message(LLVMGetTargetMachineTriple(machine), LLVMDisposeMessage).get());
-  {
-    Emitter emitter(module);
-    write(emitter);
-  }
-  refuse_if_too_long(module);
+  translate_for_llvm(written, module);
   LLVMPassBuilderOptionsRef options = LLVMCreatePassBuilderOptions();
-  check(LLVMRunPasses(module, effort == CodeEffort::kQuickToRun ? kThoroughPasses : kQuickPasses, machine,
-                      options));
+  check(LLVMRunPasses(module, kThoroughPasses, machine, options));
   LLVMDisposePassBuilderOptions(options);
   char* error = nullptr;
   LLVMMemoryBufferRef buffer = nullptr;
@@ -105,27 +87,82 @@ std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& 
   return object;
 }
 
-NativeModule::NativeModule(std::string_view object) {
-  LLVMOrcLLJITBuilderRef builder = LLVMOrcCreateLLJITBuilder();
-  LLVMOrcLLJITBuilderSetJITTargetMachineBuilder(
-      builder,
-      LLVMOrcJITTargetMachineBuilderCreateFromTargetMachine(host_machine(CodeEffort::kQuickToCompile)));
-  check(LLVMOrcCreateLLJIT(&jit_, builder));
-  LLVMOrcJITDylibRef library = LLVMOrcLLJITGetMainJITDylib(jit_);
-  LLVMOrcDefinitionGeneratorRef process_symbols = nullptr;  // For memcpy and memset.
-  check(LLVMOrcCreateDynamicLibrarySearchGeneratorForProcess(
-      &process_symbols, LLVMOrcLLJITGetGlobalPrefix(jit_), nullptr, nullptr));
-  LLVMOrcJITDylibAddGenerator(library, process_symbols);
-  check(LLVMOrcLLJITAddObjectFile(
-      jit_, library, LLVMCreateMemoryBufferWithMemoryRangeCopy(object.data(), object.size(), "variant")));
+class LlvmCode final : public NativeModule {
+ public:
+  explicit LlvmCode(std::string_view object) {
+    LLVMOrcLLJITBuilderRef builder = LLVMOrcCreateLLJITBuilder();
+    LLVMOrcLLJITBuilderSetJITTargetMachineBuilder(
+        builder, LLVMOrcJITTargetMachineBuilderCreateFromTargetMachine(host_machine()));
+    check(LLVMOrcCreateLLJIT(&jit_, builder));
+    LLVMOrcJITDylibRef library = LLVMOrcLLJITGetMainJITDylib(jit_);
+    LLVMOrcDefinitionGeneratorRef process_symbols = nullptr;  // For memcpy and memset.
+    check(LLVMOrcCreateDynamicLibrarySearchGeneratorForProcess(
+        &process_symbols, LLVMOrcLLJITGetGlobalPrefix(jit_), nullptr, nullptr));
+    LLVMOrcJITDylibAddGenerator(library, process_symbols);
+    check(LLVMOrcLLJITAddObjectFile(
+        jit_, library, LLVMCreateMemoryBufferWithMemoryRangeCopy(object.data(), object.size(), "variant")));
+  }
+  ~LlvmCode() override { check(LLVMOrcDisposeLLJIT(jit_)); }
+
+  NativeFunction find(const std::string& name) const override {
+    LLVMOrcExecutorAddress address = 0;
+    check(LLVMOrcLLJITLookup(jit_, &address, name.c_str()));
+    return std::bit_cast<NativeFunction>(address);
+  }
+
+ private:
+  LLVMOrcLLJITRef jit_ = nullptr;
+};
+
+class MappedCode final : public NativeModule {
+ public:
+  explicit MappedCode(QuickCode code)
+      : functions_(std::move(code.functions)),
+        size_(code.bytes.size()),
+        bytes_(static_cast<char*>(
+            mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))) {
+    if (bytes_ == MAP_FAILED) throw std::bad_alloc();
+    void* (*const copier)(void*, const void*, size_t) = std::memcpy;
+    std::ranges::copy(code.bytes, bytes_);
+    std::memcpy(bytes_, &copier, sizeof copier);
+    ensure(mprotect(bytes_, size_, PROT_READ | PROT_EXEC) == 0,
+           "this process may run the code that it makes");
+  }
+  ~MappedCode() override { munmap(bytes_, size_); }
+
+  NativeFunction find(const std::string& name) const override {
+    return std::bit_cast<NativeFunction>(bytes_ + functions_.at(name));
+  }
+
+ private:
+  std::map<std::string, uint32_t> functions_;
+  size_t size_;
+  char* bytes_;
+};
+
+bool is_for_llvm([[maybe_unused]] CodeEffort effort) {
+#ifdef __x86_64__
+  return effort == CodeEffort::kQuickToRun;
+#else
+  return true;
+#endif
 }
 
-NativeModule::~NativeModule() { check(LLVMOrcDisposeLLJIT(jit_)); }
+}  // namespace
 
-NativeFunction NativeModule::find(const std::string& name) const {
-  LLVMOrcExecutorAddress address = 0;
-  check(LLVMOrcLLJITLookup(jit_, &address, name.c_str()));
-  return std::bit_cast<NativeFunction>(address);
+std::string make_object(CodeEffort effort, const std::function<void(Emitter&)>& write,
+                        size_t most_instructions) {
+  ir::Module module;
+  Emitter emitter(module, most_instructions);
+  write(emitter);
+  if (is_too_long_for_llvm(module))
+    ir::refuse_as_too_long();  // Before any search, since a large one needs it.
+  return is_for_llvm(effort) ? compile_with_llvm(module) : wire::encode(compile_quickly(module));
+}
+
+std::unique_ptr<const NativeModule> load_object(CodeEffort effort, std::string_view object) {
+  if (is_for_llvm(effort)) return std::make_unique<LlvmCode>(object);
+  return std::make_unique<MappedCode>(wire::decode<QuickCode>(object).value());
 }
 
 }  // namespace ringcheck::compiler

@@ -149,7 +149,7 @@ Value Column::passing(Value elements, BitField field, const RangeTest& test) con
   };
   const Value fields = elements >> field.shift;
   const Value low = test.low * static_cast<int64_t>(lowest);
-  const bool is_one_value = test.low.llvm == test.high.llvm && test.low.constant == test.high.constant;
+  const bool is_one_value = test.low.is_same_as(test.high);
   const Value inside =
       is_one_value ? ~((((fields ^ low) & rest) + rest) | (fields ^ low))
                    : at_least(fields, low) & at_least(test.high * static_cast<int64_t>(lowest), fields);
