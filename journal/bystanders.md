@@ -32,8 +32,8 @@ A stored state that steps of the fabric lead to from another stored state adds n
 | rule, each on top of those above | fewer states |
 |---|---|
 | A `revoke` pulls only for its region, where its wait had made a step of every event; and an explicit queue pair shows only the arrays of its next steps. These were not counted singly. | `faa-revoke` 4.06 times, and 5.41 with two faults |
-| [Subsumed steps](../docs/design/pulling.md#subsumed-steps) | `cursor-rewind` 2.74, and 1.17 with a death; `faa-revoke` 1.09 and 1.41; `mpsc-tickets` 1.04 and 1.27; `stripes-flush` 1.19; `failback-arm` 1.14; `shared-inbox` 1.08; `duplex-credits` 1.01 |
-| [Early credits](../docs/design/pulling.md#early-credits) | `cursor-rewind` with a death 1.65; `standby-replay` 2.55 if marks are off; `srd-reorder` and `stripes-flush` 1.01 to 1.02 |
+| [Subsumed steps](../docs/design/reductions.md#further-rules) | `cursor-rewind` 2.74, and 1.17 with a death; `faa-revoke` 1.09 and 1.41; `mpsc-tickets` 1.04 and 1.27; `stripes-flush` 1.19; `failback-arm` 1.14; `shared-inbox` 1.08; `duplex-credits` 1.01 |
+| [Early credits](../docs/design/reductions.md#further-rules) | `cursor-rewind` with a death 1.65; `standby-replay` 2.55 if marks are off; `srd-reorder` and `stripes-flush` 1.01 to 1.02 |
 
 Looking for subsumed steps takes 1 to 6% of a state, and for credits up to 4%. So `duplex-credits` and `srd-reorder` gain nothing.
 

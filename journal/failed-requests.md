@@ -58,7 +58,7 @@ the manual's contract there, and `ownership = true` does not say so, since it wa
 |---|---|
 | Prove from the text that no buffer is reused early. | Not built. `failback-arm` is right only by its count of open requests. |
 | Let a poll pull the time-out, and a later step the completion. | Not built. A state in which an end has failed unnoticed is what pulling avoids. |
-| Completions at once, unless the direction has [late errors](../docs/design/merging.md#failed-requests). | Kept. Such a direction has the very states that it had. |
+| Completions at once, unless the direction has [late errors](../docs/design/reductions.md#small-steps). | Kept. Such a direction has the very states that it had. |
 | Under late errors, one event for each request: "time out with this one as the oldest, and complete it". | Kept. The other completions stay pending until a poll pulls them. |
 | Complete a failed request eagerly, once nobody will poll and it has nothing left to do. | Kept. Otherwise the number of those would stay in the state for good. |
 

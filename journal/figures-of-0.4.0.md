@@ -63,7 +63,7 @@ A job of 42 s on one core took 43 s on a full cluster.
 | 989 | `--size 0.4`, on an earlier build and plan | 243, 8.4e10 planned | stopped at 560 s | |
 
 The full night has not run whole, and its target of 8 minutes on 1,000 machines is missed. On 989, the fleet searched up to 3.5e8 states a second.
-Of the jobs, 219 had ended by 497 s, 21 were cancelled for passing a [limit of the dead values](../docs/design/dead-values.md), and three were still running. Their answers were not checked.
+Of the jobs, 219 had ended by 497 s, 21 were cancelled for passing a [limit of the dead values](../docs/design/reductions.md#dead-values), and three were still running. Their answers were not checked.
 
 Large groups lose time at each level's barrier. With 4e5 states a level, a member searches at 61% of one thread's speed in a group of 8, and at 35% in a
 group of 35. A level of a large group takes 20 ms or more, so a job of 20,000 levels takes minutes on any fleet.
@@ -97,7 +97,7 @@ Each job ran on one thread of `check`, as in `bench/cpu`, with 0.3.0 and 0.2.0 o
 | held out: `locked-ring`, `replica-chain`, `shared-credits` | 6.6 | 8.1; 9.5; 5.5 | 10 at the median, missed |
 | held out: `gpu-inbox`, `claimed-tasks`, `mirrored-log` | 2.4 | 26; 27; 5.9 | 10 at the median |
 
-A [pulled](../docs/design/pulling.md) state costs 1 to 8 µs, against under 1 µs in 0.2.0, so the gain in time is smaller than the gain in states.
+A [pulled](../docs/design/reductions.md#pulled-steps) state costs 1 to 8 µs, against under 1 µs in 0.2.0, so the gain in time is smaller than the gain in states.
 The default should take at most 1.3 times as long as `--exhaustive`, and 0.2 s. Two `standby-replay` jobs took 1.5 times in those runs, and 1.15 times
 in three further pairs on one machine.
 

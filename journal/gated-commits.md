@@ -30,7 +30,7 @@ Its receiver posts behind its stores, which made a step of every commit.
 |---|---|---|
 | before | 115,293,498 | 95 |
 | only the commit that sends a post is a step | 89,969,778 | 74 |
-| and [gated commits](../docs/design/pulling.md#gated-commits) | 4,529,257 | 65 |
+| and [gated commits](../docs/design/reductions.md#further-rules) | 4,529,257 | 65 |
 
 The first alone made the search in smaller steps needless, since the hang now shows soon enough after its busy state. Gated commits have been seen to gain on this family only. They need a peer that reads only after a handshake by notices.
 

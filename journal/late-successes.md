@@ -22,7 +22,7 @@ A dead adapter made no `OK` [until fabric 6](bugs/050-k6-runs-that-the-model-lac
 | option | outcome |
 |---|---|
 | Search the step on every end that is closed. | Not built. It would give each such end late errors. |
-| Search it only where it [cannot move ahead of the error](../docs/design/merging.md#failed-requests). | Kept. |
+| Search it only where it [cannot move ahead of the error](../docs/design/reductions.md#small-steps). | Kept. |
 | Let a queue pair be explicit while a late success is possible. | Not built. |
 | A `close` pulls each number of served requests, where it pulled each number of acknowledged ones. An error completion conflicts with its request's acknowledgement, and is no step after it. | Kept. |
 

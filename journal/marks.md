@@ -1,6 +1,6 @@
 # Marks
 
-Each lag of a consumer was a state, and multiplied what a failover leaves. [Marks](../docs/design/marks.md) let a proof's reader run at once, and check for races afterwards.
+Each lag of a consumer was a state, and multiplied what a failover leaves. [Marks](../docs/design/reductions.md#marks) let a proof's reader run at once, and check for races afterwards.
 Times are from a build with little optimisation, on a busy machine.
 
 ## The first version

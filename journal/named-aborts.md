@@ -39,7 +39,7 @@ No example changed, so none needs names.
 
 ## The reductions
 
-A fault can be put off, since that excuses less. A mistake cannot. [The argument](../docs/design/pulling.md#aborts) leaves four conditions. Each has a planted bug that gives a false `safe`, and that a test catches:
+A fault can be put off, since that excuses less. A mistake cannot. [The argument](../docs/design/reductions.md#pulled-steps) leaves four conditions. Each has a planted bug that gives a false `safe`, and that a test catches:
 
 | condition | caught by |
 |---|---|

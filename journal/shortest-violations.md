@@ -40,7 +40,7 @@ Rests and their judging were a quarter to three quarters of a state.
 | Use sure steps, and judge only the last level in full: a hang that was put off is still there. | Not built. It is sound, but each job whose shortest violation is a hang is searched twice, and the early trace does not tell which those are. `standby-replay`'s is an assertion, and its shortest a hang. |
 | Prune by a lower bound on the steps to a violation. | Not built. Any `deliver` may fail, so the bound is a few steps, and most early traces are 2 to 4 times too deep. |
 | Do not store the last level. | Not built. It has 3 to 21% of the states, and storing is under a tenth of their cost. |
-| [Due deliveries](../docs/design/pulling.md#due-deliveries) | Built. It asks only the state in hand. |
+| [Due deliveries](../docs/design/reductions.md#further-rules) | Built. It asks only the state in hand. |
 
 | job | states with a due delivery | gain of its middling search |
 |---|---|---|

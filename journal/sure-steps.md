@@ -3,7 +3,7 @@
 ## The problem
 
 Finding a state's rests and judging them took 32 to 92% of its time. Beside a link failure, a time-out cuts a queue of n requests in about n²/2 ways, so 120 unsignaled writes cost 3.5 to 10 ms a state.
-A search by levels needs each hang in the first state that has it. A proof needs it in only one. [pulling.md](../docs/design/pulling.md#sure-steps) has the rule and its argument.
+A search by levels needs each hang in the first state that has it. A proof needs it in only one. [pulling.md](../docs/design/reductions.md#further-rules) has the rule and its argument.
 
 ## The options
 

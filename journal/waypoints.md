@@ -55,7 +55,7 @@ holds few levels. A search one state wide pays about as much for its walk as for
 
 ## Pulled steps, and a guide that learns
 
-With [pulled steps](../docs/design/pulling.md), eight steps change 10 to 30 bytes, and the distance in bytes stopped working. On real machines
+With [pulled steps](../docs/design/reductions.md#pulled-steps), eight steps change 10 to 30 bytes, and the distance in bytes stopped working. On real machines
 two of the nights' violations turned exact and searched twice. faa-revoke shows it at 2.3e6 states: from a waypoint of only 44,868
 states, a beam of 144,631 began with all of them and still lost the run. So the guide was at fault, and not the choice of starts.
 

@@ -4,7 +4,7 @@ State: open
 
 **Found by** the comparison of random variants.
 
-**How it showed.** In one state of random variant 5034722, the search finds `overflow`, and without [due deliveries](../../docs/design/pulling.md#due-deliveries) also `range`. The comparison demands the same findings of each state. The variant is `stuck` far earlier, so no verdict or depth was wrong.
+**How it showed.** In one state of random variant 5034722, the search finds `overflow`, and without [due deliveries](../../docs/design/reductions.md#further-rules) also `range`. The comparison demands the same findings of each state. The variant is `stuck` far earlier, so no verdict or depth was wrong.
 
 **Cause.** Not traced. By reading, such a state takes its failing events in one order and with no error, where its quiet successors would branch.
 

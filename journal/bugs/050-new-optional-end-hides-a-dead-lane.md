@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The end of a goal's thread served the goal, so any run to it was a way out. With one goal the bug does not show, since some `progress` must stay within reach.
 
-**Fix.** Such an end is [avoidable](../../docs/design/stuck.md#avoidable-ends), as an `abort` is. A new step comes where the service turns towards it, and the search for that service's goal stops there. Traces of fabrics 1 to 5 have no such step.
+**Fix.** Such an end is [avoidable](../../docs/design/reductions.md#hangs), as an `abort` is. A new step comes where the service turns towards it, and the search for that service's goal stops there. Traces of fabrics 1 to 5 have no such step.
 
 **Options.** The search for fair cycles could find these hangs, but it takes one core and literal steps, so large variants would lose their verdicts.
 A second search with a false `assume` in place of the end would miss all that follows a service that surely ends, and its traces would not replay.

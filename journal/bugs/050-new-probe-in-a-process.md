@@ -11,7 +11,7 @@ Found by a tester of the fixes to `abort` (a model). The same thread is `stuck` 
 **Cost.** A process that may idle beside its `abort` needs `fair abort`. That changed 2 litmus lines, where we had [guessed 15](../when-a-protocol-may-give-up.md).
 
 **What the fix broke.** A checker of it (a model) found that a ring lost its verdict if its consumer busy-polls and its producer, a process, aborts at an error. The hasty search doubted each cycle, unless a thread that used only words stood still in it, so the job took every step.
-It now drops a cycle with no quiet state, and one that starves any thread whose waits no eager step can change. [The design](../../docs/design/stuck.md#avoidable-ends) has the argument. The rule is the same.
+It now drops a cycle with no quiet state, and one that starves any thread whose waits no eager step can change. [The design](../../docs/design/reductions.md#hangs) has the argument. The rule is the same.
 
 | slots, messages | states under the old rule | with every step | now |
 |---|---|---|---|

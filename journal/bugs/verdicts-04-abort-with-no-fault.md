@@ -21,7 +21,7 @@ No such list can be complete. I also considered proving from the code that a rin
 
 **The fix.** The guess is deleted. Every `abort` of a service that can loop or wait before it is judged, unless the service still owes a message or can mark progress, and whether it owes one
 is read from the state. The cost is avoided by a first, *hasty* search with all reductions, which trusts such an `abort` only where no thread can move for ever. Elsewhere it is undecided, and the
-search is repeated with every step. [The design](../../docs/design/stuck.md#avoidable-ends) has the argument. A proof for any length no longer refuses these variants.
+search is repeated with every step. [The design](../../docs/design/reductions.md#hangs) has the argument. A proof for any length no longer refuses these variants.
 
 While writing that argument I found that parts would lose a hang: one part fails the path on which another may idle for ever before it times out and aborts. So where parts share a path that can fail, one that comes to such an `abort` hands over to the whole. Six such rings took 690 states, and now do not end in practice; I found no simple rule that tells when none of their threads can idle.
 

@@ -34,7 +34,7 @@ That is mended where the thread that must give up uses only words and `failed`, 
 ## The search for a hidden hang
 
 The hang on Arm and the watchdog that posts are both mended by one more search, with every step and only to the depth of the violation, which is kept meanwhile.
-[The design](../../docs/design/stuck.md#hangs-that-show-late) has the rule.
+[The design](../../docs/design/reductions.md#hangs) has the rule.
 
 | option | why not |
 |---|---|

@@ -9,6 +9,6 @@ Found by a tester who read the reductions (a model). It was a false `safe`, with
 
 **Fix.** That step counts as a wait. I read the other rows that wait, and found one more that is on no queue pair and waits for others: the end of a `revoke`. It counts too, though I know no ring that it decides.
 
-**Cost.** Such a service's `abort` now makes the search [hasty](../../docs/design/stuck.md#avoidable-ends). No example or ring of the nights has one.
+**Cost.** Such a service's `abort` now makes the search [hasty](../../docs/design/reductions.md#hangs). No example or ring of the nights has one.
 
 **Test.** `abort-behind-a-lock-is-no-way-out.ring`, which the build before calls `safe`.

@@ -48,7 +48,7 @@ bool is_unwatched(const Program& program, const Usage& usage, uint32_t pair) {
          std::ranges::all_of(usage.ends[2 * pair + 1].posts, is_harmless);
 }
 
-// For a queue pair that is unwatched. See "Steps that stay explicit" in docs/design/pulling.md.
+// For a queue pair that is unwatched. See compiler/pull/backlog.cc.
 bool always_pulls_writes(const Plan& plan, uint32_t pair) {
   const auto persists = [&](const Post* post) { return plan.program.arrays[post->remote.array].persistent; };
   return plan.reductions.applies(Reduction::kPulledSteps, pair) && !plan.usage.resets_either_end(2 * pair) &&

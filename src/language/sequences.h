@@ -1,4 +1,4 @@
-// What a Program whose length is `any` must be like. docs/design/any-length.md argues the rules.
+// What a Program whose length is `any` must be like. compiler/forms/form_model.cc argues the rules.
 //
 // Each expression is plain, or is *wide*: `range.sequence` is its class. A wide one is a plain number, plus
 // at most one cell or length of that class, less at most one. Native code holds it as level * kLevel + r.

@@ -1,4 +1,4 @@
-// The merged steps, or actions. docs/design/merging.md says what each stands for. Both engines use these
+// The merged steps, or actions. plan.cc says what each stands for. Both engines use these
 // names, so that a path found by one can be followed on the other.
 #pragma once
 

@@ -1,3 +1,25 @@
+// A post that waits in the store buffer lets its thread run ahead, which multiplies states. So the search
+// makes the post wait for the buffer to empty, in two cases.
+//
+// **Every store that can be in the buffer is unseen**, so it can reach memory just before the post. A store
+// is unseen if nothing else writes its word, and only its own thread, a `final` or its own thread's
+// `write_from` reads it. The last needs an end where no other thread posts, no `fence` holds a request, and
+// nothing else writes a source: nothing can then hold up the adapter's reads of the old value, so they can
+// move forward with the store. No store is unseen if its thread posts on an end that can fail, and that also
+// shares its completion queue, has that queue tested two-way, can fall silent, is reset by another thread, or
+// is `srd` and tested by `drained`. Nor is one if the thread has a buffered call that another thread sees, or
+// whose receive a notice can miss. Any other such call only lets an accept go on, so it can as well show
+// early.
+//
+// **Every step up to the next `mfence`, `close` or `settle` can be put off** until the buffer is empty. These
+// can, except under `--all-kinds`, or if they order loads under `arm`:
+//
+// - a store, `any`, `choose` and `abort`, and a load of a word that nothing else writes;
+// - a `deliver`, post, `poll` or test that only waits, if no other thread uses or resets that stream or send
+//   queue, and its completion queue is not shared;
+// - except under `arm`, a guard that waits for a rising word, as `await (sent - head < SLOTS)` does, since it
+//   stays true once it is. A word rises if only one inline write changes it, with a value that never falls,
+//   on a queue pair that places in order and is never reset.
 #include "merge/buffered_posts.h"
 
 #include <algorithm>

@@ -3,7 +3,7 @@
 //
 // A fence holds a thread's later steps back until its earlier stores are in memory. That loses no run if the
 // stores can be moved earlier, because nothing else can tell when they reach memory; or if the later steps
-// can be moved later, because nothing else can change or see them. docs/design/merging.md has the argument.
+// can be moved later, because nothing else can change or see them. buffered_posts.cc has the argument.
 #pragma once
 
 #include <set>

@@ -1,5 +1,6 @@
 // Finds the *credits*: words that only grow, and of which threads only wait for enough. Placing one can only
-// open a guard, so a proof does it at once. docs/design/pulling.md has the argument. Immutable once built.
+// open a guard, so a proof does it at once. compiler/pull/early_credits.h has the argument. Immutable once
+// built.
 #pragma once
 
 #include "merge/dead/lookup.h"

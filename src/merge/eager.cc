@@ -1,3 +1,44 @@
+// Which steps of threads are eager. An *eager* step stays enabled and takes nothing from others, so any run
+// can be reordered to take it early.
+//
+// A test *only waits* if it is the first step of an `await` or a `when`, and the guard fails when it is
+// false. It can tell that something has happened, never that it has not. Any other test is *two-way*.
+//
+// These are eager:
+// - Store, unless `cpu = sc`: always. Only its thread sees the store buffer. The commit is explicit.
+// - Load, if no other thread and no adapter writes the array. The value cannot change meanwhile.
+// - A fence, the wait of `settle`: always. They change nothing that others see. Under `arm`, ordering loads
+//   early leaves more old values to load.
+// - `deliver`, if no other thread delivers on the stream. Nothing else reads the stream.
+// - Post, if on that end no other thread posts, tests `has_room`, or tests `has_completion` two-way. It only
+//   enables the fabric. A post before an error gives the same completion as one after it, and the extra
+//   packets may vanish.
+// - `poll`, if on that end no other thread polls, tests `has_completion`, or tests `has_room` two-way. It
+//   only makes room.
+// - `recv`, if on that end no other thread receives or tests `has_notice`. It only makes room.
+//
+// These stay explicit all the same:
+//
+// - A step within a guard, and one step of each loop. So a small step is finite, and the fabric can always
+//   become quiet while the threads stand still.
+// - Under `when_full = overflow`, a post and a `poll` of different threads on one end, since their order
+//   decides whether it overflows.
+// - Stores, posts and `recv` of a thread that *may pause*, which means that the quiet state before them
+//   matters. That is a service if the variant has a `final`, and any thread if another tests `quiet()` or
+//   there is an avoidable end.
+// - Under `ownership`, the posts, polls and stores to owned words of an end, if several threads take them.
+// - A `deliver` on a host that can crash. A crash wipes out each other eager step, but for the packets of a
+//   post, which may vanish.
+// - A post on an end that can fall silent, since on an end in error it gives a completion only before then.
+// - A step at which its thread has left a timer, since a longer one can expire just then.
+// - Every step of a thread, in a search that must keep each fair run.
+//
+// A `choose` is one step with the first step of the guard that it picks: picking can be put off, since a
+// guard that fails commits to nothing. One that fails at its first step is no step.
+//
+// `quiet()` is always the first step of a guard, and only waits, so it cannot tell that an eager step of the
+// fabric was taken early. Eager steps of other threads leave a quiet state quiet. The moves of
+// buffered_posts.cc happen while a store buffer is not empty, so they cross no quiet state.
 #include "merge/eager.h"
 
 #include <algorithm>

@@ -1,3 +1,19 @@
+// A permitted `abort` or a false assumption ends its run. That is a way out, unless it is *avoidable*: a fair
+// run might put it off for ever. An assumption is avoidable if its thread can loop or wait before it, and an
+// `abort` unless it is `fair`. A search that meets one and no progress looks for a fair cycle in all that it
+// saw.
+//
+// The searches:
+// - The *hopeful*, with which a job begins. To it, such an `abort` is a reason to begin again. It keeps every
+//   reduction.
+// - A proof, if no thread can move for ever. To it, such an `abort` is a way out. It keeps every reduction.
+// - The *hasty*. To it, such an `abort` is a way out, if no fair cycle shuns it. It keeps pulled and eager
+//   steps, but each thread may pause.
+// - That of every fair run, if a hasty one is undecided, and beside any avoidable assumption. To it, such an
+//   `abort` is the same. It keeps dead values, and eager steps of the fabric.
+//
+// `src/language/passes/clock.cc` and `picks.cc` have the exceptions beside a timer that is held back.
+//
 // Eager steps of threads and pulled steps leave out quiet states, on which fairness depends. A search that
 // must keep each fair run has only eager steps of the fabric and posts as fences, which move steps between
 // one quiet state and the next, and dead values, since a fair set stays so as it grows. A variant with an

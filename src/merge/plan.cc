@@ -1,3 +1,69 @@
+// Which steps of queue pairs are eager; eager.cc has those of threads.
+//
+// Steps that touch memory are always explicit: fetching, placing, running an atomic, sampling, returning a
+// result and draining a device queue. So is Answer, which rules out a time-out.
+//
+// Transmitting is always eager. A packet has no effect until it is accepted, and after an error it may
+// vanish, as if it had not been sent.
+//
+// Accepting, and an acknowledgement that returns nothing, only enable others. They are eager on a direction
+// where all this holds:
+//
+// - Neither end can go into error or be reset. If the direction carries keys, both its ends count as able to
+//   fail.
+// - There is no `write_from`, `settle`, overtaking, pool, shared completion queue, send that revokes, or read
+//   of device memory.
+// - No doorbell of the requester's adapter can be outrun, since an accept shows that adapter its receives.
+// - No two-way test sees completions, room or early notices.
+//
+// Of the other steps:
+// - `post_recv`: Explicit, since a receive that is given early can no longer be missed. So is `recv` on `srd`
+//   or `ud`, or under `rnr = fail` without a pool.
+// - Accepting an atomic, under `atomics = any`: Timed like accepting a read. Its update goes ahead of later
+//   packets whenever they are accepted, and takes no place. But it can hold up a notice or a flush. So no
+//   notice moves eagerly there, and with a flush the direction is not eager. Nor is any direction with a
+//   ranged or persistent flush.
+// - Raising a notice: Eager, unless `has_notice` or `drained` is tested two-way, an adapter's death can lose
+//   it, or a send revokes. It is then delayed eagerly, which only lets others go on. Where only sends follow
+//   it and its place is not needed, a delay changes nothing, so placing it is one explicit step.
+// - Land: A step of its own only where that can show. It cannot if every result is dead. Nor can it on an
+//   eager direction whose results are single words that land in order with no fence waiting, since their
+//   acknowledgements follow at once. Where it is a step, a request whose result has landed is acknowledged
+//   like a write.
+// - A `poll` of a shared queue: Explicit, since it picks an end. So is a post there if the queue can overrun
+//   and the end can fail, since it then makes a completion.
+// - A post, `poll` or `recv` on an end that another thread resets: Explicit, since a reset takes away room,
+//   completions and notices. Transmitting stays eager: stale packets vanish newest first, which undoes it.
+// - Any step of an `srd` or `ud` queue pair: Explicit. Posts, `poll` and `recv` are as usual, except a post
+//   on an `srd` end whose `drained` another thread tests, which it can make false again.
+//
+// A failed request's completion is eager. It only enables a `poll` or a test that waits, and all that the
+// request could still do is transmit or land a dead result. The exception is a direction with *late errors*:
+//
+// - `has_completion` is tested two-way. An eager completion would hide an empty queue between two error
+//   completions.
+// - The end can fall silent. An eager completion would hide a death that keeps the rest from coming.
+// - It has a `write_from`. An eager completion would hide a source that is read after the error.
+// - It has late successes, or is `srd` and is closed. An eager completion would hide an `OK`, or a result
+//   that lands, after the error.
+// - A result is live, and `failed` or `drained` is tested or either end resets. An eager completion would
+//   hide a result that lands between a time-out and its completion.
+// - Its shared completion queue can overrun. An eager completion would hide nothing; but the eager step could
+//   fail, and both engines must meet the same violation.
+//
+// An end that is closed, denies a key or loses its adapter can still acknowledge what was served by then.
+// Those steps were enabled just before the error too, and moving them there only enables others. So the
+// search leaves them out, except on a direction with *late successes*, where the move could show:
+//
+// - `has_completion` is tested two-way, or `has_room` is and an acknowledgement frees a place;
+// - a result is live, or a fence can wait for one;
+// - the shared completion queue can overrun;
+// - the queue pair is `ud`, where `unplaced` can hold up an acknowledgement until the error.
+//
+// An eager step can meet a violation before another thread has met one of another kind. The verdict is the
+// same, but `--all-kinds` has no eager steps of threads, so its depths are greater. A bound is reported if it
+// made a small step wait, or made `has_room` false. On an eager direction, requests back up in the placement
+// queue first, so that is the queue that is named.
 #include "merge/plan.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Which steps of a program merge, and which of its values are dead. docs/design/merging.md argues each rule.
+// Which steps of a program merge, and which of its values are dead. plan.cc argues each rule.
 //
 // The plan only decides. Each engine carries the decisions out in its own way. A plan is immutable once made,
 // and points into its program.
@@ -44,7 +44,7 @@ struct Direction {
   bool shows_time_outs = false;       // Under `srd`, a test can tell that a request has timed out.
 };
 
-// What the search for `stuck` makes of an avoidable end. See docs/design/stuck.md.
+// What the search for `stuck` makes of an avoidable end. See hang_graph.cc.
 enum class Cuts : uint8_t {
   kWaysOut,  // There is none, or no run can put one off.
   kDoubted,  // It leaves the state undecided.

@@ -1,5 +1,5 @@
 // Which threads a proof lets run ahead on the strength of marks, and what the rest of a plan must then leave
-// as it is. docs/design/marks.md has the argument. Immutable once built.
+// as it is. compiler/marks/marker.cc has the argument. Immutable once built.
 #pragma once
 
 #include <vector>

@@ -64,7 +64,7 @@ struct QueueWidths {
 struct Reductions {
   uint32_t switched_off = 0;  // The bit_of() each.
   // What it does without, of Preserved. One that waives fair runs is *hasty*: beside an avoidable `abort` it
-  // is undecided where a reduction could hide a hang. Only the fast engine can be. See docs/design/stuck.md.
+  // is undecided where a reduction could hide a hang. Only the fast engine can be. See hang_graph.cc.
   uint8_t waived = 0;
   uint64_t unmarked = 0;  // The bit_of_array() each on which no load leaves a mark.
   QueueWidths widths;     // Who sets any must heed Points::kTooNarrow.

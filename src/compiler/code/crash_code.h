@@ -13,6 +13,4 @@ void disown_unflushed(const Codegen& codegen, EndId requester);
 void flush_to_media(const Codegen& codegen, EndId requester, Value entry);
 void write_back(const Codegen& codegen, uint32_t array, Value index);
 
-// Whether all the hosts that could deliver the stream are down.
-
 }  // namespace ringcheck::compiler

@@ -1,3 +1,34 @@
+// A quiet state that is not done is `stuck` if it has no *way out*: a run without faults or discards that
+// makes progress. In CTL, that is AG (quiet and not done → EF progress), where EF ranges over such runs. So
+// each such state that pulled steps ask about gets a nested search. That finds a way out, or finds none, or
+// passes its limit and is *undecided*. The answer depends on the state alone.
+//
+// A way out may not cross a failed path or a disconnected queue pair, so the search makes their responders
+// act as if they were in error. Any delivery or end of a process is one, while those are owed. After that the
+// question is asked for each goal. `src/language/passes/duties.cc` says where it is asked sooner, and why
+// that is enough. Threads that share nothing, by the rules for parts, are in different *components*, which
+// are searched one by one. Heartbeats thus add states, where they would multiply them.
+//
+// - The walk. Takes one step after another, other than those that change nothing, until it goes round a cycle
+//   or meets the fingerprint of an earlier walk. It decides nearly every state. Its limit is 128 steps.
+// - The chain. Searches depth-first until it meets a state with a higher hash than its root, and begins again
+//   from there. Long segments are memoised by whole states, so the states along a long way out share one
+//   search, and no hash can collide. Its limit is 128 MiB for a segment: 3.7 million states of 8 bytes, or
+//   32,000 of 4,096.
+// - The short search. Searches depth-first, only to find a small hang. Its limit is 128 states; more for a
+//   few roots, picked by hash.
+//
+// A state is always decided if all that each component can reach from it, without a fault or progress, fits
+// in one segment.
+//
+// A level can have millions of states that the chain finds stuck or undecided, and each can take a second. So
+// only the one with the least hash counts, which does not depend on how the level is shared out. If it is
+// stuck, that is a violation, as is any hang that a short search finds. If it is undecided, the verdict
+// cannot be `safe`, a deeper violation has `minimal` false, and later levels get no chain.
+//
+// `check --reference` searches depth-first, within `--max-states`, or 128 states once one search has been
+// undecided. Where neither engine is undecided, they give the same verdict, and with `--small-steps` the same
+// depth.
 #include "compiler/expander/rest_judge.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The marks that go with a state. docs/design/marks.md says what they are for.
+// The marks that go with a state. docs/design/reductions.md says what they are for.
 #pragma once
 
 #include <cstdint>

@@ -1,3 +1,29 @@
+// An *observable* event is never pulled: it is a step of its own, taken after each of its histories. An event
+// is observable if it touches a word that is persistent, or that an invariant or a cover names, or commits
+// the last store before a buffered post, or a later one. So is a commit while the buffer holds a call that
+// another thread sees, or one on a queue pair that has no events. Any other gives back only a receive that no
+// event needs, so it commutes with them all. Under `arm`, so is one on a lock or on an array that orders
+// dependent loads, since a thread can then tell in which order different words were written. A cover asks
+// only whether some state has it, so one that a few seeded runs reach before the search makes nothing
+// observable. A length of `any` has no such runs.
+//
+// A queue pair has no events, and all its steps are explicit:
+//
+// - always, if it has a shared completion queue that can overrun, a send that revokes, a ranged or persistent
+//   flush, a fetch, read or atomic that shows an adapter its doorbells, strays, or a step whose rule does not
+//   say `is_pulled`. So a new feature is slow but right until it has its event.
+// - while a fence holds a request, a packet or an orphan has a wrong key, an orphan has outlived a reset, or
+//   notices outnumber the receives that the adapter has seen, where one can be refused or the pool is shared.
+// - while a notice needs a receive that is still in a store buffer, or such receives would overfill their
+//   pool.
+// - while an atomic has outlived its responder's error where an end can be reset, a packet could be
+//   discarded, or an accept could meet the bound on stale atomics.
+// - while its placement queue holds words from before a fresh reset.
+// - while it has stale packets, unless they are one packet each and arrive in order under `reuse = fresh`.
+//
+// The events that its next steps could touch, by an array, a pool or an adapter's atomics, are then
+// observable. So is all that touches device memory while a device queue could overflow. A state whose
+// histories or quiet successors take too many events takes small steps.
 #include "compiler/pull/backlog.h"
 
 #include <algorithm>

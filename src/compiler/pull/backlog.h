@@ -1,6 +1,6 @@
 // The steps that the fabric and the store buffers have yet to take in one state, while no thread moves.
 //
-// Each is an event, which says what it needs to have happened. docs/design/pulling.md has the table. A queue
+// Each is an event, which says what it needs to have happened. clashes.cc has the table. A queue
 // pair that the events cannot describe in this state is explicit, and has none. For one thread at a time.
 #pragma once
 

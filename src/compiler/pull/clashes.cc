@@ -1,4 +1,27 @@
 // What could happen before an event, but not equally well after it.
+//
+// What each event needs, and what it conflicts with:
+// - Any that touches a word. Conflicts: the other events on that word, unless both only read it or both place
+//   the same value.
+// - Commit. Needs: the older stores that it cannot pass.
+// - Fetch. Needs: the earlier requests' fetches.
+// - Accept. Needs: its fetches and the packets before it; any word or request placed, if the placement queue
+//   is full. Conflicts: if its word overtakes, fills that queue and stays there: the placing of the words
+//   still in flight.
+// - Place, raise. Needs: its accept; what it cannot pass; an update that waits.
+// - Sample. Needs: its accept and what is ahead of it; the drains that it waits for.
+// - An atomic. Needs: likewise. Conflicts: the adapter's other atomics, and what its update would hold up,
+//   unless that update follows at once.
+// - Land, return, acknowledge. Needs: the request's service, and the requests before it.
+// - A write to device memory. Conflicts: the accept of a read there, and the words ahead of one; if it is
+//   relaxed, a strict write.
+// - Drain. Needs: its write, and the older drains of its word.
+// - Time-out. Conflicts: its end's results, their service and acknowledgements, and all that the end serves
+//   as a responder.
+// - A late error. Needs: the one before it, and its request's fetches. Conflicts: its request's landings, or
+//   all if it is that of a time-out; and its late success, after which the error is no step.
+// - Vanish. Conflicts: the accepts of its packets.
+// - The dropping of atomics that outlived an error. Conflicts: their running.
 #include <algorithm>
 
 #include "compiler/pull/events.h"

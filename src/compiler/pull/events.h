@@ -1,5 +1,5 @@
 // The backlog as a pull sees it, through the tape; and what each event clashes with: what could happen before
-// it, but not equally well after it. docs/design/pulling.md has the table. For one thread at a time.
+// it, but not equally well after it. clashes.cc has the table. For one thread at a time.
 #pragma once
 
 #include <vector>

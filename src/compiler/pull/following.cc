@@ -1,3 +1,22 @@
+// Some steps are explicit, but in the states given below nothing that others could do first makes a
+// difference. So they join the step before them. None does at a `choose`, in a guard, at one chosen step of
+// each other long loop, or in a thread that may pause.
+//
+// These follow at once:
+// - `any`, if it has at most 8 values.
+// - Load, if only the thread's own stores and results change the word, and no result is due there.
+// - The start of `settle`: always, since it then waits for less.
+// - `close`, `recv`, if the end is in error and serves nothing, and no other thread resets it or receives
+//   there. A `close` shows its adapter its receives, so no doorbell there may be one that can be outrun.
+// - `failed`, `has_completion`, `has_notice`, if it is true and no other thread can make it false; or no
+//   notice can come.
+// - `post_recv`, if the pool has room, and none of its ends has `rnr = fail` or a doorbell that can be
+//   outrun. Without room, each event is a step, since an accept would make some.
+//
+// Two guards could as well be taken later, so they take the next step with them. One is `has_completion` of a
+// shared queue, with its `poll`. The other is `has_notice` and `recv`, with their `post_recv`, if the thread
+// is the pool's only poster, the notice's place is not needed, and the thread keeps no old values, which a
+// later `recv` would end.
 #include "compiler/pull/following.h"
 
 #include <algorithm>

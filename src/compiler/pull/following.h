@@ -1,7 +1,7 @@
 // Which explicit steps of a thread need no state of their own before them.
 //
 // Some commute with all that others could do first, at least in some states, and so follow at once. Others
-// could as well be taken later, and so take the thread's next step with them. docs/design/pulling.md argues
+// could as well be taken later, and so take the thread's next step with them. following.cc argues
 // each.
 #pragma once
 

@@ -1,3 +1,31 @@
+// Under `srd` and `ud` a word is like one that overtakes. The other events are these:
+//
+// What each event needs, and what it conflicts with:
+// - Placing a word. Needs: an older one in the queue that is just like it, since the two only change places.
+// - Accepting a notice. Needs: the accepts of its words.
+// - Raising a notice. Needs: its accept, and the words that it waits for. Conflicts: the other raises.
+// - Completion. Needs: the accepts of its pieces; under `ud`, only the completions before it. Conflicts:
+//   under `srd`, the other completions.
+// - The time-out of any one request. Conflicts: the fetches, the completions, and the vanishing of what is
+//   late already.
+//
+// `poll`, `recv` and their tests pull only into an empty queue, and only its next entry. The rivals of that
+// entry can all come later, so no order is tried for them. A history has one time-out of a direction at most.
+// So each event is a step before a `close` of an `srd` end that can time out.
+//
+// Repeating, dropping and outrunning are observable. So is accepting a notice, while its outcome or its wait
+// is in doubt: notices outnumber their places or the receives that the adapter has seen, another request can
+// still write one of its words, or more than `unplaced` datagrams are in flight.
+//
+// A quiet successor has its notices and completions in one order. That loses no hang. From a hang, take what
+// the queues hold, for as long as some run can, and add to them only what a thread pulls. The quiet states
+// after that are hangs too, and one of them has that order. With `quiet()` or an avoidable end, every order
+// is tried.
+//
+// Such a queue pair is explicit if it writes device memory, can resend a word, or can meet a crash. It is
+// explicit while a `read` is under way, an end in error has requests, or both a death and a time-out can
+// come. To save time, it is also explicit while more than three requests can time out for free, or a death or
+// a rest could tell the order of more than three entries.
 #include "compiler/pull/piece_reader.h"
 
 #include <algorithm>

@@ -1,3 +1,44 @@
+// Why pulled steps lose nothing. This code only chooses which small steps are taken, so every violation that
+// it finds is real.
+//
+// An *event* is a small step that the fabric or a store buffer has yet to take while no thread moves. It
+// *needs* the events without which it cannot happen. A step *conflicts* with the events that could happen
+// before it, but not equally well after it.
+//
+// A step is taken after each of its *histories*: what it needs, and any choice of what it conflicts with,
+// each after its own histories in turn. Every other event can be moved behind the step.
+//
+// So every state that small steps reach is a stored state followed by some events. That holds at the start.
+// If a thread then takes a step, the events outside its history move behind it, and what is left in front is
+// a pulled step.
+//
+// clashes.cc lists what each event needs and conflicts with, thread_clashes.cc what each step of a thread
+// pulls, and backlog.cc what is never pulled.
+//
+// Some moves give a state that can do all that the first could, and more:
+//
+// - Moved: a time-out, behind a post; an error completion, behind a fetch. Gives: more packets in flight.
+//   They can vanish.
+// - Moved: a time-out, behind another one or a death. Gives: the same failed paths, and no less budget.
+//   Whichever comes first can pay.
+// - Moved: an accept, behind the start of `settle` or another accept. Gives: less to wait for. Nothing has to
+//   go on at once.
+// - Moved: a write, behind a thread's step under `arm`. Gives: more old values. A load can always give the
+//   newest. If an old one is a way out of a hang, its view differs, so the load that ends it pulls the write.
+//   Beside an avoidable end, no way out may load one.
+// - Moved: a later atomic, behind an earlier one of its direction, if both add the same to one word, no
+//   result there is read, none passes a write and neither end resets. Gives: the same values at the same
+//   times, and an earlier acknowledgement. The two only change places, so each can need the update before it.
+// - Moved: an accept, behind any step. Gives: receives that its requester's adapter has yet to see. A notice
+//   need not outrun them, and the accept shows the same ones whenever it comes.
+// - Moved: an accept of a plain packet, behind a `reset`. Gives: a stale packet. It can still arrive.
+//
+// An `abort` pulls nothing: if it is permitted without a fault, it is permitted with it.
+// `src/language/lowering/may_abort.cc` has the argument.
+//
+// Statements, covers, `done`, `progress`, `abort` and `drained` are exact. A bound is named if it made a
+// history wait, and a default that refuses notices also if they outnumbered it. If it is not named, more room
+// changes nothing that a thread or a property could see.
 #include "compiler/pull/puller.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Takes the pulled steps out of one state. docs/design/pulling.md argues that nothing is lost.
+// Takes the pulled steps out of one state. puller.cc argues that nothing is lost.
 //
 // A pulled step is a step of a thread, or a visible event, after one of its histories. What the puller gives
 // depends on the state alone. For one thread at a time.

@@ -1,5 +1,15 @@
 // The quiet states that events alone lead to, of which `stuck` and `final` are asked. On the way to them
 // every event is taken, so this also meets each one that fails.
+//
+// They are its *quiet successors*, or rests. Every quiet state that small steps reach is one of a stored
+// state, up to the moves of puller.cc, so a hang is met in the first state that has it. A state has none if
+// an explicit step stays enabled, or if an observable event can happen and its queue pair cannot fail, or if
+// the events that no error can cut off let a thread go on. After an error the events are listed anew, and if
+// that makes a queue pair explicit, the state is stored like any other.
+//
+// Every event is taken on the way, and if it might fail, even in a state with no quiet successor, and past
+// one that would let a thread go on. So one that fails, such as an atomic that overflows its word, is met in
+// the first state that has it.
 #include <algorithm>
 
 #include "compiler/pull/puller.h"

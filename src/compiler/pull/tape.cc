@@ -1,3 +1,10 @@
+// Events are listed once for each *shape* of a queue: its content less values and addresses. A pull reaches
+// the state only through the operations of `tape.h`, which are kept as a tree that later states follow.
+//
+// Every step is still taken on the state in hand, so successors, coverage and counted work do not depend on
+// what was recorded. Work that is redone must repeat the recorded operations, or the process ends; one in
+// 1,021 is redone for that check alone. A branch is kept when it comes a second time, and the trees keep
+// within an eighth of `--memory`.
 #include "compiler/pull/tape.h"
 
 #include <atomic>

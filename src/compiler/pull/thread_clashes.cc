@@ -1,5 +1,33 @@
 // The events that a thread's step needs, or that could not equally well come after it. A step that has no
 // rule here has the events that it might see offered, which is slow but loses no run.
+//
+// What each step of a thread pulls:
+// - Load: Each write of its word. A history is dropped if an earlier point of it gave the same *view*: the
+//   value, or the outcome of the test if the thread keeps only that. Where the thread keeps old values of the
+//   word, only the point just before counts, and none in a race. A load of an old value pulls nothing, since
+//   an earlier load gives that.
+// - A store under `sc`, a CPU atomic: Each use of its word.
+// - `poll`, `recv`, a test, a step that waits: What makes it ready: the next completion or notice, a time-out
+//   with its first completion, room, its own commits, or what `settle` or `drained` waits for.
+// - `close`, `reset`: What an error of its end would cut off, and a time-out of either end that could be a
+//   fault. With late successes, results and acknowledgements can come after a `close`, so it cuts off their
+//   service instead. A `reset` also cuts off fetches.
+// - `revoke`: The accepts and samples of requests with a key for its region. Its wait pulls the words and
+//   atomics that it waits for; under `srd`, or if an error could drop one, each event of that queue pair is a
+//   step.
+// - `quiet()`: Everything: it is taken from each quiet successor.
+// - An adapter's death: Its ends' fetches, and what a `close` would cut off of their own requests, or a
+//   time-out where one can fall silent. Its stop pulls what a `close` does, and the placing and raising
+//   there. Falling silent later pulls nothing: only a post can tell, and the commits before one are
+//   observable.
+// - A crash: Its host's fetches and time-outs, what that serves as a responder, and its peers' time-outs that
+//   would be faults. It wipes out the effect of any other event there, since those on persistent words are
+//   observable. So a write-back pulls nothing.
+//
+// Before a step with no row, each event of its queue pair is a step of its own. So is every event before a
+// post that fails by lending a word in another thread's buffer, since a commit would let it pass. A pulled
+// step also ends at an event that lets a thread go on from an eager step, and early in a race of many writes,
+// since such orders multiply.
 #include "compiler/pull/puller.h"
 
 namespace ringcheck::compiler {

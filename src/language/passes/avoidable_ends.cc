@@ -1,4 +1,4 @@
-// Which ends of a run a fair run might put off for ever. docs/design/stuck.md, "Avoidable ends", has the
+// Which ends of a run a fair run might put off for ever. merge/hang_graph.cc has the
 // rule.
 #include <vector>
 

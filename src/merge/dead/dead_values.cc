@@ -1,20 +1,34 @@
+// This folder decides where each rule applies, and both engines share it, so its judge is the comparison with
+// literal steps (tests/differential/README.md). Every rule has three properties:
+//
+// - A state and its blanked form have the same steps, under the same names, to states that again blank alike.
+//   Verdicts, `stuck`, `final` and covers are unchanged, and a path of native steps replays on literal
+//   states.
+// - A dead value stays dead until it is overwritten. Blanking early or late gives one state, so counts do not
+//   depend on workers.
+// - A step that only dead values allow is taken eagerly, or changes nothing but dead values and is left out.
+//   A state is quiet if its blanked form is.
+//
 // The rules for send queues and notices.
 //
-//  | value | is dead | because | |---|---|---| | what a request was | once it is accepted, but for what its
-// acknowledgement still needs | | | an id | if it is dead after every `poll` that gives a status which the
-// request can still get | The statuses are `OK`, a refusal under `srd`, and all errors. An unsignaled request
-// can only get an error. | | every id of an end | once no thread may post, poll or test there before it
-// resets the end | | | the requests of such an `srd` end | once the responder is in error | They time out
-// eagerly, unless a test could tell, or the end reads. | | the value of a notice | once no thread may receive
-// at an end that is never reset | | | the completions of an end in error, or of an `srd` end | once no thread
-// may post, poll or test there before it resets the end | A shared completion queue can overrun, so its
-// completions stay. | | a failed request that has yet to get such a completion | once it is the oldest, and
-// has nothing left to send or to land | It is completed eagerly. Under `landing = ordered` or beside fences
-// it must be unable to succeed too, since only that lands results or lifts a fence. | | the notices at an end
-// in error | once no thread may receive or test for one before it resets the end | No more are accepted, so
-// the room that they take does not matter. A delayed one keeps its place, since `settle` waits for it. |
+// - What a request was: dead once it is accepted, but for what its acknowledgement still needs.
+// - An id: dead if it is dead after every `poll` that gives a status which the request can still get. The
+//   statuses are `OK`, a refusal under `srd`, and all errors. An unsignaled request can only get an error.
+// - Every id of an end: dead once no thread may post, poll or test there before it resets the end.
+// - The requests of such an `srd` end: dead once the responder is in error. They time out eagerly, unless a
+//   test could tell, or the end reads.
+// - The value of a notice: dead once no thread may receive at an end that is never reset.
+// - The completions of an end in error, or of an `srd` end: dead once no thread may post, poll or test there
+//   before it resets the end. A shared completion queue can overrun, so its completions stay.
+// - A failed request that has yet to get such a completion: dead once it is the oldest, and has nothing left
+//   to send or to land. It is completed eagerly. Under `landing = ordered` or beside fences it must be unable
+//   to succeed too, since only that lands results or lifts a fence.
+// - The notices at an end that no longer serves: dead once no thread may receive or test for one before it
+// resets the end.
+//   No more are accepted, so the room that they take does not matter. A delayed one keeps its place, since
+//   `settle` waits for it.
 //
-//  The rules for packets.
+// The rules for packets.
 //
 // None of these rules applies to an end on which `drained` is tested two-way, since that test sees any
 // packet. A late packet is one of a requester in error that has nothing left to send.

@@ -1,4 +1,4 @@
-// Where each rule for dead values applies. docs/design/dead-values.md argues the rules.
+// Where each rule for dead values applies. dead_values.cc argues the rules.
 //
 // This only decides. The reference checker (reference/merged/forget.h) and native code (compiler/forget) each
 // carry the rules out in their own way. Immutable once built.

@@ -24,6 +24,18 @@
 // signaled request while no other signaled one is unpolled, and posts nothing more there before it polls.
 // Then `OK` from that poll means that the result has landed. A word that is read only after such an `OK` is
 // dead until the result lands in it, and is dead again once the request can no longer succeed.
+//
+// Each thread's code is explored by itself, with every step free to give any result. Scalars are followed
+// value by value, as far as a budget allows, and any other variable may have any value. So this *flow*
+// includes every real run of the thread.
+//
+// A backward analysis over the flow gives a *live set* for each place and each value of the followed
+// variables: the ends that the thread may yet use and how, the words that it may read before it writes them,
+// and the variables that matter. Native code looks it up in a table, which gives the same entry whatever a
+// dead variable holds.
+//
+// A crash moves threads to their ends, where nothing is live, so what was dead stays so. Persistent words are
+// never blanked. A `recover` block would make values live again, so a variant with one forgets nothing.
 #include "merge/dead/prospects.h"
 
 #include <algorithm>

@@ -1,6 +1,6 @@
 // Values that a counter has outrun. A thread that draws tickets from a rising counter, and compares each with
 // some old value of its own, cannot tell apart the values that are too low for every ticket still to come.
-// docs/design/dead-values.md has the argument.
+// tickets.cc has the argument.
 #pragma once
 
 #include <vector>

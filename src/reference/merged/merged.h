@@ -1,4 +1,4 @@
-// The merged steps of docs/design/merging.md, each made of the literal steps that it stands for. The fast
+// The merged steps of merge/plan.h, each made of the literal steps that it stands for. The fast
 // engine must find the same number of states in every level, and the literal steps must give the same
 // verdict.
 #pragma once

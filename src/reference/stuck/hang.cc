@@ -1,6 +1,11 @@
 // A small hang is listed whole, by literal steps, so it owes nothing to merging either. Heartbeats and polls
 // multiply the literal states, so a large one is confirmed by the merged steps of the reference checker.
 // Those reach no more states than the fast engine's did.
+//
+// A replay judges the trace's last state with none of the fast engine's code. If the literal states that can
+// follow fit in 16 MiB, it shows a shortest run to the hang. Otherwise it lists up to 5,000,000 states of
+// small steps for each component that could have a way out other than a violation, and shows a seeded run.
+// The fast engine holds fewer, so a replay can confirm every hang that it finds.
 #include "reference/stuck/hang.h"
 
 #include <algorithm>
