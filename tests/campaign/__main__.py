@@ -130,6 +130,7 @@ def add_scale(parser):
     parser.add_argument("--large-users", type=int, default=2, help="each has one large job at a time")
     parser.add_argument("--wide-users", type=int, default=1, help="each has one wide job at a time")
     parser.add_argument("--long-users", type=int, default=1, help="each has one proof by stretches at a time")
+    parser.add_argument("--cell-users", type=int, default=1, help="each has one short, wide proof at a time")
     parser.add_argument("--hand-over-users", type=int, default=1, help="their proofs go on by levels")
     parser.add_argument("--ladder-users", type=int, default=1, help="each has one ladder at a time")
     parser.add_argument("--walk-users", type=int, default=1, help="their traces take long to walk back")

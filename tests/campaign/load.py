@@ -14,7 +14,7 @@ from .clients import ApiClient, CommandClient, replay
 from .history import FORMAT, now
 from .roles import Hog, NightlyUsers, Operator, TokenHolder
 from .variants import (COMMENTED, ENDLESS, LADDERS, SMALL, WIDE, build_version, handed_over_variants,
-                       hurried_variants, large_variants, long_variants, walked_variants)
+                       cell_variants, hurried_variants, large_variants, long_variants, walked_variants)
 
 WATCH_PERIOD_S = 0.1
 WATCHED = ("states", "depth", "recoveries", "waiting", "search")
@@ -134,6 +134,8 @@ class Load:
         users += [User(self, f"wide-{n}", WIDE, True) for n in range(options.wide_users)]
         long = long_variants(options.scale)
         users += [User(self, f"long-{n}", long, True) for n in range(options.long_users)]
+        by_cells = cell_variants(options.scale)
+        users += [User(self, f"cells-{n}", by_cells, True) for n in range(options.cell_users)]
         handed_over = handed_over_variants(options.scale)
         users += [User(self, f"hand-over-{n}", handed_over, True) for n in range(options.hand_over_users)]
         users += [Climber(self, f"ladder-{n}", LADDERS, False) for n in range(options.ladder_users)]

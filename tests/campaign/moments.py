@@ -99,6 +99,8 @@ class Moments:
             if progress["depth"] is None and len(groups[job]) > 1:
                 yield from self.in_stretches(job, view["time"], progress["states"], answer["states"])
             share = progress["states"] / answer["states"]
+            if progress["depth"] is None and 0.3 < share < 0.7:
+                yield Aim("amid a proof", job)
             if answer["verdict"] != "violation":
                 yield from [Aim("last levels", job)] if share > 0.9 else []
             elif progress["depth"] is None:  # A proof by stretches, which will meet an alarm.

@@ -19,6 +19,12 @@ def test_proofs_are_struck_in_their_last_stretch(tmp_path):
     assert any(fault["moment"] == "last stretch" for fault in evidence.records["fault"])
 
 
+def test_cells_are_struck_in_a_recovery_and_as_they_end(tmp_path):
+    evidence = one_of_each(tmp_path, "^cells:|^last stretch: kill", "--cell-users", 1,
+                           "--at-once", 1, "--moment-s", 60, "--port", 20200)
+    assert {"amid a proof", "last stretch"} <= {fault["moment"] for fault in evidence.records["fault"]}
+
+
 def test_violations_are_struck_in_their_walk_back(tmp_path):
     evidence = one_of_each(tmp_path, "^walk back:", "--walk-users", 1,
                            "--at-once", 1, "--moment-s", 60, "--port", 29590)

@@ -102,7 +102,7 @@ def large_variants(scale):
 
 
 def long_variants(scale):
-    """Their proofs go by stretches. At scale 1 they have up to six million states."""
+    """Their proofs are long. At scale 1 they have up to six million states."""
     def messages(at_scale_one):
         return max(64, round(at_scale_one * scale))
 
@@ -111,6 +111,12 @@ def long_variants(scale):
         f"faa-revoke SLOTS=4 WINDOW=1 MESSAGES={messages(200)}",
         f"credit-ring SLOTS=16 WINDOW=8 MESSAGES={messages(4000)}",
     )
+
+
+def cell_variants(scale):
+    """Wide and short proofs, of a few million states."""
+    return (f"shared-inbox CLIENTS=2 SLOTS=7 MESSAGES={7 if scale < 1 else 9}",
+            f"cursor-rewind SLOTS=20 WINDOW=4 MESSAGES={50 if scale < 1 else 60}")
 
 
 def handed_over_variants(scale):
@@ -142,6 +148,7 @@ def variants_to_answer(options):
             + (walked_variants(options.scale) if options.walk_users else ())
             + (hurried_variants(options.scale) if options.hurried_users else ())
             + (long_variants(options.scale) if options.long_users else ())
+            + (cell_variants(options.scale) if options.cell_users else ())
             + (handed_over_variants(options.scale) if options.hand_over_users else ())
             + (rungs if options.ladder_users else ()))
 
