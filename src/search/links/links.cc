@@ -1,6 +1,7 @@
 #include "search/links/links.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace ringcheck::search {
 namespace {
@@ -110,7 +111,7 @@ void PeerLane::accept_data(uint64_t sequence, Message frame) {
   moved_ = moved_ || unconsumed_.empty();
   while (frame) {
     inbox_.push_back(std::move(frame));
-    ++links_.waiting_[static_cast<size_t>(lane_)];
+    if (!std::exchange(is_in_line_, true)) links_.in_line_[static_cast<size_t>(lane_)].push_back(this);
     auto next = early_.extract(++received_);
     frame = next ? std::move(next.mapped()) : nullptr;
   }
@@ -142,7 +143,6 @@ void PeerLane::pop() {
 void PeerLane::consume_frame() {
   uncredited_bytes_ += cost_of(inbox_.front());
   inbox_.pop_front();
-  --links_.waiting_[static_cast<size_t>(lane_)];
   ++consumed_;
   if (uncredited_bytes_ >= window_bytes() / 4) {
     signal(FrameKind::kCredit);
@@ -185,12 +185,9 @@ PeerLane& Links::to(MemberId peer, Lane lane) {
 }
 
 PeerLane* Links::ready(Lane lane) {
-  if (waiting_[static_cast<size_t>(lane)] > 0) {
-    for (auto& [peer, link] : lanes_[static_cast<size_t>(lane)]) {
-      if (link.peek()) {
-        return &link;
-      }
-    }
+  for (auto& line = in_line_[static_cast<size_t>(lane)]; !line.empty(); line.pop_front()) {
+    if (line.front()->peek()) return line.front();
+    line.front()->is_in_line_ = false;
   }
   return nullptr;
 }
@@ -225,7 +222,8 @@ void Links::reset(MemberId peer) {
 void Links::drop(MemberId peer) {
   dropped_.insert(peer);
   for (size_t lane = 0; lane < kLanes; ++lane) {
-    if (const auto link = lanes_[lane].extract(peer)) waiting_[lane] -= link.mapped().inbox_.size();
+    std::erase_if(in_line_[lane], [&](const PeerLane* link) { return link->peer_ == peer; });
+    lanes_[lane].erase(peer);
   }
 }
 

@@ -72,6 +72,7 @@ class PeerLane {
 
   std::map<uint64_t, Message> early_;  // Frames that overtook another.
   std::deque<Message> inbox_;
+  bool is_in_line_ = false;
 
   std::string assembled_;  // The fragments so far of the next payload.
   bool assembly_complete_ = false;
@@ -98,7 +99,7 @@ class Links {
 
   // The reference lasts as long as this object.
   PeerLane& to(MemberId peer, Lane lane);
-  // A link of the lane that has a payload waiting, or null.
+  // Of the links of the lane that have a payload waiting, the one that has waited longest, or null.
   PeerLane* ready(Lane lane);
 
   // False, and nothing happens, if the frame belongs to another epoch.
@@ -124,7 +125,7 @@ class Links {
   MemberNetwork& network_;
   SearchTuning tuning_;
   std::array<std::map<MemberId, PeerLane>, kLanes> lanes_;
-  std::array<size_t, kLanes> waiting_{};  // Frames in the inboxes of each lane.
+  std::array<std::deque<PeerLane*>, kLanes> in_line_;  // Each link that has a frame waiting, and some more.
   std::set<MemberId> dropped_;
   uint64_t reply_us_ = 0;
   uint64_t next_tick_us_ = 0;
