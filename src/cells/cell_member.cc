@@ -51,7 +51,7 @@ void CellMember::lead() {
   if (obeyed_.term > group_.assignment().term || awaits_welcome()) return;
   if (!leader_) {
     const bool has_started = owner_ && owner_->has_started();
-    leader_ = std::make_unique<Leader>(setup_, has_started ? 1 : 0);
+    leader_ = std::make_unique<Leader>(setup_);
     leader_->assign(group_.assignment());
     if (has_started) leader_->take_over(*links);
   }
@@ -134,7 +134,10 @@ bool CellMember::work() {
 
 MemberStatus CellMember::status() const {
   MemberStatus status;
-  status.phase = owner_ && owner_->has_started() ? MemberPhase::kSearching : MemberPhase::kForming;
+  // One that is named as the leader speaks for the job only once it leads.
+  const bool is_named = group_.assignment().leader == setup_.config.self;
+  status.phase =
+      !is_named && owner_ && owner_->has_started() ? MemberPhase::kSearching : MemberPhase::kForming;
   status.term = group_.links() != nullptr ? group_.assignment().term : 0;
   status.by = SearchBy::kCells;
   if (owner_) {
@@ -154,7 +157,7 @@ MemberStatus CellMember::status() const {
 SearchOutcome CellMember::outcome_so_far(std::string reason, Cause cause) const {
   ensure(!reason.empty(), "an incomplete outcome needs a reason");
   return leader_ ? leader_->outcome_so_far(std::move(reason), cause)
-                 : Leader(setup_, 0).outcome_so_far(std::move(reason), cause);
+                 : Leader(setup_).outcome_so_far(std::move(reason), cause);
 }
 
 }  // namespace ringcheck::cells

@@ -345,7 +345,6 @@ class Resizer {
   void replace_slow(const Allotment& share) {
     JobEntry& job = *share.job;
     if (!job.is_in(MemberPhase::kSearching) || job.progress.term != job.term) return;
-    if (job.progress.is_unordered()) return;                     // It is dealt less, and nobody waits for it.
     if (job.progress.slow.size() > 2 + job.size() / 16) return;  // So many are noise.
     for (const MemberId id : job.progress.slow) {
       if (job.member(id) == nullptr || !job.member(id)->stays() || !job.member(id)->worker->guests.empty())

@@ -42,7 +42,10 @@ std::string delay_of(const State& state, const JobEntry& job) {
     if (state.silent(*member.worker)) return fmt::format("{}, which has gone silent", member.worker->name);
   }
   if (progress.phase == MemberPhase::kNeedsRoom) return "more workers, as it is out of room";
-  if (progress.phase != MemberPhase::kSearching || progress.level + 2 >= levels) return "";
+  // Cells are searched in no order, so their mean progress can fall with nothing lost.
+  if (progress.phase != MemberPhase::kSearching || progress.by == SearchBy::kCells ||
+      progress.level + 2 >= levels)
+    return "";
   return fmt::format("{} {} to {} to be searched again", progress.is_unordered() ? "messages" : "levels",
                      progress.level, levels - 1);
 }

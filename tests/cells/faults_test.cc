@@ -32,6 +32,37 @@ TEST(CellFaults, ANewLeaderGoesOnWhetherOrNotTheOldOneIsLost) {
   }
 }
 
+TEST(CellFaults, OnlyALeaderThatIsLostCountsAsARecovery) {
+  for (const bool is_lost : {false, true}) {
+    TestGroup group(lanes_model(long_lanes()), cells_config());
+    begin_with(group, 4);
+    run_to_states(group, 5'000);
+    const MemberId old = std::exchange(group.assignment.leader, any_follower(group));
+    if (is_lost) group.kill(old);
+    group.assign();
+    group.run_until([&] {
+      const MemberStatus status = group.leader().status();
+      EXPECT_TRUE(status.term < 2 || status.phase != MemberPhase::kSearching || status.states > 2'000);
+      return false;
+    });
+    EXPECT_EQ(group.finish().recoveries, is_lost ? 1 : 0);
+  }
+}
+
+TEST(CellFaults, OnlyAStragglerIsNamedAsSlow) {
+  TestGroup group(lanes_model(long_lanes()), cells_config());
+  group.config.tuning.suspect_after_us = 20'000;
+  begin_with(group, 5);
+  const MemberId straggler = any_follower(group);
+  group.slow_down(straggler, 20);
+  std::set<MemberId> named;
+  group.run_until([&] {
+    for (const MemberId member : group.leader().status().slow) named.insert(member);
+    return false;
+  });
+  EXPECT_EQ(named, std::set{straggler});
+}
+
 TEST(CellFaults, NewcomersGetWorkAndNobodyStartsAgain) {
   TestGroup group(lanes_model(long_lanes()), cells_config());
   begin_with(group, 3);

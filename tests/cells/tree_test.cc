@@ -4,6 +4,8 @@
 #include <random>
 
 #include "base/failed_check.h"
+#include "cells/common/books.h"
+#include "cells/tree/move_list.h"
 #include "cells/tree/sample.h"
 #include "support/lanes_model.h"
 
@@ -80,6 +82,31 @@ TEST_F(CellSample, WhereNoBitServesTheFingerprintDoes) {
   for (const Plot& plot : plots) {
     EXPECT_EQ(plot.path[1].test, cells::Test::of_fingerprint(1));
     EXPECT_GT(plot.states, 90);
+  }
+}
+
+TEST(CellMoves, AWholeTreeTakesAFewBytesForEachLeafAndComesBackTheSame) {
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Tree tree(100);
+  tree.follow(kRoot, {{cells::Test::of_progress(7), true}});
+  while (tree.size() < 4'000) {
+    const Node node = random() % tree.size();
+    if (tree.is_leaf(node))
+      tree.follow(node, {{random() % 8 == 0 ? cells::Test::of_fingerprint(random() % 32)
+                                            : cells::Test::of_bit(random() % 6'400),
+                          true}});
+  }
+  for (const size_t stride : {1, 7}) {
+    std::vector<Move> moves{{{}, 5, 1}};
+    for (const Node leaf : tree.leaves_of(kRoot)) {
+      if (leaf % stride == 0) moves.push_back({tree.path_to(leaf), link_weight(leaf % 100, 0), leaf % 3});
+    }
+    const std::string in_order = search::encode(moves);
+    std::ranges::shuffle(moves, random);
+    const std::string bytes = pack(moves);
+    EXPECT_EQ(search::encode(unpack(bytes)), in_order);
+    EXPECT_LT(bytes.size(), (stride == 1 ? 8 : 20) * moves.size());
+    EXPECT_THROW(unpack(bytes.substr(0, bytes.size() - 1)), FailedCheck);
   }
 }
 

@@ -202,6 +202,19 @@ TEST(Placement, ASlowMemberIsReplacedWithoutARewind) {
   EXPECT_EQ(fleet.searches[job].rewinds, 0);
 }
 
+TEST(Placement, AStragglerOfAProofByCellsIsReplaced) {
+  ModelFleet fleet(4);
+  ModelJob cells = proof_of(1e9);
+  cells.by_cells = true;
+  cells.workers = 3;
+  const JobId job = fleet.submit(cells);
+  fleet.run_for(5);
+  const size_t node = fleet.group_of(job).at(0);
+  fleet.searches[job].status.slow = {fleet.nodes[node].tasks[job].member};
+  fleet.run_for(10);
+  EXPECT_THAT(fleet.group_of(job), testing::AllOf(testing::SizeIs(3), testing::Not(testing::Contains(node))));
+}
+
 TEST(Placement, AGroupThatCallsManyMembersSlowKeepsThem) {
   ModelFleet fleet(16);
   const JobId job = fleet.submit({.states = 5e9, .live_share = 0.01, .levels = 2000});

@@ -52,10 +52,10 @@ struct SurveyOrder {
 // The first lets a member start.
 struct News {
   std::vector<MemberId> lost;  // Nothing more goes to these, or is taken from them.
-  std::vector<Move> moves;
-  bool has_heirs = false;  // With these moves, no cell belongs to a member that is lost.
-  bool is_held = false;    // No cell's states are expanded.
-  bool is_awaited = true;  // The leader needs a report that it has been taken.
+  std::string moves;           // As pack() gives them.
+  bool has_heirs = false;      // With these moves, no cell belongs to a member that is lost.
+  bool is_held = false;        // No cell's states are expanded.
+  bool is_awaited = true;      // The leader needs a report that it has been taken.
   uint32_t members = 0;
   uint32_t deals = 0;               // How often cells have been dealt out, the first time included.
   uint32_t due_bands = kMostBands;  // The others wait, so that memory lasts.
@@ -158,13 +158,15 @@ struct Report {
   uint64_t progress = 0;  // The sum of theirs.
   uint64_t searching_us = 0;
   uint64_t scouting_us = 0;  // Of that.
+  double speed = 0;          // Its counted work for each µs, lately, or 0 if it has done too little to tell.
   uint64_t memory_bytes = 0;
   uint64_t sent_states = 0;
   uint64_t moved_states = 0;
   uint64_t sent_bytes = 0;
 
   // Each of these is told once.
-  std::vector<Move> moves;  // The cells that it has taken, and those that it knows a lost member to have had.
+  std::string
+      moves;  // Packed. The cells that it has taken, and those that it knows a lost member to have had.
   std::vector<Surveyed> surveyed;
   std::optional<Statement> statement;
   std::optional<Stock> stock;

@@ -137,16 +137,19 @@ uint64_t Leader::checkpoint_gap_us() const {
 // All that stay share the search of a leaver's cells, but only one takes in its image.
 bool Leader::is_handing_over_cheaper() const {
   double leavers = 0;
-  double stake_us = 0;
+  double states = 0;
   double bytes = 0;
   for (const auto& [member, hand] : hands_) {
     if (!hand.is_leaving || !hand.has_started()) continue;
     ++leavers;
-    stake_us += static_cast<double>(hand.report.searching_us);
+    states += static_cast<double>(hand.report.expanded);
     bytes += static_cast<double>(hand.report.memory_bytes);
   }
   const SearchTuning& tuning = setup_.config.tuning;
   const auto stayers = static_cast<double>(assignment_.members.size());
+  // A straggler's own time says nothing of the others'.
+  const double stake_us =
+      states * static_cast<double>(totals_.searching_us) / static_cast<double>(totals_.expanded + 1);
   return setup_.has_log() && leavers > 0 &&
          stake_us / stayers >
              2 * tuning.checkpoint_us + tuning.checkpoint_us_per_byte * bytes / std::min(leavers, stayers);

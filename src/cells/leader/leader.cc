@@ -6,6 +6,7 @@
 #include <queue>
 
 #include "base/failed_check.h"
+#include "cells/tree/move_list.h"
 
 namespace ringcheck::cells {
 
@@ -14,13 +15,15 @@ using search::Setback;
 namespace {
 
 constexpr uint32_t kMostFailedChecks = 3;
-constexpr uint32_t kLeastPlotsForAMember = 7;  // Over all bands.
+constexpr uint32_t kLeastPlotsForAMember = 7;    // Over all bands.
+constexpr size_t kMembersOfAFreeLeader = 200;    // It then takes no cells, since a split would stall it.
+constexpr uint64_t kBytesOfAMessage = 32 << 10;  // So many cost as much again.
 constexpr uint32_t kMostSurveyStates = 24'000;
 
 }  // namespace
 
-Leader::Leader(const search::MemberSetup& setup, uint32_t recoveries)
-    : setup_(setup), pace_(setup.config.tuning), recoveries_(recoveries), tree_(setup.model->state_words()) {}
+Leader::Leader(const search::MemberSetup& setup)
+    : setup_(setup), pace_(setup.config.tuning), tree_(setup.model->state_words()) {}
 
 void Leader::assign(const Assignment& assignment) {
   assignment_ = assignment;
@@ -65,9 +68,20 @@ void Leader::send(MemberId member, const std::string& letter, bool is_awaited) {
   links_->to(member, search::Lane::kControl).send(letter);
 }
 
+// News goes to all, so this keeps it to a small share of the leader's time, however large the group.
+uint64_t Leader::news_gap_us() const {
+  const uint64_t round_us = pace_.message_us * hands_.size();
+  return std::max(pace_.report_us, 4 * (round_us + round_us * told_bytes_ / kBytesOfAMessage));
+}
+
+void Leader::spare_self(std::vector<MemberId>& members) const {
+  if (members.size() >= kMembersOfAFreeLeader) std::erase(members, setup_.config.self);
+}
+
 void Leader::tell_all(News news) {
   const bool is_awaited = news.is_awaited;
-  news.moves = std::exchange(untold_, {});
+  news.moves = pack(std::exchange(untold_, {}));
+  told_bytes_ = news.moves.size();
   news.members = hands_.size();
   news.deals = deals_;
   news.due_bands = due_bands_;
@@ -166,6 +180,7 @@ void Leader::deal() {
   for (const auto& [member, hand] : hands_) {
     if (hand.has_obeyed() && !hand.is_leaving) present.push_back(member);
   }
+  spare_self(present);
   for (const auto& [band, plots] : surveyed_) {
     uint64_t total = 1;
     for (const Plot& plot : plots) total += plot.states;
@@ -198,9 +213,11 @@ void Leader::admit_newcomers() {
                 .due_bands = due_bands_,
                 .horizon = horizon_,
                 .lap = lap_};
+      std::vector<Move> moves;
       for (const Node leaf : tree_.leaves_of(kRoot)) {
-        if (tree_.owner(leaf) != kNobody) news.moves.push_back(tree_.move_of(leaf));
+        if (tree_.owner(leaf) != kNobody) moves.push_back(tree_.move_of(leaf));
       }
+      news.moves = pack(std::move(moves));
       welcome = letter_of(std::move(news));
     }
     send(member, *welcome, true);
@@ -233,6 +250,7 @@ void Leader::find_heirs() {
   }
   std::ranges::sort(heirs, {},
                     [&](MemberId heir) { return std::pair(hands_.at(heir).report.backlog_us, heir); });
+  spare_self(heirs);
   share_out_orphans(heirs);
   ++deals_;
   tell_all({.has_heirs = true});
@@ -253,7 +271,8 @@ bool Leader::are_gifts_settled() const {
 // The reports are of different moments. But if each link had then delivered all that it was given, nothing
 // can have woken a member since.
 bool Leader::is_quiet() const {
-  if (ranges_ && !untold_.empty()) return false;  // States may be waiting for that news.
+  if (ranges_ && !untold_.empty()) return false;                   // States may be waiting for that news.
+  if (!hands_.at(setup_.config.self).has_started()) return false;  // It may have the initial state to file.
   uint64_t in_transit = 0;
   for (const auto& [member, hand] : hands_) {
     if (!hand.has_started()) continue;
@@ -271,7 +290,9 @@ void Leader::balance() {
     if (!hand.has_started() || hand.report.orders < hand.resumed_at) continue;
     const bool is_hungry =
         ranges_ ? hand.report.is_idle && hand.has_obeyed() : hand.report.backlog_us < pace_.hungry_us;
-    if (is_hungry && hand.giver == 0) hungry.emplace_back(hand.report.backlog_us, member);
+    if (is_hungry && hand.giver == 0 &&
+        !(member == setup_.config.self && hands_.size() >= kMembersOfAFreeLeader))
+      hungry.emplace_back(hand.report.backlog_us, member);
     if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
       rich.emplace(hand.report.backlog_us, member);
   }
@@ -292,8 +313,9 @@ void Leader::call_audit(uint32_t line, bool ends_lap) {
   for (const auto& [member, hand] : hands_) {
     if (hand.has_started()) audit.present.push_back(member);
   }
+  const std::string letter = letter_of(audit);
   for (auto& [member, hand] : hands_) {
-    if (hand.has_started()) order(member, audit);
+    if (hand.has_started()) send(member, letter, true);
     hand.audited_at = hand.has_started() ? hand.orders : 0;
   }
   audited_line_ = line;
@@ -376,7 +398,7 @@ void Leader::take(MemberId from, Report report) {
   if (!take_stock(from, report) || !is_in_epoch()) return;
   Hand& hand = found->second;
   try {
-    for (Move& move : report.moves) {
+    for (Move& move : unpack(report.moves)) {
       if (tree_.apply(move) && !lost_.contains(move.owner)) untold_.push_back(std::move(move));
     }
   } catch (const FailedCheck& error) {

@@ -34,7 +34,7 @@ class Leader {
     kNeedsLevels,  // A member is out of memory.
   };
 
-  Leader(const search::MemberSetup& setup, uint32_t recoveries);
+  explicit Leader(const search::MemberSetup& setup);
 
   void assign(const Assignment& assignment);
   void begin(search::Links& links);
@@ -68,6 +68,7 @@ class Leader {
     uint64_t awaited_order = 0;    // The last that it must answer.
     uint64_t started_at = 0;       // The order with which it did.
     uint64_t resumed_at = 0;       // Before this order, its reports do not show its backlog.
+    uint64_t swift_us = 0;         // When it last was no straggler.
     uint64_t asked = 0;            // Its Report::answers once the last gift that was ordered for it has come.
     MemberId giver = 0;            // While the last such order is unanswered.
     std::optional<uint32_t> band;  // That it is surveying.
@@ -116,7 +117,8 @@ class Leader {
     uint64_t restored_states = 0;
   };
 
-  uint64_t news_gap_us() const { return std::max(pace_.report_us, 4 * pace_.message_us * hands_.size()); }
+  uint64_t news_gap_us() const;
+  void spare_self(std::vector<MemberId>& members) const;
   static std::string letter_of(const Order& order) { return search::encode(Letter(order)); }
   void send(MemberId member, const std::string& letter, bool is_awaited);
   void order(MemberId member, const Order& order, bool is_awaited = true) {
@@ -160,6 +162,7 @@ class Leader {
 
   bool is_suspended() const;
   bool is_released(MemberId leaver) const;
+  void find_stragglers();
   void add_up();
   void forecast(uint64_t now_us);
   uint64_t states() const { return (lap_ ? lap_->base.below.count : 0) + totals_.found; }
@@ -187,7 +190,7 @@ class Leader {
   Course course_ = Course::kNeedsEpoch;
   SearchOutcome outcome_;
   std::string note_;
-  uint32_t recoveries_;
+  uint32_t recoveries_ = 0;
   uint32_t failed_checks_ = 0;
   uint32_t most_members_ = 0;
   bool distrusts_images_ = false;             // Since a failed check.
@@ -232,6 +235,7 @@ class Leader {
   uint64_t now_us_ = 0;
   uint64_t acted_us_ = 0;
   uint64_t told_us_ = 0;
+  uint64_t told_bytes_ = 0;
   uint64_t surveyed_us_ = 0;
 
   Totals measured_;

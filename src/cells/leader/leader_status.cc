@@ -14,9 +14,27 @@ constexpr double kMostAhead = 8;    // Times the work so far.
 constexpr double kShortFill = 0.5;  // As Report::fill.
 constexpr double kManyCopiesFill = 0.2;
 constexpr double kValuesOfAMember = 4;  // For ranges to pay.
-constexpr double kRoomShare = 0.6;      // Of a member's memory and disk, since members fill unevenly.
+constexpr size_t kLeastSpeeds = 3;
+constexpr double kStragglersSpeed =
+    0.25;                           // Of the median, for as long as a silent peer takes to be suspected.
+constexpr double kRoomShare = 0.6;  // Of a member's memory and disk, since members fill unevenly.
 
 }  // namespace
+
+// Work leaves a slow member by itself, but states for its cells still come, and hold their senders up. Speed
+// is in counted work, since some cells' states are dearer than others'.
+void Leader::find_stragglers() {
+  std::vector<double> speeds;
+  for (const auto& [member, hand] : hands_) {
+    if (hand.report.speed > 0) speeds.push_back(hand.report.speed);
+  }
+  const auto middle = speeds.begin() + std::ssize(speeds) / 2;
+  std::ranges::nth_element(speeds, middle);
+  const double least = speeds.size() < kLeastSpeeds ? 0 : *middle * kStragglersSpeed;
+  for (auto& [member, hand] : hands_) {
+    if (hand.report.speed == 0 || hand.report.speed >= least || hand.swift_us == 0) hand.swift_us = now_us_;
+  }
+}
 
 void Leader::add_up() {
   totals_ = {};
@@ -35,6 +53,7 @@ void Leader::add_up() {
     totals_.has_many_copies = totals_.has_many_copies || hand.report.copies_fill > kManyCopiesFill;
     totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.fill > kShortFill;
   }
+  find_stragglers();
   most_memory_bytes_ = std::max(most_memory_bytes_, totals_.memory_bytes);
   totals_.found -= std::min(totals_.found, unfound);
   if (now_us_ - measured_us_ >= 2 * pace_.report_us && totals_.expanded != measured_.expanded)
@@ -111,6 +130,10 @@ void Leader::describe(MemberStatus& status) const {
   status.needed_members =
       static_cast<uint32_t>(std::max(1.0, std::ceil(static_cast<double>(totals_.memory_bytes) / room_bytes)));
   status.useful_members = std::max(useful_members_, status.needed_members);
+  for (const auto& [member, hand] : hands_) {
+    if (hand.swift_us != 0 && acted_us_ - hand.swift_us >= tuning.suspect_after_us)
+      status.slow.push_back(member);
+  }
   std::ranges::copy_if(assignment_.leaving, std::back_inserter(status.released),
                        [&](MemberId leaver) { return is_released(leaver); });
 }

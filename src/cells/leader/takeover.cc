@@ -57,9 +57,11 @@ void Leader::end_takeover() {
     if (!hand->second.has_told_stock) return;
     if (!hand->second.has_started()) return start_afresh("its last leader left a deal half told");
   }
+  const size_t lost_before = lost_.size();
   for (const MemberId member : involved_) {
     if (!hands_.contains(member)) lost_.insert(member);
   }
+  recoveries_ += lost_.size() > lost_before ? 1 : 0;
   const std::vector<MemberId> lost(lost_.begin(), lost_.end());
   for (const MemberId member : lost) dismiss(member);
   fence(lost);

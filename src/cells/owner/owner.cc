@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cells/owner/giving.h"
+#include "cells/tree/move_list.h"
 
 namespace ringcheck::cells {
 
@@ -52,7 +53,7 @@ void Owner::tell_labels() {
 void Owner::tell_own_leaves() {
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
-    if (holdings_.owns(leaf)) next_.moves.push_back(tree.move_of(leaf));
+    if (holdings_.owns(leaf)) untold_.push_back(tree.move_of(leaf));
   }
 }
 
@@ -65,6 +66,7 @@ bool Owner::obey(const Hello& hello) {
 bool Owner::obey(const Takeover& takeover) {
   leader_ = takeover.leader;
   next_ = {.searching_us = next_.searching_us};
+  untold_.clear();
   Stock& stock = next_.stock.emplace(Stock{takeover.term, deals_});
   std::set<MemberId> involved{setup_.config.self};
   const Tree& tree = holdings_.tree();
@@ -104,12 +106,14 @@ bool Owner::obey(const SurveyOrder& order) {
   return has_news_ = true;
 }
 
-void Owner::lose(MemberId member) {
+void Owner::lose(const std::vector<MemberId>& members) {
+  if (members.empty()) return;
   if (has_started() && !post_.keeps()) throw Setback{Setback::kLostCheckpoint, "a member was lost"};
-  post_.lose(post_.peer(member));
+  for (const MemberId member : members) post_.lose(post_.peer(member));
+  const std::set<MemberId> lost(members.begin(), members.end());
   const Tree& tree = holdings_.tree();
   for (const Node leaf : tree.leaves_of(kRoot)) {
-    if (tree.owner(leaf) == member) next_.moves.push_back(tree.move_of(leaf));
+    if (lost.contains(tree.owner(leaf))) untold_.push_back(tree.move_of(leaf));
   }
 }
 
@@ -125,8 +129,8 @@ bool Owner::obey(const News& news) {
   members_ = news.members;
   is_held_ = news.is_held;
   holdings_.due_bands = news.due_bands;
-  holdings_.apply(news.moves);
-  for (const MemberId member : news.lost) lose(member);
+  holdings_.apply(unpack(news.moves));
+  lose(news.lost);
   for (auto& [id, peer] : post_.peers()) {
     if (!peer.is_lost || !(news.has_heirs || id == kNobody)) continue;
     to_file_.take(peer.kept);
@@ -157,7 +161,7 @@ bool Owner::obey(const GiftOrder& order) {
 // Others hear of it only now, as of a gift.
 bool Owner::obey(const RangeOrder& order) {
   holdings_.apply({&order.move, 1});
-  next_.moves.push_back(order.move);
+  untold_.push_back(order.move);
   to_file_.take(post_.peer(kNobody).kept);
   if (order.aim) scout_.aim(*order.aim);
   return has_news_ = true;
@@ -289,7 +293,7 @@ void Owner::take_parcel(Peer& from, std::string_view payload) {
     const std::optional<Gift> gift = search::decode<Gift>(reader.rest());
     if (!gift) throw Setback{Setback::kFailedCheck, "a gift is malformed"};
     // Others hear of it only now, so no state comes before its cell.
-    next_.moves.push_back(holdings_.accept(*gift, from));
+    untold_.push_back(holdings_.accept(*gift, from));
     has_news_ = true;
     charge(Activity::kMoving);
   } else {
@@ -360,6 +364,7 @@ bool Owner::search() {
   if (!steps_.is_midway() && (!has_work() || post_.is_backed_up())) return false;
   if (yields != nullptr && *yields) return false;
   const uint64_t begun_us = now_us_;
+  const uint64_t work_before = steps_.work;
   const uint64_t before = effort_.expanded;
   const uint64_t stepped = steps_.expanded;
   do {
@@ -376,6 +381,8 @@ bool Owner::search() {
       now_us_ - begun_us + (was_busy ? std::min(begun_us - worked_us_, pace_.rich_us) : 0);
   recent_us_ = recent_us_ * kept + static_cast<double>(took_us);
   recent_states_ = recent_states_ * kept + states;
+  recent_own_us_ = recent_own_us_ * kept + static_cast<double>(now_us_ - begun_us);
+  recent_work_ = recent_work_ * kept + static_cast<double>(steps_.work - work_before);
   next_.searching_us += took_us;
   is_busy_ = has_work();
   worked_us_ = now_us_;
@@ -436,6 +443,8 @@ bool Owner::is_report_due() const {
 void Owner::report() {
   Report report = std::move(next_);
   next_ = {.orders = report.orders, .answers = report.answers, .searching_us = report.searching_us};
+  report.moves = pack(std::exchange(untold_, {}));
+  report.speed = recent_own_us_ >= static_cast<double>(pace_.rich_us) ? recent_work_ / recent_own_us_ : 0;
   report.is_idle = is_idle();
   report.least_band =
       to_file_.size() + to_expand_.size() > 0 || porter_.has_filing() ? 0 : holdings_.least_band();

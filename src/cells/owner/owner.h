@@ -62,7 +62,7 @@ class Owner {
   bool obey(const CopyOrder& order);
   bool obey(const FileOrder& order);
   bool for_audited_cells(const auto& act);
-  void lose(MemberId member);
+  void lose(const std::vector<MemberId>& members);
   bool take_parcels();
   void take_parcel(Peer& from, std::string_view payload);
   bool search();
@@ -122,10 +122,13 @@ class Owner {
   Effort effort_;               // Its coverage is only that of the images that it took in.
   double recent_us_ = 0;        // What so many states have lately taken.
   double recent_states_ = 0;
-  uint64_t worked_us_ = 0;  // When it last searched,
-  bool is_busy_ = false;    // and whether it could then have gone on.
+  double recent_work_ = 0;
+  double recent_own_us_ = 0;  // Without what else it did.
+  uint64_t worked_us_ = 0;    // When it last searched,
+  bool is_busy_ = false;      // and whether it could then have gone on.
 
   Report next_;  // Some parts are filled in as they happen.
+  std::vector<Move> untold_;
   Report told_;
   uint64_t told_us_ = 0;
   uint64_t members_ = 1;  // About so many report to the leader.
