@@ -14,7 +14,9 @@ from harness import local
 from harness.local import Json
 from harness.manifest import Job
 
-MOST_STATES_COUNTED_AGAIN = 1_000_000
+MOST_STATES_COUNTED_AGAIN = 20_000_000
+# By job: the states that levels or stretches have counted on a cluster.
+RECORDED: dict[str, int] = json.loads((local.BENCH / "real-night" / "counts.json").read_text())
 
 
 @dataclass
@@ -72,10 +74,16 @@ def check_count(done: Finished, twin: Finished, elder: Finished | None) -> tuple
         if given != local.answer(twin.result):
             return "a twin", f"gives {given}, but its twin {local.answer(twin.result)}"
         return "a twin", None if twin.trace == done.trace else "has another trace than its twin"
-    if elder and given == local.answer(elder.result):  # Another build may rightly count otherwise.
+    # Another build may lay out its states otherwise, and so give another digest.
+    states = done.result["states"]
+    if states == RECORDED.get(done.job.name):
+        return "the record", None
+    if elder and states == elder.result["states"]:
         return "another build", None
-    if done.result["states"] > MOST_STATES_COUNTED_AGAIN:
-        return "nothing, being unlike another build's" if elder else "nothing", None
+    if states > MOST_STATES_COUNTED_AGAIN:
+        known = elder.result["states"] if elder else RECORDED.get(done.job.name)
+        return "nothing", f"has {states:,} states, " + (
+            f"but an earlier run had {known:,}" if known else "which no other run confirms")
     options = [f"--trace={done.job.trace}"] if done.job.trace else []
     due = local.answer(local.check(done.job.path, done.job.defines, "--workers=1", *options).result)
     return "a local search", None if given == due else f"gives {given}, but a local search {due}"

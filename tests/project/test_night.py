@@ -38,11 +38,23 @@ def test_the_real_night_has_its_mix():
     ({"states": 79_999_999}, "twin"),
     ({"digest": "b"}, "twin"),
     ({"digest": "b", "build": "another"}, None),
+    ({"states": 79_999_999, "build": "another"}, "an earlier run"),
     ({"reused_from": "1"}, "reused"),
 ])
 def test_wrong_answers_are_noticed(change, complaint):
     job = Job("../examples/lanes.ring", {}, "safe")
     wrong = judge([Finished(job, {**RIGHT, **change})], [Finished(job, RIGHT)]).wrong
+    assert complaint in wrong[0] if complaint else wrong == []
+
+
+@pytest.mark.parametrize("messages, states, complaint", [
+    (12, 101_364_325, None),
+    (12, 101_364_324, "an earlier run had 101,364,325"),
+    (13, 101_364_325, "no other run confirms"),
+])
+def test_a_large_count_is_held_against_the_record(messages, states, complaint):
+    job = Job("wide-night/shared-inbox.ring", {"CLIENTS": 2, "SLOTS": 8, "MESSAGES": messages}, "safe")
+    wrong = judge([Finished(job, {**RIGHT, "states": states})], []).wrong
     assert complaint in wrong[0] if complaint else wrong == []
 
 
