@@ -108,6 +108,10 @@ The same machines then ran bf8c6371 with the two fixes to the scheduler, once. I
 
 The two last jobs got about twice as far in less time. `stripes-flush` paid for that: its estimate was a quarter of its size, and it ended at 759 s in place of 552.
 
+## The eighth by cells
+
+The question for 128 machines: with proofs by cells, does the eighth end within 480 s, with the earlier answers? Which jobs still go by levels, and why? What do cells lose when the scheduler moves workers between a dozen of them? One machine cannot hold the jobs.
+
 ## What stands in the way
 
 The target is 4 µs a state, and to end three times sooner than 0.6.0. Neither is shown, since no run has ended.

@@ -11,16 +11,13 @@
 namespace ringcheck {
 namespace {
 
-// What a search in no order would have said in place of one by levels. A short proof keeps what levels say of
-// an alarm, which spares the job a search when that is only a bound to raise.
+// What a search in no order would have said in place of one by levels.
 SearchOutcome as_unordered(SearchOutcome outcome, const MemberConfig& config) {
   const SearchLimits& limits = config.limits;
   const bool is_proved = outcome.verdict == Verdict::kSafe && outcome.states <= limits.max_states &&
                          !has_reached_stop(limits, outcome);
-  const bool is_cut_short = outcome.cause == Cause::kStopped || outcome.cause == Cause::kNoRoom ||
-                            outcome.cause == Cause::kUnsound || outcome.cause > Cause::kMaybeStuck;
-  if (!is_proved && !goes_by_stretches(config)) return outcome;
-  if (!is_proved && !is_cut_short) return search::alarm_outcome();
+  if (!is_proved && !search::is_cut_short(outcome))
+    return search::alarm_outcome(search::stops_in(limits, outcome.coverage));
   outcome.unordered = true;
   outcome.depth = 0;
   outcome.level_widths.clear();
@@ -28,9 +25,9 @@ SearchOutcome as_unordered(SearchOutcome outcome, const MemberConfig& config) {
   return outcome;
 }
 
-// A proof that goes by stretches or cells until they are too much for a member, or until a short one raises
-// an alarm. The group then searches it by levels. There is no way back, so the news needs no agreement: a
-// member changes over once it hears from one that has.
+// A proof that goes by stretches or cells until they are too much for a member. The group then searches it by
+// levels. There is no way back, so the news needs no agreement: a member changes over once it hears from one
+// that has.
 template <typename First>
 class ProofMember final : public SearchMember {
  public:
@@ -69,10 +66,8 @@ class ProofMember final : public SearchMember {
   bool work() override {
     const bool worked = current().work();
     const std::optional<SearchOutcome>& outcome = current().outcome();
-    const bool has_short_alarm =
-        first_ && outcome && outcome->cause == Cause::kStopPoint && !goes_by_stretches(config_);
-    if (outcome && !outcome_ && !has_short_alarm) outcome_ = as_unordered(*outcome, config_);
-    if (!first_ || !(first_->needs_levels() || has_short_alarm)) return worked;
+    if (outcome && !outcome_) outcome_ = as_unordered(*outcome, config_);
+    if (!first_ || !first_->needs_levels()) return worked;
     note_ = first_->take_note();
     change_over();
     return true;
@@ -97,11 +92,9 @@ class ProofMember final : public SearchMember {
 
   std::unique_ptr<SearchMember> make_levels() const {
     MemberConfig config = config_;
-    if (goes_by_stretches(config)) {
-      config.limits.max_depth = UINT32_MAX;
-      config.limits.traces = false;
-      config.limits.stops_at_doubt = true;
-    }
+    config.limits.max_depth = UINT32_MAX;
+    config.limits.traces = false;
+    config.limits.stops_at_doubt = true;
     return std::make_unique<Member>(model_, std::move(config), environment_);
   }
 

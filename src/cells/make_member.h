@@ -13,8 +13,7 @@ inline bool goes_by_stretches(const MemberConfig& config) {
   return config.limits.any_order && config.final_progress >= config.tuning.long_progress;
 }
 
-// Likewise. Unless it is long too, the outcome is `unordered` only if it is `safe` or was stopped from
-// outside.
+// Likewise.
 inline bool goes_by_cells(const MemberConfig& config) {
   return config.limits.any_order && config.final_progress <= config.tuning.most_cell_progress &&
          (goes_by_stretches(config) || !config.limits.max_depth);

@@ -81,7 +81,7 @@ void add_time_options(CLI::App& app, TimeLimits& limits) {
       ->type_name("TIME");
   app.add_option_function<std::string>(
          "--trace", [&limits](const std::string& given) { limits.ask_for_trace(given); },
-         "Which trace ends the search (default: short, the shortest that 1e8 states show)")
+         "Which trace ends the search (default: short, the shortest that up to 1e8 states show)")
       ->check(CLI::IsMember({"first", "short", "shortest"}))
       ->type_name("WHICH");
 }

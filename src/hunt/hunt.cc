@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/failed_check.h"
+#include "search/proof/setback.h"
 
 namespace ringcheck {
 namespace {
@@ -32,13 +33,26 @@ constexpr uint64_t kFreeUs = 80'000;
 constexpr uint64_t kTimeShare = 10;
 constexpr uint64_t kQuietUs = 500'000;  // A search that ends this soon needs no news.
 
+// All that is known of a search that has passed so many states, however soon after that it was ended.
+SearchOutcome cut_at(const SearchOutcome& outcome, uint64_t most_states) {
+  SearchOutcome cut{.cause = Cause::kStateLimit,
+                    .reason = "random runs met a violation",
+                    .recoveries = outcome.recoveries,
+                    .workers = outcome.workers};
+  for (size_t level = 0; level < outcome.level_widths.size() && cut.states <= most_states; ++level) {
+    cut.states += outcome.level_widths[level];
+    cut.depth = level;
+  }
+  return cut;
+}
+
 }  // namespace
 
 Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits, MemberClock& clock)
     : model_(model, &model->for_runs()),
       states_at_limit_(std::min(limits.max_states, limits.depth_limit() * kUsualWidth)),
       traces_(limits.traces),
-      states_to_shorten_(limits.states_to_shorten),
+      cut_(std::max<uint64_t>(limits.states_to_shorten, 1)),
       states_before_runs_(limits.stop_points.empty() ? 0 : kStatesBeforeRuns),
       clock_(clock),
       started_us_(clock.now_us()),
@@ -51,6 +65,7 @@ Hunt::Hunt(const std::shared_ptr<const Model>& model, const SearchLimits& limits
 
 bool Hunt::may_work(uint64_t searched_states) const {
   const auto work_of = [&](uint64_t states) { return static_cast<double>(states) * cost_.mean(); };
+  if (shrinker_) searched_states = std::min(searched_states, cut_);
   const double searched = work_of(searched_states);
   const double earned = std::min({searched * kEarlyShare, kEarlyWork + searched * kLateShare,
                                   work_of(std::max(searched_states, states_at_limit_)) * kLimitShare});
@@ -58,6 +73,7 @@ bool Hunt::may_work(uint64_t searched_states) const {
 }
 
 void Hunt::advance() {
+  while (!shrinker_ && !may_work(cut_)) cut_ *= 2;
   try {
     if (cost_.work() * kSamplingShare < runner_.work()) {
       cost_.sample(runs_.state());
@@ -103,7 +119,7 @@ void Hunt::offer_again() {
 Cause Hunt::ends_search(uint64_t searched_states) const {
   if (!shrinker_) return Cause::kNone;
   if (!traces_) return Cause::kStopPoint;
-  return searched_states > states_to_shorten_ ? Cause::kStateLimit : Cause::kNone;
+  return searched_states > cut_ ? Cause::kStateLimit : Cause::kNone;
 }
 
 bool Hunt::finish(SearchOutcome& outcome) {
@@ -113,6 +129,9 @@ bool Hunt::finish(SearchOutcome& outcome) {
        outcome.verdict != Verdict::kSafe && may_work(outcome.states); advance()) {
     if (runner_.work() >= end) return false;
   }
+  if (ends_search(outcome.states) == Cause::kStateLimit && !search::is_cut_short(outcome) &&
+      outcome.verdict != Verdict::kSafe)
+    outcome = cut_at(outcome, cut_);
   // Small steps can meet a hang sooner than pulled ones do.
   if (shrinker_ && (!outcome.violation || !traces_ || shrinker_->depth() < outcome.violation->depth)) {
     outcome.verdict = Verdict::kViolation;

@@ -45,7 +45,9 @@ class Hunt {
   const std::shared_ptr<const Model> model_;
   const uint64_t states_at_limit_;  // A guess.
   const bool traces_;
-  const uint64_t states_to_shorten_;
+  // A find ends the search past this many states. They earn the work that the find took, so a search with
+  // more has the same outcome whether or not the clock let the runs get there in time.
+  uint64_t cut_;
   uint64_t states_before_runs_;
   MemberClock& clock_;
   const uint64_t started_us_;

@@ -4,6 +4,7 @@
 #include "base/interruption.h"
 #include "base/memory_limit.h"
 #include "base/wire.h"
+#include "compiler/profile/counted_levels.h"
 #include "job/filling_runs.h"
 #include "job/length/points.h"
 #include "job/numbered_search.h"
@@ -67,6 +68,10 @@ struct WeighingRequest {
   Recipe program;
 };
 
+struct PriceRequest {
+  Recipe program;
+};
+
 struct SurveyRequest {
   Variant written;
 };
@@ -112,7 +117,7 @@ struct PassRequest {
 using ChildRequest =
     std::variant<CodeRequest, ReplayRequest, EndlessRequest, SampleRequest, SearchRequest, ProfileRequest,
                  PassRequest, CycleRequest, PilotRequest, NumberedRequest, WeighingRequest, ConfirmRequest,
-                 QueuesRequest, SurveyRequest, InductionRequest>;
+                 QueuesRequest, PriceRequest, SurveyRequest, InductionRequest>;
 
 CodeReply reply_to(const CodeRequest& request) {
   const Program program = request.program.build();
@@ -146,6 +151,17 @@ QueueWidths reply_to(const QueuesRequest& request) {
 
 WeighedMarks reply_to(const WeighingRequest& request) {
   return weigh_marks(request.program.build(), request.program.reductions);
+}
+
+uint64_t reply_to(const PriceRequest& request) {
+  constexpr uint64_t kWorkOfPricing = 1'000'000'000;
+  try {
+    const auto model = compile(request.program.build(), {request.program.reductions});
+    const CountedLevels levels = count_levels(*model, {.work = kWorkOfPricing});
+    return levels.work / levels.states + 1;
+  } catch (const InputError&) {
+    return 1;  // The search will meet that limit of the language too.
+  }
 }
 
 Survey reply_to(const SurveyRequest& request) { return survey_sizes(build_program(request.written)); }
@@ -272,6 +288,11 @@ QueueWidths Errands::measure_queues(const Search& search) const {
 WeighedMarks Errands::weigh_marks(const Search& proof) const {
   return wire::decode<WeighedMarks>(ask("preparing a proof", bytes_of(WeighingRequest{recipe_of(proof)})))
       .value();
+}
+
+uint64_t Errands::price_states(const Search& search) const {
+  const PriceRequest request{recipe_of(search)};
+  return wire::decode<uint64_t>(ask("sampling the states", bytes_of(request))).value();
 }
 
 std::vector<uint8_t> Errands::sample_points(const Variant& variant, uint32_t depth) const {

@@ -33,6 +33,7 @@ class Errands {
   Piloted fly_pilot(const Variant& written, const Bounds& raised) const;
   QueueWidths measure_queues(const Search& search) const;
   WeighedMarks weigh_marks(const Search& proof) const;
+  uint64_t price_states(const Search& search) const;  // As Expansion::work, in its first levels.
   std::vector<uint8_t> sample_points(const Variant& variant, uint32_t depth) const;
 
   // These take as long as a search.

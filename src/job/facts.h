@@ -1,5 +1,6 @@
-// All that a job's plan knows of its earlier searches. Every field is counted, and depends on the variant and
-// the options alone. It travels as the plan's note, so it holds no program and no trace. Not thread-safe.
+// All that a job's plan knows of its earlier searches. Every field is counted and, unless it has `tries`,
+// depends on the variant and the options alone. It travels as the plan's note, so it holds no program and no
+// trace. Not thread-safe.
 #pragma once
 
 #include <optional>
@@ -42,6 +43,14 @@ struct DueHunt {
   Bounds raised_before;
 };
 
+// The tries of one proof in no order, each with more room than the last. See job/rules/alarms.cc.
+struct Tries {
+  Bounds raised;  // These two are as before the first.
+  uint32_t doublings = 0;
+  std::map<std::string, uint32_t> steps;  // By ladder.
+  bool shuns_runs = false;                // Random runs have ended one with a violation that does not stand.
+};
+
 struct Facts {
   enum class Phase : uint8_t {
     kChosen,
@@ -56,6 +65,7 @@ struct Facts {
   Room room;
   Proofs proofs;
   Widths widths;
+  std::optional<Tries> tries;
 
   uint64_t lost_states = 0;  // The cost of the searches that were given up since the last pilot,
   Reach given_up;            // and how far the last of them got.
@@ -76,6 +86,7 @@ struct Facts {
 
   std::optional<Kept> kept;
   uint64_t shortening_states = 0;  // Of the searches from the one that gave the first trace.
+  uint64_t work_per_state = 0;     // In those, once one has been large enough to find that out.
   std::string lead;                // A find that has no trace yet, as a clause. An `incomplete` names it.
 
   // Unless it is empty, the search that is due is made by one process alone, and is the rule or the

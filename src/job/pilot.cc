@@ -120,8 +120,6 @@ class PilotRuns {
   bool met_violation_ = false;
 };
 
-std::string family_of(const std::string& bound) { return bound.substr(0, bound.find('[')); }
-
 // A result warns of more receives than the default, so they are given only once a notice has waited for one.
 bool lacks_receives(const DefaultBound& bound, const Bounds& raised) {
   return kind_of(bound.name) == kNoticesOfPair.name && bound.queue == Points::kNoticeQueue &&
@@ -194,8 +192,8 @@ Piloted fly_with_room(const Program& written, const Bounds& raised, uint32_t old
 QueueWidths measure_within(const Program& program, Reductions reductions, uint16_t width) {
   std::map<std::pair<std::string, uint32_t>, std::vector<EndId>> families;
   for (EndId end = 0; end < program.ends(); ++end) {
-    const std::string& name = program.queue_pair_of(end).name;
-    if (reductions.widths.of(end) != 0) families[{name.substr(0, name.find('[')), end % 2}].push_back(end);
+    if (reductions.widths.of(end) != 0)
+      families[{family_of(program.queue_pair_of(end).name), end % 2}].push_back(end);
   }
   QueueWidths most;
   for (uint16_t& entries : reductions.widths.entries) entries = entries == 0 ? 0 : width;

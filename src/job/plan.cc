@@ -50,8 +50,9 @@ std::vector<std::string> JobPlan::news() const {
 }
 
 bool JobPlan::has_random_runs() const {
+  const std::optional<Tries>& tries = stage_->facts.tries;
   return stage_->round().due().aim == Search::Aim::kDecide && due_.aim != Search::Aim::kShorten &&
-         !stage_->options.exhaustive && !is_alone() && !is_hunt();
+         !stage_->options.exhaustive && !is_alone() && !is_hunt() && !(tries && tries->shuns_runs);
 }
 
 JobPlan::Step JobPlan::take(rules::Turn& turn, std::shared_ptr<const Stage> (*follow)(rules::Turn&)) const {
@@ -86,7 +87,7 @@ JobPlan::Step JobPlan::next(SearchOutcome outcome, const Errands& errands) const
   const bool is_bare = outcome.cause == Cause::kNoRoom && outcome.level_widths.empty();
   if (is_bare) {
     outcome.coverage.resize(due_.program->points.count);
-    outcome.unordered = may_leave_order(due_);
+    outcome.unordered = due_.limits.any_order;
   }
   rules::Turn turn(*stage_, std::move(outcome), errands);
   Step step = take(turn, rules::follow);

@@ -1,7 +1,5 @@
 #include "job/proofs.h"
 
-#include "cells/make_member.h"
-#include "job/final_progress.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
 
@@ -14,13 +12,6 @@ bool over_approximates(const Search& proof) {
   for (const Reduction reduction : kReductions)
     does |= kReductions[reduction].over_approximates && plan.reductions.applies(reduction);
   return does;
-}
-
-// In no order, which violation, wait or limit comes first is a matter of timing, so all count alike.
-bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
-  if (!outcome.unordered) return outcome.violation.has_value();
-  return outcome.verdict != Verdict::kSafe || outcome.states > proof.limits.max_states ||
-         has_reached_stop(proof.limits, outcome);
 }
 
 // An alarm that may be false passes for an assertion.
@@ -39,6 +30,12 @@ uint64_t states_of_opening(const Program& program, const Widths& widths, const P
 }
 
 }  // namespace
+
+bool has_alarm(const Search& proof, const SearchOutcome& outcome) {
+  if (!outcome.unordered) return outcome.violation.has_value();
+  return outcome.verdict != Verdict::kSafe || outcome.states > proof.limits.max_states ||
+         has_reached_stop(proof.limits, outcome);
+}
 
 void Proofs::take(const Search& search, const SearchOutcome& outcome, const Widths& widths,
                   const ProofOptions& options) {
@@ -73,7 +70,7 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome) {
   const bool is_part = proof.part != kNone && !has_any_length(*proof.program);
   if (has_alarm(proof, outcome)) {
     heed_alarm(proof, outcome);
-    return due == kCareful || outcome.unordered || !is_part;
+    return due == kCareful || !is_part;
   }
   // Levels have more states, and so would pass the same limit.
   const bool is_read =
@@ -84,10 +81,6 @@ bool Proofs::moves_on(const Search& proof, const SearchOutcome& outcome) {
   due = kLevels;
   in_order = false;
   return true;
-}
-
-bool may_leave_order(const Search& search) {
-  return goes_by_stretches({.limits = search.limits, .final_progress = final_progress(*search.program)});
 }
 
 }  // namespace ringcheck

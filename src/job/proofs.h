@@ -16,6 +16,7 @@ struct ProofOptions {
   uint64_t states_before = kStatesBeforeProof;
   uint32_t switched_off = 0;  // As in Reductions.
   uint64_t least_limit_for_any_order = 2'000'000;
+  uint64_t states_before_trace = 100'000;  // After a violation among fewer, levels are sure to be quick.
 };
 
 struct Proofs {
@@ -27,7 +28,7 @@ struct Proofs {
 
   Reach opening;  // Of the search by levels that showed the job to be large. It is empty before that.
   Try due = kBold;
-  bool in_order = false;  // That try has raised an alarm in no order, and is made again to tell which.
+  bool in_order = false;  // That try is to tell what an alarm was. A careful one also gives its trace.
   WeighedMarks marks;
   std::optional<std::string> weighed;  // The name of the search that `marks` is of.
 
@@ -44,7 +45,7 @@ struct Proofs {
   void heed_alarm(const Search& proof, const SearchOutcome& alarm);
 };
 
-// Whether its outcome is `unordered`. That depends on the variant alone.
-bool may_leave_order(const Search& search);
+// In no order, that is whatever is no proof.
+bool has_alarm(const Search& proof, const SearchOutcome& outcome);
 
 }  // namespace ringcheck

@@ -83,11 +83,13 @@ std::shared_ptr<const Round> Stage::make_round(const Stage* before) const {
                      before != nullptr ? &before->round() : nullptr);
 }
 
-// Only a proof in order can tell that the limit came before any violation, so one that is likely to pass the
-// limit is made in order at once. Below a low limit, that costs little either way.
+// Only a proof in order can tell that the limit came before any violation, so one that is sure to pass the
+// limit is made in order at once. Order takes three times as long, which matters little below a low limit.
 bool Stage::may_pass_limit() const {
-  return options.limits.max_states < options.proofs.least_limit_for_any_order ||
-         (facts.survey && facts.survey->is_out_of_reach);
+  constexpr uint64_t kWorstErrorOfEstimates = 64;
+  const uint64_t limit = options.limits.max_states;
+  return limit < options.proofs.least_limit_for_any_order ||
+         (facts.survey && facts.survey->states / kWorstErrorOfEstimates > limit);
 }
 
 void Stage::set_stop_points() {
@@ -109,7 +111,8 @@ void Stage::set_limits() {
   SearchLimits& limits = due_.limits;
   const auto allow = [&](uint64_t states) { limits.max_states = std::min(limits.max_states, states); };
   const bool shortens = facts.phase == Phase::kShorten;
-  limits.traces = due_.aim != Search::Aim::kProve;
+  limits.traces = due_.aim != Search::Aim::kProve ||
+                  (facts.proofs.due == Proofs::kCareful && !limits.any_order && searches_whole());
   if (facts.proofs.opening.states != 0 && facts.room.may_suffice(due_) && !options.exhaustive)
     limits.usual_depth = kDepthOfALargeJob;
   if (shortens) {
@@ -124,11 +127,23 @@ void Stage::set_limits() {
   }
   if (facts.too_large.cause == Cause::kStateLimit)
     allow(std::max(kLeastStatesOfLastResort, options.limits.max_states / kLastResortShare));
-  if (!options.shortest_trace && !options.exhaustive) {
-    limits.states_to_shorten =
-        options.states_to_shorten - std::min(options.states_to_shorten, facts.shortening_states);
-    if (facts.kept) allow(limits.states_to_shorten);
+  if (facts.kept) {
+    allow(states_to_shorten());
+  } else {
+    limits.states_to_shorten = due_.is_proof() ? 0 : states_to_shorten();
   }
+}
+
+bool Stage::needs_price() const {
+  return facts.work_per_state == 0 && facts.phase != Phase::kChosen && !facts.caution.numbered;
+}
+
+uint64_t Stage::states_to_shorten() const {
+  if (options.shortest_trace || options.exhaustive) return UINT64_MAX;
+  if (needs_price()) return std::min(options.unpriced_states, options.states_to_shorten);
+  const uint64_t all = std::min(options.states_to_shorten,
+                                options.work_to_shorten / std::max<uint64_t>(facts.work_per_state, 1));
+  return all - std::min(all, facts.shortening_states);
 }
 
 // A proof knows no depth, and is of no use to a job that cannot be safe.
@@ -136,6 +151,8 @@ bool Stage::may_prove() const {
   return !options.exhaustive && !options.limits.max_depth && facts.phase == Phase::kUsual && !facts.kept &&
          facts.room.may_suffice(due_);
 }
+
+bool Stage::searches_whole() const { return due_.part == kNone && !has_any_length(*job); }
 
 bool Stage::is_hopeful() const {
   return (due_.compile.reductions.waived & Preserved::kCutRuns) != 0 && !has_any_length(*due_.program);

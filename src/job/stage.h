@@ -36,9 +36,12 @@ struct PlanOptions {
   std::optional<ChosenSteps> chosen;
   uint64_t states_before_parts = kStatesBeforeParts;
   ProofOptions proofs;
-  uint64_t states_to_shorten = 100'000'000;  // For all searches from the one that gives the first trace.
-  bool hunts = true;                         // Only tests of other rules do without job/rules/hunting.cc.
-  uint64_t work_of_a_hunt = 0;               // Only tests set it, so that a small job hunts.
+  // For all searches from the one that gives the first trace. The work is as Expansion::work.
+  uint64_t states_to_shorten = 100'000'000;
+  uint64_t work_to_shorten = 100'000'000'000;
+  uint64_t unpriced_states = 250'000;  // A search with no more is not worth the pricing of its states.
+  bool hunts = true;                   // Only tests of other rules do without job/rules/hunting.cc.
+  uint64_t work_of_a_hunt = 0;         // Only tests set it, so that a small job hunts.
   bool induces = is_induction_switched_on();
 };
 
@@ -57,6 +60,9 @@ class Stage {
   const char* name() const;
 
   bool may_prove() const;
+  bool searches_whole() const;  // Not one part or one of many lengths.
+  bool needs_price() const;
+  uint64_t states_to_shorten() const;  // That are left.
   bool is_hopeful() const;
   bool lists_kinds() const { return options.chosen && options.chosen->late_receives; }
 

@@ -34,8 +34,7 @@ bool has_much_to_spare(const Search& search, EndId end) {
 // standby.
 uint32_t width_under_marks(const Search& search, EndId end) {
   const auto family = [&](EndId of) {
-    const std::string& name = search.program->queue_pair_of(of).name;
-    return std::pair(name.substr(0, name.find('[')), of % 2);
+    return std::pair(family_of(search.program->queue_pair_of(of).name), of % 2);
   };
   uint32_t width = 0;
   for (EndId other = 0; has_marks(search) && other < search.program->ends(); ++other) {
@@ -72,7 +71,7 @@ void Widths::shape(Search& search) const {
   for (EndId end = 0; end < program.ends(); ++end) {
     if (!has_much_to_spare(search, end)) continue;
     const uint32_t width = chosen ? chosen->of(end) : kFirstWidth;
-    widths.of(end) = width == 0 ? 0 : std::max(width, width_under_marks(search, end));
+    widths.of(end) = width == 0 ? 0 : as_width(std::max(width, width_under_marks(search, end)) << doublings);
   }
   if (widths != QueueWidths()) search.limits.stop_points.push_back(Points::kTooNarrow);
 }
@@ -95,14 +94,12 @@ bool Widths::must_repeat(const Search& search, const SearchOutcome& outcome, con
   const bool is_void = has_reached_stop({.stop_points = {Points::kTooNarrow}}, outcome);
   if (is_void) {
     chosen = wider(widths, errands.measure_queues(search));
-  } else if (!chosen && widths != QueueWidths() && !outcome.unordered &&
-             outcome.cause == Cause::kStateLimit) {
+    doublings = 0;
+  } else if (!chosen && widths != QueueWidths() && outcome.cause == Cause::kStateLimit) {
     Search proof = search;  // That is what comes next, and it could outgrow its queues late.
     proof.compile.reductions = for_proof(search.compile.reductions);
     chosen = with_spare_entries(errands.measure_queues(proof));
   }
-  if (!outcome.unordered) settled = chosen;
-  if (!is_void) chosen = settled;
   return is_void;
 }
 

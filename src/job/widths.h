@@ -11,7 +11,7 @@ struct Widths {
   // Comes last in making a search, since it adds a stop point.
   void shape(Search& search) const;
 
-  // Comes first after any outcome. If it gives true, the outcome is void, and the same search is due again.
+  // Comes before an outcome is read. If it gives true, the outcome is void, and the same search is due again.
   bool must_repeat(const Search& search, const SearchOutcome& outcome, const Errands& errands);
 
   // The most that a send queue is likely to hold. A deep one counts only once it has outgrown its first
@@ -19,9 +19,7 @@ struct Widths {
   uint32_t likely_depth(const Program& program) const;
 
   std::optional<QueueWidths> chosen;  // Once runs have measured the queues.
-  // In a search in no order, timing decides whether it outgrows a queue before it meets an alarm. So the next
-  // search goes back to these, which depend on the variant alone.
-  std::optional<QueueWidths> settled;
+  uint32_t doublings = 0;             // Of all widths, on top of that, by proofs in no order.
 };
 
 }  // namespace ringcheck

@@ -62,7 +62,7 @@ TEST(CellAnswers, RealProtocolsGiveTheSameAsByLevels) {
   }
 }
 
-TEST(CellAnswers, AShortProofWithAnAlarmSaysWhatLevelsDo) {
+TEST(CellAnswers, AnAlarmNamesOnlyItsStopPoints) {
   LanesOptions undecided = safe_lanes();
   undecided.undecided_at = {3, 3, 3, 3};
   for (const auto& [lanes, limits] :
@@ -70,15 +70,20 @@ TEST(CellAnswers, AShortProofWithAnAlarmSaysWhatLevelsDo) {
                                                           {undecided, {}},
                                                           {safe_lanes(), {.stop_points = {4}}},
                                                           {safe_lanes(), {.max_states = 1'000}},
-                                                          {safe_lanes(), {.max_states = 4'095}},
-                                                          {safe_lanes(), {.max_depth = 5}}}) {
+                                                          {safe_lanes(), {.max_states = 4'095}}}) {
     MemberConfig config = cells_config(lanes);
     config.limits = limits;
     config.limits.any_order = true;
-    const SearchOutcome outcome = prove(lanes_model(lanes), config, 3);
-    EXPECT_FALSE(outcome.unordered);
-    expect_same_answer(outcome, on_one_thread(lanes, limits));
+    expect_alarm(prove(lanes_model(lanes), config, 3), limits.stop_points);
   }
+}
+
+TEST(CellAnswers, AShortProofWithAStatedDepthGoesByLevels) {
+  MemberConfig config = cells_config(safe_lanes());
+  config.limits.max_depth = 5;
+  const SearchOutcome outcome = prove(lanes_model(safe_lanes()), config, 3);
+  EXPECT_FALSE(outcome.unordered);
+  expect_same_answer(outcome, on_one_thread(safe_lanes(), {.max_depth = 5}));
 }
 
 TEST(CellAnswers, ALongProofRaisesTheOneAlarm) {

@@ -171,7 +171,7 @@ TEST(Chain, NoPartIsSearchedOnceRandomRunsHaveFoundAViolation) {
   const auto next = std::get<NextSearch>(plan.next(hunted, Errands()));
   EXPECT_TRUE(next.early.has_value());
   EXPECT_EQ(plan.after(next).due().part, kNone);
-  EXPECT_EQ(plan.after(next).due().limits.max_states, PlanOptions().states_to_shorten - hunted.states);
+  EXPECT_EQ(plan.after(next).due().limits.max_states, PlanOptions().unpriced_states);
 }
 
 // Whoever runs a search takes its violation for one that must get its trace, and so heeds no cancel.

@@ -272,14 +272,16 @@ TEST(KeptViolation, LateReceivesNeedNoSecondFullSearch) {
 }
 
 // Random runs meet its violation at once, and levels after some thousands of states.
-JobVerdict verdict_with_runs(const PlanOptions& options) {
+JobVerdict verdict_with_runs(const PlanOptions& options, uint64_t tick_us = 1'000'000) {
   const auto program = std::make_shared<const Program>(build_program({{{"t.ring", R"(fabric { cpu = sc; }
     host h { mem x[3]: 0..40; }
     process p[i in 3] on h { for (n in 1..40) { x[i] = n; } } invariant h.x[0] + h.x[1] + h.x[2] < 110;)"}}}));
   struct : MemberClock {
-    uint64_t now_us() override { return now += 1'000'000; }
+    uint64_t now_us() override { return now += tick; }
     uint64_t now = 0;
+    uint64_t tick = 0;
   } clock;
+  clock.tick = tick_us;
   for (JobPlan plan(program, options);;) {
     const auto model = compile(*plan.due().program, plan.due().compile);
     Hunt hunt(model, plan.due().limits, clock);
@@ -311,6 +313,27 @@ TEST(KeptViolation, TheSearchForAShorterOneHasALimitUnlessTheShortestIsAskedFor)
   }
 }
 
+TEST(KeptViolation, ThatLimitIsLowerWhereStatesAreDear) {
+  const auto states_for = [](uint64_t work) {
+    const JobVerdict cut = verdict_with_runs(
+        {.proofs = {.states_before = UINT64_MAX}, .work_to_shorten = work, .unpriced_states = 3'000});
+    return std::pair(cut.outcome.states, cut.violations.at(0).doubt);
+  };
+  EXPECT_THAT(states_for(1), testing::Pair(testing::Lt(4'000), Violated::kNotSearchedFor));
+  EXPECT_THAT(states_for(3'000'000), testing::Pair(testing::AllOf(testing::Gt(6'000), testing::Lt(60'000)),
+                                                   Violated::kNotSearchedFor));
+  EXPECT_EQ(states_for(PlanOptions().work_to_shorten).second, Violated::kNoDoubt);
+}
+
+// With a clock that stands still, the runs begin only once levels have found the shortest.
+TEST(KeptViolation, TimingDoesNotChooseItsTrace) {
+  const PlanOptions options{.proofs = {.states_before = UINT64_MAX}, .states_to_shorten = 10'000};
+  const JobVerdict prompt = verdict_with_runs(options);
+  const JobVerdict late = verdict_with_runs(options, 0);
+  EXPECT_EQ(late.trace, prompt.trace);
+  EXPECT_EQ(result_json(late, 0), result_json(prompt, 0));
+}
+
 TEST(Proofs, OnlyLevelsKnowAStatedDepth) {
   EXPECT_THAT(tries_of(plan_of_one_round({}, {.limits = {.max_depth = 1000}})).kinds, ElementsAre("levels"));
 }
@@ -334,7 +357,7 @@ TEST(Proofs, OneThatWasTooLargeIsTheMethodAfterALastResort) {
 
 TEST(Proofs, ALongOneThatMayPassItsLimitIsMadeInOrderAndOnce) {
   const JobPlan plan = plan_of_one_round({{"MESSAGES", "64"}}, {.limits = {.max_states = 10 * kOpening}});
-  EXPECT_FALSE(may_leave_order(at_first_proof(plan).due()));
+  EXPECT_FALSE(at_first_proof(plan).due().limits.any_order);
   EXPECT_THAT(tries_of(plan).kinds, ElementsAre("opening", "proof"));
 }
 
@@ -359,13 +382,13 @@ TEST(Proofs, OneInNoOrderIsMadeAgainInOrderAndGoesOnInNoOrderAfterAWait) {
     return before.after(std::get<NextSearch>(before.next(outcome, Errands())));
   };
   const JobPlan ordered = after(plan, {.cause = Cause::kStopPoint, .unordered = true});
-  EXPECT_TRUE(may_leave_order(plan.due()));
-  EXPECT_FALSE(may_leave_order(ordered.due()));
+  EXPECT_TRUE(plan.due().limits.any_order);
+  EXPECT_FALSE(ordered.due().limits.any_order);
   EXPECT_EQ(ordered.due().compile.reductions.switched_off, plan.due().compile.reductions.switched_off);
   std::vector<uint8_t> waited(plan.due().program->points.count);
   waited.at(Points::kStoresFull) = 1;
   const JobPlan roomier = after(ordered, {.cause = Cause::kStopPoint, .coverage = waited});
-  EXPECT_TRUE(may_leave_order(roomier.due()));
+  EXPECT_TRUE(roomier.due().limits.any_order);
   EXPECT_GT(roomier.due().program->stores, plan.due().program->stores);
 }
 
@@ -391,32 +414,19 @@ TEST(Proofs, WhatRandomRunsMeetBesideOneIsKept) {
   for (Hunt hunt(compile(*proof.due().program, proof.due().compile), proof.due().limits, clock);
        !hunt.finish(outcome);) {
   }
-  const auto first = std::get<NextSearch>(proof.next(outcome, Errands()));
-  EXPECT_TRUE(first.early.has_value());
-  const JobPlan in_order = proof.after(first);
+  JobPlan in_order = proof;
+  for (outcome.unordered = true; outcome.unordered; outcome.unordered = in_order.due().limits.any_order) {
+    const auto first = std::get<NextSearch>(in_order.next(outcome, Errands()));
+    EXPECT_TRUE(first.early.has_value());
+    in_order = in_order.after(first);
+  }
   const auto next = std::get<NextSearch>(in_order.next(outcome, Errands()));
   EXPECT_FALSE(next.early.value().trace.empty());
-  const auto at_limit =
-      std::get<JobVerdict>(proof.after(next).next(SearchOutcome{.cause = Cause::kStateLimit}, Errands()));
+  const SearchOutcome cut{.cause = Cause::kStateLimit, .states = 10'000'001};
+  const JobPlan priced = proof.after(std::get<NextSearch>(proof.after(next).next(cut, Errands())));
+  const auto at_limit = std::get<JobVerdict>(priced.next(cut, Errands()));
   EXPECT_EQ(at_limit.trace, next.early.value().trace);
   EXPECT_EQ(tries_of(proof.after(next)).result.at("violation").at("minimal"), true);
-}
-
-TEST(Proofs, AllWaysInWhichAnUnorderedOneFailsCountAlike) {
-  const JobPlan plan = at_first_proof(plan_of_ring({}));
-  const SearchLimits& limits = plan.due().limits;
-  std::vector<uint8_t> waited(plan.due().program->points.count);
-  waited.at(limits.stop_points.at(0)) = 1;
-  const auto note_after = [&](SearchOutcome outcome) {
-    outcome.unordered = true;
-    return std::get<NextSearch>(plan.next(outcome, Errands())).note;
-  };
-  const PlanNote note =
-      note_after({.verdict = Verdict::kViolation, .states = 7, .violation = FoundViolation()});
-  EXPECT_EQ(note_after({.cause = Cause::kStopPoint, .states = 900'000, .coverage = waited}), note);
-  EXPECT_EQ(note_after({.verdict = Verdict::kSafe, .coverage = waited}), note);
-  EXPECT_EQ(note_after({.verdict = Verdict::kSafe, .states = limits.max_states + 1}), note);
-  EXPECT_EQ(note_after({.cause = Cause::kMaybeStuck}), note);
 }
 
 TEST(Proofs, OneThatIsStoppedClaimsOnlyTheDepthOfTheOpening) {

@@ -87,7 +87,7 @@ const std::vector<Recipe>& recipes() {
 SearchOutcome as_by_stretches(SearchOutcome by_levels, const SearchLimits& limits) {
   if (by_levels.verdict != Verdict::kSafe || by_levels.states > limits.max_states ||
       has_reached_stop(limits, by_levels))
-    return stretch::alarm_outcome();
+    return search::alarm_outcome(search::stops_in(limits, by_levels.coverage));
   by_levels.unordered = true;
   by_levels.depth = 0;
   by_levels.level_widths.clear();

@@ -25,8 +25,8 @@ MemberConfig as_one_stretch(MemberConfig config) {
 void expect_alarm_from_all(const std::shared_ptr<const Model>& model,
                            const MemberConfig& config = proof_config()) {
   for (const size_t members : {1, 5}) {
-    expect_alarm(prove(model, config, members));
-    expect_alarm(prove(model, as_one_stretch(config), members));
+    expect_alarm(prove(model, config, members), config.limits.stop_points);
+    expect_alarm(prove(model, as_one_stretch(config), members), config.limits.stop_points);
   }
 }
 

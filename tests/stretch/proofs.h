@@ -42,8 +42,8 @@ inline void expect_same_proof(const SearchOutcome& got, const SearchOutcome& by_
   EXPECT_EQ(got.coverage, by_levels.coverage);
 }
 
-inline void expect_alarm(const SearchOutcome& got) {
-  EXPECT_EQ(search::encode(got), search::encode(stretch::alarm_outcome())) << got.reason;
+inline void expect_alarm(const SearchOutcome& got, const std::vector<uint32_t>& stops = {}) {
+  EXPECT_EQ(search::encode(got), search::encode(stretch::alarm_outcome(stops))) << got.reason;
 }
 
 inline uint64_t chaos_seeds(uint64_t usual) {

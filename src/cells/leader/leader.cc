@@ -370,7 +370,7 @@ void Leader::conclude(const Base& totals) {
 void Leader::suffer(const Setback& setback) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its cells, since {}", setback.what);
-    outcome_ = search::alarm_outcome();
+    outcome_ = search::alarm_outcome(setback.stops);
     course_ = Course::kEnded;
   } else if (setback.kind == Setback::kNoRoom && setup_.config.final_progress > 0 &&
              !std::exchange(is_tight_, true)) {

@@ -1,4 +1,5 @@
 // What is found out before a search, so that it need be made only once.
+#include "job/final_progress.h"
 #include "job/rules/turn.h"
 #include "language/length/length.h"
 #include "merge/plan.h"
@@ -8,18 +9,18 @@ namespace {
 
 constexpr uint64_t kStatesBeforePilot = 10'000;
 constexpr uint64_t kLeastStatesWorthAPilot = 500'000;
+constexpr uint64_t kLeastMessagesWorthAPilot = 64;
 
 bool is_large_proof(const Stage& stage) {
   const std::optional<Survey>& survey = stage.facts.survey;
-  return may_leave_order(stage.due()) ||
-         (stage.due().is_proof() && survey && survey->states >= kLeastStatesWorthAPilot);
+  return stage.due().is_proof() && (final_progress(*stage.job) >= kLeastMessagesWorthAPilot ||
+                                    (survey && survey->states >= kLeastStatesWorthAPilot));
 }
 
 }  // namespace
 
 // A pilot costs as much as a compile or two, so it flies once the searches that were given up have cost that.
-// A large proof may meet its first wait late, and one in no order cannot tell where, so neither starts
-// without.
+// A large proof may meet its first wait late, so it does not start without.
 bool needs_pilot(const Stage& stage) {
   const Facts& facts = stage.facts;
   if (has_any_length(*stage.job) || !facts.room.may_suffice(stage.due())) return false;
@@ -34,13 +35,16 @@ void fly_pilot(Turn& turn) {
   const Piloted piloted = turn.errands.fly_pilot(turn.stage.job->variant, next.room.raised);
   for (const auto& [name, value] : piloted.needed) next.room.raised[name] = value;
   if (piloted.is_large && next.proofs.opening.states == 0) next.proofs.opening = next.given_up;
-  if (piloted.met_violation) next.proofs.due = Proofs::kLevels;
+  if (!piloted.met_violation) return;
+  next.proofs.due = turn.stage.searches_whole() ? Proofs::kCareful : Proofs::kLevels;
+  next.proofs.in_order = true;
 }
 
 // Once for each part or length, and again with more room: a queue that is too short makes races of its own.
 bool needs_weighing(const Stage& stage) {
   const Proofs& proofs = stage.facts.proofs;
-  return stage.due().is_proof() && proofs.due == Proofs::kBold && proofs.weighed != stage.due().name;
+  return stage.due().is_proof() && proofs.due == Proofs::kBold && proofs.weighed != stage.due().name &&
+         !stage.facts.tries;
 }
 
 void weigh_marks(Turn& turn) {

@@ -10,6 +10,11 @@ namespace {
 
 constexpr uint64_t kStatesOfACompile = 4'000;
 
+void note_lead(Turn& turn) {
+  turn.next.lead = fmt::format("a proof had met a violation ({}), and this search was for its trace",
+                               name_of(turn.outcome.violation.value().kind));
+}
+
 }  // namespace
 
 void Turn::forget_outcome() {
@@ -55,23 +60,24 @@ Move end_if_unsound(Turn& turn) {
   return turn.end(turn.stage.cut_short(turn.outcome));
 }
 
-// The runs end the proof at a moment that depends on timing, so nothing else of its outcome is read. Beside
-// one that may go in any order, so does whether they meet it before the proof's own alarm. It is then only
-// shown, and they meet it again beside the proof in order. A trace that does not stand is a mere alarm.
+// Nothing else of the outcome is read, since runs end a proof at a moment that depends on timing.
+bool keep_find_of_proof(Turn& turn) {
+  FoundViolation found = turn.outcome.violation.value();
+  found.minimal = false;
+  found.is_of_runs = true;
+  const auto [states, depth] = turn.next.proofs.opening;
+  return !turn.keep(turn.due, {.verdict = Verdict::kViolation,
+                               .states = states,
+                               .depth = depth,
+                               .violation = std::move(found),
+                               .unordered = turn.outcome.unordered});
+}
+
+// A trace that does not stand is a mere alarm.
 Move keep_find_beside_proof(Turn& turn) {
   const std::optional<FoundViolation>& found = turn.outcome.violation;
   if (!turn.due.is_proof() || !found || !found->is_of_runs) return Move::kPass;
-  Facts& next = turn.next;
-  const auto [states, depth] = next.proofs.opening;
-  const SearchOutcome alarm{.verdict = Verdict::kViolation,
-                            .states = states,
-                            .depth = depth,
-                            .violation = found,
-                            .unordered = turn.due.limits.any_order};
-  const bool stands = !turn.keep(turn.due, alarm);
-  if (alarm.unordered) next.kept.reset();
-  if (alarm.unordered || !stands) next.proofs.heed_alarm(turn.due, alarm);
-  next.widths.chosen = next.widths.settled;
+  if (!keep_find_of_proof(turn)) turn.next.proofs.heed_alarm(turn.due, {.violation = found});
   return Move::kGoOn;
 }
 
@@ -79,15 +85,28 @@ Move widen_queues(Turn& turn) {
   return turn.next.widths.must_repeat(turn.due, turn.outcome, turn.errands) ? Move::kGoOn : Move::kPass;
 }
 
+// Levels can have hundreds of times the states of a proof, and have a limit only once the job has a trace.
+Move trace_by_proof(Turn& turn) {
+  const Stage& stage = turn.stage;
+  if (!turn.due.is_proof() || !turn.outcome.violation || !stage.searches_whole() ||
+      turn.outcome.states <= stage.options.proofs.states_before_trace)
+    return Move::kPass;
+  if (turn.due.limits.traces) return keep_find_of_proof(turn) ? Move::kGoOn : Move::kPass;
+  Proofs after = turn.next.proofs;
+  after.heed_alarm(turn.due, turn.outcome);
+  if (after.due != Proofs::kLevels) return Move::kPass;
+  turn.next.proofs.due = Proofs::kCareful;
+  turn.next.proofs.in_order = true;
+  note_lead(turn);
+  return Move::kGoOn;
+}
+
 Move try_another_proof(Turn& turn) {
   const SearchOutcome& outcome = turn.outcome;
   if (!turn.due.is_proof()) return Move::kPass;
   const bool moves_on = turn.next.proofs.moves_on(turn.due, outcome);
-  if (turn.next.proofs.due == Proofs::kLevels && outcome.violation && !outcome.unordered &&
-      !has_any_length(*turn.due.program)) {
-    turn.next.lead = fmt::format("a proof had met a violation ({}), and this search was for its trace",
-                                 name_of(outcome.violation->kind));
-  }
+  if (turn.next.proofs.due == Proofs::kLevels && outcome.violation && !has_any_length(*turn.due.program))
+    note_lead(turn);
   return moves_on ? Move::kGoOn : Move::kPass;
 }
 

@@ -71,17 +71,26 @@ void take_end_of_search(const Turn& turn, JobVerdict& verdict) {
 
 }  // namespace
 
+// A limit in states alone would be hours where states are dear.
 Move settle_for_kept(Turn& turn) {
   const SearchOutcome& outcome = turn.outcome;
+  const Stage& stage = turn.stage;
+  const uint64_t most = stage.options.limits.max_states;
+  const bool is_at_own_limit = outcome.states > most && turn.due.limits.max_states == most;
+  const bool is_spent =
+      outcome.cause == Cause::kStateLimit && outcome.states > stage.states_to_shorten() && !is_at_own_limit;
+  if (is_spent && stage.needs_price()) {
+    turn.next.work_per_state = turn.errands.price_states(turn.due);
+    if (stage.with(turn.next).states_to_shorten() >= std::min(outcome.states, most)) return Move::kGoOn;
+  }
   turn.next.shortening_states += outcome.states;
-  if (outcome.cause != Cause::kStateLimit || outcome.states <= turn.due.limits.states_to_shorten)
-    return Move::kPass;
+  if (!is_spent) return Move::kPass;
   JobVerdict verdict = verdict_of_kept(turn);
   if (verdict.violations.empty()) return turn.end(std::move(verdict));
   take_end_of_search(turn, verdict);
   verdict.outcome.reason =
       fmt::format("the search for a shorter trace ended after {}; `--trace shortest` goes on",
-                  counted(turn.stage.options.states_to_shorten, "state"));
+                  counted(turn.next.shortening_states, "state"));
   judge_depths(verdict, {.levels = true});
   return turn.end(std::move(verdict));
 }

@@ -3,8 +3,8 @@
 // named then gets the first of kPreparations that is due, until none is.
 //
 // To add a search, give Facts what it must remember, let Stage shape the search from that, and add a row.
-// A row may read only the stage, the outcome and errands, never a clock. Of an `unordered` outcome it may
-// read only whether it is a proof, since timing decides the rest.
+// A row may read only the stage, the outcome and errands, never a clock. An `unordered` outcome that is no
+// proof depends on timing, and is for alarms.cc alone.
 #include "job/rules/table.h"
 
 #include <array>
@@ -35,9 +35,11 @@ constexpr auto kRules = std::to_array<Rule>({
     {kOutcome, end_if_stopped},         // A limit on time, a cancel -> none, but a find is replayed.
     {kOutcome, end_if_unsound},         // A check of its own failed -> none.
     {kOutcome, judge_reference},        // What the chosen checker lacks -> it again, or the usual steps.
+    {kOutcome, answer_alarm_in_no_order},  // A wait -> the same with more room. Other alarms -> it in order.
     {kOutcome, keep_find_beside_proof}, // Random runs met a violation -> levels, for a shorter one.
     {kOutcome, widen_queues},           // A queue outgrew its bits -> the same search with more.
-    {kOutcome, try_another_proof},      // An alarm -> the same proof in order, a careful one, or levels.
+    {kOutcome, trace_by_proof},         // A large proof met a violation -> a careful one, for its trace.
+    {kOutcome, try_another_proof},      // An alarm in order -> a careful proof, or levels.
     {kOutcome, take_counts},
     {kOutcome, pause_after_lost_hope},  // A hopeful search is undecided -> the same with pauses.
     {kOutcome, keep_violation},         // A violation has no trace -> its replay.
@@ -46,7 +48,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {kOutcome, raise_for_trace},        // A default bound may have caused it -> the same with more room.
     {kOutcome, take_every_step},        // A hasty search is undecided -> the same with every step.
 
-    {kKept, settle_for_kept},           // The states for a shorter trace are spent -> none.
+    {kKept, settle_for_kept},           // Its states are spent -> the same, with what its work buys, or none.
     {kKept, repeat_beside_kept},        // Levels ended at a wait or as an opening -> levels again.
     {kKept, shorten_with_room},         // A bound made a step wait -> more room, to the trace's depth.
     {kKept, shorten_by_hang},           // Merged steps can show a hang late -> smaller ones, to that depth.

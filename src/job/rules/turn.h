@@ -66,14 +66,19 @@ struct Turn {
 // searches.cc
 Move end_if_stopped(Turn& turn);
 Move end_if_unsound(Turn& turn);
+bool keep_find_of_proof(Turn& turn);  // False unless it stands.
 Move keep_find_beside_proof(Turn& turn);
 Move widen_queues(Turn& turn);
+Move trace_by_proof(Turn& turn);
 Move try_another_proof(Turn& turn);
 Move take_counts(Turn& turn);
 Move pause_after_lost_hope(Turn& turn);
 Move take_every_step(Turn& turn);
 Move raise_at_wait(Turn& turn);
 Move leave_opening(Turn& turn);
+
+// alarms.cc
+Move answer_alarm_in_no_order(Turn& turn);
 
 // finds.cc
 Move keep_violation(Turn& turn);

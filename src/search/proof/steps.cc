@@ -33,13 +33,12 @@ std::span<const uint64_t> Steps::successors_of(std::span<const uint64_t> records
   } catch (const InputError& error) {
     throw Setback{Setback::kAlarm, error.what()};
   }
+  add_coverage(expander_->coverage(), coverage_);
+  // A wait comes first, since it may be the cause of what else the batch shows.
+  if (std::vector<uint32_t> stops = stops_in(limits_, coverage_); !stops.empty())
+    throw Setback{Setback::kAlarm, "it reached a point to stop at", std::move(stops)};
   if (!last_.findings.empty()) throw Setback{Setback::kAlarm, "it met a violation"};
   if (expander_->suspect()) throw Setback{Setback::kAlarm, "a state may be stuck"};
-  add_coverage(expander_->coverage(), coverage_);
-  const auto is_reached = [&](uint32_t point) { return point < coverage_.size() && coverage_[point] != 0; };
-  if (std::ranges::any_of(limits_.stop_points, is_reached)) {
-    throw Setback{Setback::kAlarm, "it reached a point to stop at"};
-  }
   expanded += is_midway() ? 0 : records.size() / words;
   work += last_.work + kWorkPerSuccessorWord * last_.records.size() +
           kWorkPerProbe * last_.records.size() / words;

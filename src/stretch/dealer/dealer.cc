@@ -138,7 +138,7 @@ bool Dealer::can_make_room(MemberId member) {
 void Dealer::suffer(const Setback& setback, MemberId from) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its proof, since {}", setback.what);
-    return end(alarm_outcome());
+    return end(alarm_outcome(setback.stops));
   }
   if (setback.kind == Setback::kTooWide || (setback.kind == Setback::kNoRoom && !can_make_room(from))) {
     note_ = "goes on by levels, since one value of its progress is too much for a member";
