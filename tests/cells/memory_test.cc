@@ -37,14 +37,36 @@ TEST(CellMemory, TheBandsThatAreBehindAreFreed) {
   EXPECT_LT(peak_bytes(in_one_band / 5, 15), in_one_band / 2);
 }
 
-TEST(CellMemory, AProofThatOutgrowsItsCellsGoesOnByLevels) {
-  MemberConfig config = cells_config();
-  config.memory_bytes = 120'000;
-  config.final_progress = 0;
-  TestGroup group(lanes_model(long_lanes()), config);
-  begin_with(group, 2);
-  expect_same_proof(group.finish(), on_one_thread(long_lanes()));
-  EXPECT_EQ(group.leader().status().by, SearchBy::kLevels);
+TEST(CellMemory, AProofThatOutgrowsItsCellsAsksForMembersAndAtLastGoesOnByLevels) {
+  for (const bool gets_more : {false, true}) {
+    MemberConfig config = cells_config();
+    config.memory_bytes = 120'000;
+    config.final_progress = 0;
+    TestGroup group(lanes_model(long_lanes()), config);
+    begin_with(group, 2);
+    ASSERT_TRUE(group.run_until([&] { return group.leader().status().phase == MemberPhase::kNeedsRoom; }));
+    EXPECT_GT(group.leader().status().needed_members, 2);
+    group.assignment.last_try = !gets_more;
+    begin_with(group, gets_more ? 10 : 0);
+    expect_same_proof(group.finish(), on_one_thread(long_lanes()));
+    EXPECT_EQ(group.leader().status().by, gets_more ? SearchBy::kCells : SearchBy::kLevels);
+  }
+}
+
+// All are equally fast, so by work alone each would get a quarter of the states.
+TEST(CellMemory, ASmallMemberGivesItsCellsToLargerOnes) {
+  const LanesOptions lanes{.lanes = 5, .length = 10, .back_edges = true};
+  MemberConfig config = cells_config(lanes);
+  config.tuning.cell_states = 2'000;
+  config.tuning.slice_states = 64;
+  config.disk_bytes = 0;
+  TestGroup group(lanes_model(lanes), config);
+  group.add_members(3);
+  group.config.memory_bytes = 400'000;
+  begin_with(group, 1);
+  expect_same_proof(group.finish(), on_one_thread(lanes));
+  EXPECT_EQ(group.leader().status().last_trouble, "");
+  EXPECT_EQ(group.member(group.assignment.members.back()).status().last_trouble, "");
 }
 
 // 117,649 states in one band, so that none is ever freed.

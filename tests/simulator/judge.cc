@@ -172,8 +172,10 @@ const char* Judge::explained_event_of_cells(const std::string& line) const {
   if (line.ends_with(" states in cells")) return "checkpoints of cells";
   if (mentions(line, " takes up a checkpoint of its cells")) return "cells restored";
   if (line.ends_with("members hand their cells over")) return "cells handed over";
+  if (line.ends_with("a later base has turned up")) return "later bases taken up";
+  if (faults_ && line.ends_with("a piece of its base is lost")) return "bases lost";
   if (line.ends_with("a member has gone during a restore")) return "restores of cells begun again";
-  if (scenario_.memory != Memory::kRoomy && line.ends_with(": a member's cells outgrew its memory"))
+  if (scenario_.memory != Memory::kRoomy && line.ends_with(" a member's cells outgrew its memory"))
     return "cells out of memory";
   return nullptr;
 }

@@ -39,6 +39,12 @@ bool Bases::is_whole(const Base& base) const {
   return base.line == 0 || held == base.entries;
 }
 
+bool Bases::lacks_copies(const Base& base) {
+  return base.line > 0 && std::ranges::any_of(pieces_of(base), [&](const auto& entry) {
+           return entry.second.members.size() < std::min<size_t>(kKeepers + 1, inventories_.size());
+         });
+}
+
 bool Bases::has_last_copy(const Base& base, MemberId member,
                           const std::function<bool(MemberId)>& counts) const {
   return has_heard(member) && std::ranges::any_of(inventories_.at(member).pieces, [&](const Piece& piece) {

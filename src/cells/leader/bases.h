@@ -23,6 +23,7 @@ class Bases {
   bool has_last_copy(const Base& base, MemberId member, const std::function<bool(MemberId)>& counts) const;
   // Whether the members have all its pieces between them.
   bool is_whole(const Base& base) const;
+  bool lacks_copies(const Base& base);
   shard::Progress furthest_line() const { return furthest_line_; }  // Of any that it has heard of.
   Base furthest_whole() const;                                      // Its line is 0 if there is none.
 

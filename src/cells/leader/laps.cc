@@ -15,11 +15,14 @@ constexpr uint64_t kCalmGapsPerAudit = 4;
 
 }  // namespace
 
+bool Leader::has_heard_all() const {
+  return std::ranges::all_of(hands_, [&](const auto& entry) { return bases_.has_heard(entry.first); });
+}
+
 // It waits only for a base that it has heard of. One that turns up later is taken up then.
 bool Leader::awaits_base() {
-  const auto is_heard = [&](const auto& entry) { return bases_.has_heard(entry.first); };
   furthest_line_ = std::max(furthest_line_, bases_.furthest_line());
-  return bases_.furthest_whole().line < furthest_line_ && !std::ranges::all_of(hands_, is_heard);
+  return bases_.furthest_whole().line < furthest_line_ && !has_heard_all();
 }
 
 void Leader::choose_lap() {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <queue>
 
 #include "base/failed_check.h"
 #include "cells/tree/move_list.h"
@@ -15,8 +14,7 @@ using search::Setback;
 namespace {
 
 constexpr uint32_t kMostFailedChecks = 3;
-constexpr uint32_t kLeastPlotsForAMember = 7;    // Over all bands.
-constexpr size_t kMembersOfAFreeLeader = 200;    // It then takes no cells, since a split would stall it.
+constexpr uint32_t kLeastPlotsForAMember = 7;
 constexpr uint64_t kBytesOfAMessage = 32 << 10;  // So many cost as much again.
 constexpr uint32_t kMostSurveyStates = 24'000;
 
@@ -26,6 +24,10 @@ Leader::Leader(const search::MemberSetup& setup)
     : setup_(setup), pace_(setup.config.tuning), tree_(setup.model->state_words()) {}
 
 void Leader::assign(const Assignment& assignment) {
+  const auto is_new = [&](MemberId member) { return std::ranges::count(assignment_.members, member) == 0; };
+  if (course_ == Course::kNeedsRoom &&
+      (assignment.last_try || std::ranges::any_of(assignment.members, is_new)))
+    course_ = Course::kNeedsEpoch;
   assignment_ = assignment;
   has_new_assignment_ = have_bases_changed_ = has_news_ = true;
   most_members_ = std::max<uint32_t>(most_members_, assignment.members.size());
@@ -146,13 +148,14 @@ void Leader::fence(std::vector<MemberId> lost) {
   course_ = Course::kFencing;
 }
 
-// A lone member divides its cells as they grow.
+// Without a survey, cells are divided as they grow. Members copy pieces only once they have started.
 void Leader::survey() {
   if (!lap_) choose_lap();
   const Bands& bands = lap_->bands;
+  const bool is_base_at_risk = setup_.has_log() && has_heard_all() && bases_.lacks_copies(lap_->base);
   std::set<uint32_t> due;
   for (uint32_t band = 0; band < bands.count; ++band) {
-    if (first_members_ == 1 || ranges_) surveyed_[band] = {Plot{}};
+    if (first_members_ == 1 || ranges_ || is_base_at_risk) surveyed_.try_emplace(band, 1);
     if (!surveyed_.contains(band)) due.insert(band);
   }
   for (const auto& [member, hand] : hands_) due.erase(hand.band.value_or(bands.count));
@@ -282,32 +285,6 @@ bool Leader::is_quiet() const {
   return in_transit == 0 && has_all_obeyed();
 }
 
-void Leader::balance() {
-  std::vector<std::pair<uint64_t, MemberId>> hungry;
-  std::priority_queue<std::pair<uint64_t, MemberId>> rich;
-  for (auto& [member, hand] : hands_) {
-    if (hand.report.answers >= hand.asked) hand.giver = 0;
-    if (!hand.has_started() || hand.report.orders < hand.resumed_at) continue;
-    const bool is_hungry =
-        ranges_ ? hand.report.is_idle && hand.has_obeyed() : hand.report.backlog_us < pace_.hungry_us;
-    if (is_hungry && hand.giver == 0 &&
-        !(member == setup_.config.self && hands_.size() >= kMembersOfAFreeLeader))
-      hungry.emplace_back(hand.report.backlog_us, member);
-    if (hand.report.backlog_us >= pace_.rich_us && hand.has_obeyed())
-      rich.emplace(hand.report.backlog_us, member);
-  }
-  std::ranges::sort(hungry);
-  for (const auto& [backlog_us, member] : hungry) {
-    if (rich.empty()) return;
-    const auto [plenty_us, giver] = rich.top();
-    rich.pop();
-    if (plenty_us / 2 >= pace_.rich_us) rich.emplace(plenty_us / 2, giver);
-    hands_.at(member).giver = giver;
-    hands_.at(member).asked = hands_.at(member).report.answers + 1;
-    order(giver, GiftOrder{member});
-  }
-}
-
 void Leader::call_audit(uint32_t line, bool ends_lap) {
   AuditOrder audit{.line = line, .ends_lap = ends_lap};
   for (const auto& [member, hand] : hands_) {
@@ -367,17 +344,22 @@ void Leader::conclude(const Base& totals) {
                   outcome_.states, sums.sent_states, sums.moved_states, sums.sent_bytes, most_memory_bytes_);
 }
 
+// Levels come last, since they keep nothing of what has been done. Their shares are even, and so may still
+// fit.
+void Leader::run_out_of_room(const std::string& why) {
+  if (setup_.config.final_progress > 0 && !std::exchange(is_tight_, true)) return start_afresh(why);
+  const bool may_grow = setup_.has_log() && !assignment_.last_try;
+  note_ = fmt::format("{}, since {}", may_grow ? "waits for more members" : "goes on by levels", why);
+  course_ = may_grow ? Course::kNeedsRoom : Course::kNeedsLevels;
+}
+
 void Leader::suffer(const Setback& setback) {
   if (setback.kind == Setback::kAlarm) {
     note_ = fmt::format("ends its cells, since {}", setback.what);
     outcome_ = search::alarm_outcome(setback.stops);
     course_ = Course::kEnded;
-  } else if (setback.kind == Setback::kNoRoom && setup_.config.final_progress > 0 &&
-             !std::exchange(is_tight_, true)) {
-    start_afresh(setback.what);
   } else if (setback.kind == Setback::kNoRoom) {
-    note_ = fmt::format("goes on by levels, since {}", setback.what);
-    course_ = Course::kNeedsLevels;
+    run_out_of_room(setback.what);
   } else if (setback.kind == Setback::kLostCheckpoint) {
     start_afresh(setback.what);
   } else if (++failed_checks_ > kMostFailedChecks) {

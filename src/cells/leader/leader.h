@@ -31,7 +31,8 @@ class Leader {
     kAuditing,   // All are idle, so the audit must pass.
     kEndingLap,  // It waits for the next base to be secure.
     kEnded,
-    kNeedsLevels,  // A member is out of memory.
+    kNeedsRoom,    // A member is out of memory, and the group may get more.
+    kNeedsLevels,  // It will get none.
   };
 
   explicit Leader(const search::MemberSetup& setup);
@@ -56,6 +57,7 @@ class Leader {
   struct Hand {
     bool has_started() const { return started_at > 0; }
     bool has_answered() const { return report.orders > 0; }
+    bool shows_backlog() const { return has_started() && report.orders >= resumed_at; }
     bool has_obeyed() const { return report.orders >= awaited_order; }
 
     Report report;  // The latest.
@@ -70,11 +72,17 @@ class Leader {
     uint64_t resumed_at = 0;       // Before this order, its reports do not show its backlog.
     uint64_t swift_us = 0;         // When it last was no straggler.
     uint64_t asked = 0;            // Its Report::answers once the last gift that was ordered for it has come.
+    uint64_t relieved_us = 0;      // When it last had to give for room.
     MemberId giver = 0;            // While the last such order is unanswered.
     std::optional<uint32_t> band;  // That it is surveying.
     uint64_t audited_at = 0;       // The order that called the audit in hand, if it has a part in that.
     std::optional<Statement> statement;
   };
+
+  // Over all bands.
+  static constexpr size_t kMembersOfAFreeLeader =
+      200;                                   // It then takes no cells, since a split would stall it.
+  static constexpr double kShortFill = 0.5;  // As Report::fill.
 
   // Of the members that are present.
   struct Totals {
@@ -86,6 +94,7 @@ class Leader {
     uint64_t backlog_us = 0;
     uint64_t memory_bytes = 0;
     uint32_t least_band = kMostBands;
+    double mean_fill = 0;
     uint32_t pinned_bands = 0;
     bool is_short_of_memory = false;
     bool has_many_copies = false;
@@ -141,10 +150,15 @@ class Leader {
   bool are_gifts_settled() const;
   bool is_quiet() const;
   void balance();
+  void order_gift(MemberId giver, MemberId to);
+  bool is_crowded(const Hand& hand) const;
+  bool may_be_given(MemberId member, const Hand& hand) const;
+  void relieve_crowded();
   void call_audit(uint32_t line, bool ends_lap);
   bool has_all_statements() const;
   void judge_audit();
   void conclude(const Base& totals);
+  void run_out_of_room(const std::string& why);
   void suffer(const search::Setback& setback);
 
   std::map<uint64_t, Cut> cuts_on_offer() const;
@@ -168,6 +182,7 @@ class Leader {
   uint64_t states() const { return (lap_ ? lap_->base.below.count : 0) + totals_.found; }
 
   // These are in laps.cc.
+  bool has_heard_all() const;
   bool awaits_base();
   void choose_lap();
   void enter_lap(const Lap& lap);

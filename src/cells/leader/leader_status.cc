@@ -10,8 +10,7 @@ namespace {
 
 constexpr double kUsefulUs = 500'000;  // A member pays if it gets so much work.
 constexpr double kLatelyUs = 2'000'000;
-constexpr double kMostAhead = 8;    // Times the work so far.
-constexpr double kShortFill = 0.5;  // As Report::fill.
+constexpr double kMostAhead = 8;  // Times the work so far.
 constexpr double kManyCopiesFill = 0.2;
 constexpr double kValuesOfAMember = 4;  // For ranges to pay.
 constexpr size_t kLeastSpeeds = 3;
@@ -49,6 +48,7 @@ void Leader::add_up() {
     totals_.backlog_us += hand.report.backlog_us;
     totals_.memory_bytes += hand.report.memory_bytes;
     if (hand.has_started()) totals_.least_band = std::min(totals_.least_band, hand.report.least_band);
+    totals_.mean_fill += hand.report.fill / static_cast<double>(hands_.size());
     totals_.pinned_bands = std::max(totals_.pinned_bands, hand.report.pinned_bands);
     totals_.has_many_copies = totals_.has_many_copies || hand.report.copies_fill > kManyCopiesFill;
     totals_.is_short_of_memory = totals_.is_short_of_memory || hand.report.fill > kShortFill;
@@ -106,6 +106,7 @@ bool Leader::is_released(MemberId leaver) const {
 
 void Leader::describe(MemberStatus& status) const {
   status.phase = course_ == Course::kEnded                            ? MemberPhase::kFinished
+                 : course_ == Course::kNeedsRoom                      ? MemberPhase::kNeedsRoom
                  : is_suspended()                                     ? MemberPhase::kSuspended
                  : course_ >= Course::kSearching || unsaved_since_us_ ? MemberPhase::kSearching
                                                                       : MemberPhase::kForming;
@@ -129,6 +130,8 @@ void Leader::describe(MemberStatus& status) const {
   const double room_bytes = kRoomShare * static_cast<double>(setup_.usable_bytes());
   status.needed_members =
       static_cast<uint32_t>(std::max(1.0, std::ceil(static_cast<double>(totals_.memory_bytes) / room_bytes)));
+  if (course_ == Course::kNeedsRoom)
+    status.needed_members = std::max<uint32_t>(status.needed_members, 2 * assignment_.members.size());
   status.useful_members = std::max(useful_members_, status.needed_members);
   for (const auto& [member, hand] : hands_) {
     if (hand.swift_us != 0 && acted_us_ - hand.swift_us >= tuning.suspect_after_us)
