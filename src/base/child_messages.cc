@@ -11,6 +11,8 @@
 namespace ringcheck {
 namespace {
 
+bool is_child = false;  // It is set before the child has any thread.
+
 std::string path_of_descriptor(int file) { return fmt::format("/proc/self/fd/{}", file); }
 
 bool write_message(int file, std::string_view bytes) {
@@ -22,12 +24,17 @@ std::string heading_of(pid_t parent) { return fmt::format("{}\n", parent); }
 
 }  // namespace
 
+void tell_parent(uint64_t count) {
+  if (is_child) lseek(STDIN_FILENO, static_cast<off_t>(count), SEEK_END);
+}
+
 void serve_as_child(const std::function<std::string(std::string_view)>& reply_to) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   const std::string expected = heading_of(getppid());
   const std::string input = read_message(STDIN_FILENO).value_or("");
   if (!input.starts_with(expected)) std::_Exit(1);
-  lseek(STDIN_FILENO, 0, SEEK_END);  // By this its parent sees that it has started.
+  is_child = true;
+  tell_parent(0);  // By this its parent sees that it has started.
   std::_Exit(write_message(STDOUT_FILENO, reply_to(std::string_view(input).substr(expected.size()))) ? 0 : 1);
 }
 

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 #include <string>
@@ -15,6 +16,9 @@ namespace ringcheck {
 inline constexpr std::string_view kChildArgument = "--child";
 
 [[noreturn]] void serve_as_child(const std::function<std::string(std::string_view request)>& reply_to);
+
+// How far the child has got. It does nothing in any other process.
+void tell_parent(uint64_t count);
 
 // Each sets errno if it fails.
 bool write_request(int file, std::string_view request);

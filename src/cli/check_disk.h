@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/scratch.h"
+#include "job/child_process.h"
 #include "search/outcome.h"
 
 namespace ringcheck::cli {
@@ -17,6 +18,8 @@ class CheckDisk {
 
   // Null if there is no disk.
   Scratch* scratch() const { return scratch_.get(); }
+  // The same disk for a child process, with most of the memory that is free now.
+  ChildRoom room_for_child() const;
   // Adds what was wrong with the disk, if anything, to the reason of a search that ran out of room.
   void explain(SearchOutcome& outcome) const;
 

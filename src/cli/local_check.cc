@@ -50,6 +50,12 @@ class SearchProgress {
     if (line_) line_->show(line);
   }
 
+  // Of a search whose states are not the result's.
+  void show_line(const std::string& line) {
+    const std::lock_guard lock(mutex_);
+    if (line_) line_->show(line);
+  }
+
   // A short search ends before it is ever shown.
   void count(const SearchOutcome& ended, bool has_path) {
     const std::lock_guard lock(mutex_);
@@ -142,11 +148,21 @@ JobPlan::Step step_after(const JobPlan& plan, SearchOutcome outcome, const Check
   }
 }
 
+JobPlan::Step search_alone(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
+                           ChildControl child) {
+  if (plan.name() == kCyclesName) child.room = CheckDisk(options.disk_bytes).room_for_child();
+  child.progress = [&, watch = Stopwatch()](uint64_t states) {
+    progress.show_line(fmt::format("{}: {}, {} states/s", plan.name(), counted(states, "state"),
+                                   with_commas(static_cast<uint64_t>(states / watch.seconds()))));
+  };
+  return plan.search_alone(Errands(child));
+}
+
 // `model` is that of the search before, which has the code for this one if that is the same.
 JobPlan::Step check_on_threads(const JobPlan& plan, const CheckOptions& options, SearchProgress& progress,
                                LocalHunt& hunt, const SearchAlarm& alarm, const ChildControl& children,
                                std::shared_ptr<const Model>& model) {
-  if (plan.is_alone()) return plan.search_alone(Errands(ChildControl{alarm.token(), children.alone}));
+  if (plan.is_alone()) return search_alone(plan, options, progress, {alarm.token(), children.alone});
   const std::atomic<bool>& cancel = alarm.flag();
   const Search& due = plan.due();
   const std::string name = due.name.empty() ? "" : due.name + ": ";

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -112,6 +113,13 @@ class Child {
   // as the child's, and the child would outlive the parent if it were stopped.
   bool started() const { return lseek(input_.file, 0, SEEK_CUR) != 0; }
 
+  // It moves that offset on past the end by its count.
+  uint64_t count() const {
+    struct stat file{};
+    fstat(input_.file, &file);
+    return std::max<off_t>(lseek(input_.file, 0, SEEK_CUR) - file.st_size, 0);
+  }
+
   // What it does not share with its parent.
   uint64_t memory_bytes() const {
     if (!started()) return 0;
@@ -202,6 +210,7 @@ void watch(Child& child, std::string_view what, const ChildControl& control) {
       if (std::exchange(stopped_at, {})) child.signal(SIGCONT);
       std::this_thread::sleep_for(kPollTime);
       child.kill_if_still();
+      if (const uint64_t count = control.progress ? child.count() : 0; count != 0) control.progress(count);
     } else if (!claims.emplace_back(kClaimBytes, 2)) {
       claims.pop_back();
       ++lone_refusals;

@@ -44,6 +44,13 @@ class ChildLate : public ChildFailed {
   Cause limit;
 };
 
+// For a child that can move what it keeps to disk.
+struct ChildRoom {
+  uint64_t memory_bytes = UINT64_MAX / 2;
+  std::string folder;
+  uint64_t disk_bytes = 0;
+};
+
 struct ChildControl {
   std::stop_token stop;
   bool alone = false;  // Its job does not search beside it, so it may have more than half of the memory.
@@ -51,6 +58,8 @@ struct ChildControl {
   // true. Called from any thread.
   std::function<bool()> crowded;
   std::optional<Overtime> overtime = {};  // Of its processor time.
+  ChildRoom room = {};
+  std::function<void(uint64_t count)> progress = {};  // It is told what the child gives tell_parent().
 };
 
 // Starts this program again, or that one beside it, and waits for its reply. Throws ChildFailed, in a

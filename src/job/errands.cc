@@ -317,7 +317,8 @@ Confirmed Errands::confirm(const Variant& written, const Induction& proof) const
       .value();
 }
 
-CyclesJudged Errands::judge_cycles(const CycleRequest& request) const {
+CyclesJudged Errands::judge_cycles(CycleRequest request) const {
+  if (control_) request.room = control_->room;
   return wire::decode<CyclesJudged>(ask("the search for fair cycles", bytes_of(request))).value();
 }
 
@@ -408,7 +409,7 @@ void explain_cost(JobVerdict& verdict, const Errands& errands) {
   const Cause cause = verdict.outcome.cause;
   const bool is_limit = cause == Cause::kStateLimit || cause == Cause::kDepthLimit ||
                         cause == Cause::kNoRoom || is_time_limit(cause);
-  if (is_limit && verdict.is(Verdict::kIncomplete) && !verdict.length)
+  if (is_limit && verdict.is(Verdict::kIncomplete) && !verdict.length && !verdict.awaits_cycles)
     verdict.profile = errands.profile(verdict.program->variant);
 }
 

@@ -40,7 +40,7 @@ class Errands {
   Survey survey(const Variant& written) const;
   induction::Attempt induce(const induction::Request& request) const;  // It always runs in a child.
   Confirmed confirm(const Variant& written, const Induction& proof) const;
-  CyclesJudged judge_cycles(const CycleRequest& request) const;
+  CyclesJudged judge_cycles(CycleRequest request) const;
   SearchOutcome search_numbered(const Search& search) const;
   // It gives nothing if the variant passes a limit of the language or a violation does not replay, and
   // Cause::kNoRoom if memory runs out.

@@ -6,11 +6,13 @@
 
 #include <algorithm>
 
+#include "base/child_messages.h"
+#include "cycles/starvation.h"
 #include "job/letting_go.h"
 #include "job/round.h"
 #include "language/frontend.h"
-#include "reference/checker/cycle_search.h"
 #include "reference/trace/numbering.h"
+#include "shard/shard.h"
 
 namespace ringcheck {
 namespace {
@@ -20,12 +22,13 @@ constexpr int kMostRaisesForCycles = 3;
 // the smallest worker.
 constexpr uint64_t kMostStatesBesideProof = 200'000;
 constexpr uint64_t kMostBytesBesideProof = uint64_t{32} << 20;
+// The reference checker sees so many in less time than it takes to compile a variant.
+constexpr uint64_t kStatesOfOpening = 5'000;
 
 CyclesJudged cycles_left_open(Cause cause, std::string_view why) {
   CyclesJudged open;
   open.found.cause = cause;
-  open.found.obstacle =
-      fmt::format("only `starved` is left to rule out, but the search for fair cycles is undecided: {}", why);
+  open.found.obstacle = undecided_cycles(why);
   return open;
 }
 
@@ -58,15 +61,24 @@ CyclesJudged starved_in(const Program& searched, const Bounds& raised, const Tra
   return judged;
 }
 
+cycles::Starvation search_for_cycle(const Program& searched, const CycleRequest& request, bool is_proved) {
+  const uint64_t states = std::min(request.max_states, is_proved ? kMostStatesBesideProof : kStatesOfOpening);
+  CycleOutcome opening = search_cycles(searched, request.reductions, states, kMostBytesBesideProof);
+  if (is_proved || opening.trace || opening.saw_all) return {std::move(opening)};
+  DiskQuota quota(request.room.disk_bytes);
+  const std::unique_ptr<Scratch> scratch =
+      request.room.disk_bytes == 0 ? nullptr : scratch_in(request.room.folder, quota);
+  return cycles::find_starvation(searched, request.reductions, request.is_safe_with_any_room,
+                                 {request.max_states, request.room.memory_bytes, scratch.get(), tell_parent});
+}
+
 CyclesJudged judge_with_room(const Program& written, const CycleRequest& request) {
   Bounds raised = request.raised;
   bool is_proved = !has_fair_goal(written) && holders_surely_let_go(written);
   for (int raises = 0;; ++raises) {
     const auto searched = std::make_shared<const Program>(with_bounds(written, raised));
-    const CycleOutcome found =
-        is_proved ? search_cycles(*searched, request.reductions,
-                                  std::min(request.max_states, kMostStatesBesideProof), kMostBytesBesideProof)
-                  : search_cycles(*searched, request.reductions, request.max_states);
+    const cycles::Starvation starvation = search_for_cycle(*searched, request, is_proved);
+    const CycleOutcome& found = starvation.outcome;
     is_proved &= !found.trace;
     const auto left_open = [&](Cause cause, std::string_view why) {
       return is_proved ? CyclesJudged{.states = found.states} : cycles_left_open(cause, why);
@@ -75,6 +87,10 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
     if (found.trace) {
       needs = needs_of_cycle(written, raised, *searched, *found.trace);
       if (needs.empty()) return starved_in(*searched, raised, *found.trace);
+    } else if (starvation.lacks_room) {
+      return left_open(Cause::kNoRoom,
+                       fmt::format("it ran out of memory{} at {} states",
+                                   request.room.disk_bytes == 0 ? "" : " and disk", found.states));
     } else if (!found.saw_all) {
       return left_open(Cause::kStateLimit, fmt::format("it passed its limit at {} states", found.states));
     } else {
@@ -97,6 +113,11 @@ CyclesJudged judge_with_room(const Program& written, const CycleRequest& request
 }
 
 }  // namespace
+
+std::string undecided_cycles(std::string_view why) {
+  return fmt::format("only `starved` is left to rule out, but the search for fair cycles is undecided: {}",
+                     why);
+}
 
 Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,
                      const Trace& trace) {
@@ -122,6 +143,10 @@ CyclesJudged judge_cycles(const CycleRequest& request) {
         fmt::format("its cycle does not replay, which is a bug in ringcheck: {}", error.what()));
   } catch (const InputError& error) {
     return cycles_left_open(Cause::kBadVariant, error.what());
+  } catch (const ScratchError& error) {
+    return cycles_left_open(Cause::kUnsound, error.what());
+  } catch (const FailedCheck& error) {
+    return cycles_left_open(Cause::kUnsound, error.what());
   }
 }
 
@@ -131,6 +156,7 @@ void add_cycles(JobVerdict& safe, CyclesJudged cycles) {
     return !cycles.states || larger.verdict == Verdict::kSafe;
   });
   safe.cycle_states = cycles.states;
+  safe.awaits_cycles = !cycles.states;
   if (cycles.states) return;
   safe.withhold(cycles.found.cause, std::move(cycles.found.obstacle));
   if (cycles.found.violation)

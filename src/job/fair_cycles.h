@@ -3,6 +3,7 @@
 // Thread-safe.
 #pragma once
 
+#include "job/child_process.h"
 #include "job/replay.h"
 
 namespace ringcheck {
@@ -12,6 +13,8 @@ struct CycleRequest {
   Bounds raised;  // What the job has needed so far.
   Reductions reductions;
   uint64_t max_states = 0;
+  bool is_safe_with_any_room = false;  // But for starvation, whatever its default bounds are.
+  ChildRoom room;                      // The errand fills it in.
 };
 
 // A violation, or why there is no answer, or else the states of a search that found no cycle. It has seen
@@ -21,8 +24,12 @@ struct CyclesJudged {
   std::optional<uint64_t> states;
 };
 
-// Nothing limits its memory, so it is an errand.
+// Not all its memory can be limited, so it is an errand.
 CyclesJudged judge_cycles(const CycleRequest& request);
+
+// The name of its step in the plan, and the reason of a job that ends there.
+inline constexpr std::string_view kCyclesName = "cycles";
+std::string undecided_cycles(std::string_view why);
 
 // As needs_of_trace(), for a trace of `starved`. `searched` is `written` with `raised`.
 Needs needs_of_cycle(const Program& written, const Bounds& raised, const Program& searched,

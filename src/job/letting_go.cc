@@ -13,8 +13,8 @@
 #include "language/locks.h"
 #include "language/signals.h"
 #include "language/traverse.h"
+#include "merge/fair_goals.h"
 #include "merge/recurring_points.h"
-#include "reference/starved/held_time.h"
 
 namespace ringcheck {
 namespace {

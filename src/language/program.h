@@ -544,6 +544,7 @@ struct Program {
   // Some thread has a `progress` statement, even one that is exempt. Then no state is done.
   bool has_progress = false;
   std::vector<ProgressGoal> goals;
+  Location fair_finish;  // Its line is 0 if there is none.
   // By tally and Budget, the tally after one more fault. A run starts at 0. See lowering/may_abort.cc.
   std::vector<FaultCounts> tally = {{}};
   std::vector<Permit> permits;
@@ -696,8 +697,11 @@ inline bool is_judged_midway(const Program& program, const Thread& thread) {
          ((thread.is_service || thread.exemption != kNone) && !program.finals.empty());
 }
 
+// Whether each fair run must come to where no end of a process and no message is owed.
+inline bool must_finish(const Program& program) { return program.fair_finish.line != 0; }
+
 inline bool has_fair_goal(const Program& program) {
-  return std::ranges::any_of(program.goals, &ProgressGoal::is_fair);
+  return must_finish(program) || std::ranges::any_of(program.goals, &ProgressGoal::is_fair);
 }
 
 // Where a goal is asked for, this one stands for any delivery or end of a process.

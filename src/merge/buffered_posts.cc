@@ -159,7 +159,7 @@ std::set<Pc> find_in_thread(const Plan& plan, const Sharing& sharing, uint32_t i
              !usage.threads(&EndUse::tests, of(Condition::kIsDrained)).empty()) ||
             !usage.threads(&EndUse::two_way, of(Condition::kCompletion)).empty());
   });
-  const bool calls_tell = buffered_calls_tell(plan.program, id);
+  const bool calls_tell = buffered_calls_tell(plan.program, id) || plan.usage.shows_contests;
   std::vector<bool> after_seen_store(thread.code.size());
   std::vector<bool> before_telling_step(thread.code.size());
   for (Pc pc = 0; pc < thread.code.size(); ++pc) {

@@ -40,4 +40,20 @@ Reductions keeping_fair_cycles(const Program& program, Reductions asked) {
   return asked;
 }
 
+Reductions for_moves(Reductions asked) {
+  Reductions kept{.switched_off = asked.switched_off,
+                  .waived = kHopeful.waived,
+                  .widths = asked.widths,
+                  .for_cycles = true};
+  for (const Reduction reduction : kReductions) {
+    if ((kReductions[reduction].preserves & Preserved::kMoves) == 0) kept = kept.without(reduction);
+  }
+  return kept;
+}
+
+Reductions for_duties(Reductions asked) {
+  return Reductions{.switched_off = asked.switched_off, .widths = asked.widths, .for_cycles = true}.without(
+      Reduction::kEagerSteps);
+}
+
 }  // namespace ringcheck

@@ -78,6 +78,7 @@ struct Plan {
   bool may_hide_hangs;  // Cuts are judged, though some fair runs are left out.
   bool asks_each_duty;  // In each state that can be cut; see language/passes/duties.cc.
   QueueWidths widths;
+  bool for_cycles;
   ChosenReductions reductions;
   Readers readers;
   std::vector<std::vector<bool>> eager;      // By thread and pc.

@@ -47,6 +47,9 @@ struct Preserved {
     // It can judge a state that may come to an avoidable `abort` before any progress. A hasty search that
     // does without is *hopeful*: no thread pauses for such an `abort`, and such a state is undecided.
     kCutRuns = 32,
+    // Each endless fair run has an endless path on which each thread makes the same moves. See
+    // cycles/moves.cc.
+    kMoves = 64,
   };
 };
 
@@ -66,8 +69,9 @@ struct Reductions {
   // What it does without, of Preserved. One that waives fair runs is *hasty*: beside an avoidable `abort` it
   // is undecided where a reduction could hide a hang. Only the fast engine can be. See hang_graph.cc.
   uint8_t waived = 0;
-  uint64_t unmarked = 0;  // The bit_of_array() each on which no load leaves a mark.
-  QueueWidths widths;     // Who sets any must heed Points::kTooNarrow.
+  uint64_t unmarked = 0;    // The bit_of_array() each on which no load leaves a mark.
+  QueueWidths widths;       // Who sets any must heed Points::kTooNarrow.
+  bool for_cycles = false;  // Each step notes its Layout::deeds.
 
   // Arrays may share a bit, since any choice of them is sound.
   static constexpr uint64_t bit_of_array(uint32_t array) { return uint64_t{1} << array % 64; }
@@ -75,7 +79,7 @@ struct Reductions {
   // Whether it needs no least depth, and so can only show `safe`.
   bool is_for_proof() const { return (waived & Preserved::kLeastDepth) != 0; }
   Reductions without(Reduction reduction) const {
-    return {switched_off | bit_of(reduction), waived, unmarked, widths};
+    return {switched_off | bit_of(reduction), waived, unmarked, widths, for_cycles};
   }
   bool is_off(Reduction reduction) const { return (switched_off & bit_of(reduction)) != 0; }
   bool operator==(const Reductions&) const = default;
@@ -136,15 +140,15 @@ constexpr ReductionRow reduction_row(Reduction reduction) {
   using enum Reduction;
   constexpr uint8_t kVerdicts = Preserved::kSafety | Preserved::kHangs | Preserved::kLeastDepth;
   switch (reduction) {
-    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles, .why_not = gaps::of_strays_and_restarts, .shortfalls = gaps::of_dead_values};
-    case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts | Preserved::kFairCycles, .loses_cycles = gaps::has_contested_queue};
-    case kPulledSteps: return {"pulled-steps", kVerdicts, bit_of(kEagerSteps), gaps::of_pulled_steps};
-    case kFollowingSteps: return {"following-steps", kVerdicts, bit_of(kPulledSteps), gaps::of_pauses};
+    case kDeadValues: return {.name = "dead-values", .preserves = kVerdicts | Preserved::kFairRuns | Preserved::kFairCycles | Preserved::kMoves, .why_not = gaps::of_strays_and_restarts, .shortfalls = gaps::of_dead_values};
+    case kEagerSteps: return {.name = "eager-steps", .preserves = kVerdicts | Preserved::kFairCycles | Preserved::kMoves, .loses_cycles = gaps::has_contested_queue};
+    case kPulledSteps: return {"pulled-steps", kVerdicts | Preserved::kMoves, bit_of(kEagerSteps), gaps::of_pulled_steps};
+    case kFollowingSteps: return {"following-steps", kVerdicts | Preserved::kMoves, bit_of(kPulledSteps), gaps::of_pauses};
     case kGatedCommits: return {"gated-commits", kVerdicts, bit_of(kFollowingSteps)};
     case kDeferredPolls: return {"deferred-polls", kVerdicts, bit_of(kPulledSteps), gaps::of_deferred_polls};
     case kOutrunValues: return {"outrun-values", kVerdicts, bit_of(kPulledSteps) | bit_of(kDeadValues), gaps::of_outrun_values};
-    case kDueDeliveries: return {"due-deliveries", kVerdicts, bit_of(kPulledSteps), gaps::of_due_deliveries};
-    case kUnreadRaces: return {"unread-races", kVerdicts, bit_of(kPulledSteps)};
+    case kDueDeliveries: return {"due-deliveries", kVerdicts | Preserved::kMoves, bit_of(kPulledSteps), gaps::of_due_deliveries};
+    case kUnreadRaces: return {"unread-races", kVerdicts | Preserved::kMoves, bit_of(kPulledSteps)};
     case kFiniteRuns: return {"finite-runs", Preserved::kSafety | Preserved::kHangs, bit_of(kEagerSteps), gaps::of_finite_runs};
     case kSureSteps: return {"sure-steps", Preserved::kSafety | Preserved::kHangs, bit_of(kPulledSteps), gaps::of_sure_steps};
     case kMarks: return {.name = "marks", .preserves = Preserved::kSafety | Preserved::kHangs, .rests_on = bit_of(kSureSteps), .why_not = gaps::of_marks, .over_approximates = true};
@@ -159,6 +163,9 @@ inline constexpr Table<Reduction, reduction_row> kReductions;
 
 // `asked`, without the rows that could lose a fair cycle of this program.
 Reductions keeping_fair_cycles(const Program& program, Reductions asked);
+// Those of `asked` for the two searches of src/cycles.
+Reductions for_moves(Reductions asked);
+Reductions for_duties(Reductions asked);
 
 constexpr Reductions for_proof(Reductions reductions) {
   reductions.waived |= Preserved::kLeastDepth;

@@ -118,6 +118,26 @@ bool EndUsage::posts_notices() const {
   return std::ranges::any_of(posts, [](const Post* post) { return post->notice != kNone; });
 }
 
+void show_contests(const Program& program, Usage& usage) {
+  std::map<std::pair<EndId, bool>, ThreadSet> users;  // By end, and whether it is as a receiver.
+  for (uint32_t thread = 0; thread < program.threads.size(); ++thread) {
+    for (const Instruction& at : program.threads[thread].code) {
+      if (!is_on_end(at.code)) continue;
+      for (const EndId end : at.pick.ids)
+        users[{end, at.code == Code::kRecv || at.code == Code::kHasNotice}].insert(thread);
+    }
+  }
+  for (const auto& [place, threads] : users) {
+    if (threads.size() == 1 && !usage.resets_either_end(place.first)) continue;
+    usage.shows_contests = true;
+    for (auto& [thread, use] : usage.ends[place.first].uses) {
+      use.two_way |= use.waits_for | use.tests;
+      // The completion of a failed request can give its place back.
+      if ((use.two_way & of(Condition::kRoom)) != 0) use.two_way |= of(Condition::kCompletion);
+    }
+  }
+}
+
 bool can_overrun(const Program& program, uint32_t queue) {
   if (queue == kNone) {
     return false;

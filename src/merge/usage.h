@@ -64,11 +64,17 @@ struct Usage {
   // By thread: it matters that the fabric can be quiet just before the thread sets it going. The plan adds
   // those that pause for an avoidable end.
   std::vector<bool> may_pause;
+  bool shows_contests = false;  // See show_contests().
 
   bool resets_either_end(EndId end) const { return ends[end].resets() || ends[peer_of(end)].resets(); }
 };
 
 Usage find_usage(const Program& program);
+
+// An end is *contested* if two threads use its send queue or its notices, or if it or its peer is reset. A
+// fair run can leave a thread waiting there for ever, if it always comes at the wrong moment. So this makes
+// each wait on such an end count as a two-way test, and the plan then keeps those moments.
+void show_contests(const Program& program, Usage& usage);
 
 // The ends on which it matters to `ownership` whether this step comes before or after another thread's.
 std::vector<EndId> contested_loans(const Program& program, const Usage& usage,

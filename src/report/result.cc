@@ -109,7 +109,8 @@ void add_counts(json& result, const JobVerdict& verdict) {
   if (verdict.reductions.is_for_proof()) result["method"] = "proof";
   if (outcome.parts > 1) result["method"] = "parts";
   if (verdict.engine == Engine::kFast)
-    add_collisions(result, verdict.length ? verdict.length->fixed_states : 0);
+    add_collisions(result,
+                   (verdict.length ? verdict.length->fixed_states : 0) + verdict.cycle_states.value_or(0));
   if (!verdict.is_tallied) return;
   result.update({{"levels", levels_json(outcome.level_widths)}, {"transitions", outcome.transitions}});
   if (outcome.unordered) result.update({{"depth", nullptr}, {"levels", json::array()}});

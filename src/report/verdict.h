@@ -121,6 +121,7 @@ struct JobVerdict {
   std::vector<uint32_t> unconfirmed;  // Reached points, to which no run with sequence numbers was found.
   // Of the search that found no fair goal starved. Until it has, a variant with such a goal is not safe.
   std::optional<uint64_t> cycle_states;
+  bool awaits_cycles = false;                // That search is all that was left.
   Reductions reductions;                     // That its search asked for,
   std::vector<ReductionOff> reductions_off;  // and those that it had to do without.
 

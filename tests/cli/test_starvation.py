@@ -6,9 +6,9 @@ from cli_support import ROOT, one_line, run, run_json
 
 FOLDER = ROOT / "tests/starved"
 LOCK = FOLDER / "remote-lock.ring"
-# Its pulled steps have few states, and the literal ones that its watcher calls for have billions.
+# Its pulled steps have few states, and the small ones that its spinning watcher calls for have billions.
 MANY_WRITES = """fabric { } host tx { } host rx { mem x[4]: bool; } qp q[6]: tx <-> rx;
-service watcher on tx { await (failed(q[0])); }
+service watcher on tx { while (!failed(q[0])) { } }
 service writer on tx { loop { %s for (i in 0..5) { poll(q[i]); poll(q[i]); } fair progress; } }
 """ % " ".join(f"write(q[{i}], rx.x[0], {{1, 1, 1, 1}}); flush(q[{i}]);" for i in range(6))
 
@@ -47,14 +47,27 @@ def test_the_trace_is_a_prefix_and_a_cycle(tmp_path):
 
 
 @pytest.mark.parametrize("limit, words", [("--max-states=20000", "search for fair cycles"),
-                                          ("--max-time=2s", "time limit"),
+                                          ("--max-time=3s", "cycles is undecided: it reached its time limit"),
                                           ("--memory=256M", "search for fair cycles")])
 def test_a_limit_on_the_cycles_withholds_safe(tmp_path, limit, words):
     (tmp_path / "a.ring").write_text(MANY_WRITES)
     result = check(tmp_path / "a.ring", limit, status=3)
-    assert words in result["reason"]
+    assert words in result["reason"] and not result.get("profile")
     if limit.startswith("--memory"):
         assert (result["cause"], result["states"] > 0) == ("no_room", True)
+
+
+def test_threads_that_only_wait_need_no_small_steps(tmp_path):
+    waiting = MANY_WRITES.replace("while (!failed(q[0])) { }", "await (failed(q[0]));")
+    (tmp_path / "a.ring").write_text(waiting)
+    assert check(tmp_path / "a.ring", "--max-states=20000", status=0)["cycle_states"] < 20000
+
+
+def test_a_run_that_need_not_finish_names_its_line():
+    ring = FOLDER / "every-run-finishes.ring"
+    violation = check(ring, "-DPATIENCE=0", status=1)["violation"]
+    assert "never finishes: sender goes round" in violation["message"]
+    assert ring.read_text().splitlines()[violation["line"] - 1] == "fair finish;"
 
 
 @pytest.mark.parametrize("limit, writes", [("--max-states=2000", 2), ("--memory=256M", 100)])

@@ -74,11 +74,12 @@ def test_the_time_of_a_killed_child_is_given_back(tmp_path):
                     return 1.5
         return 0
 
-    (tmp_path / "a.ring").write_text("""fabric { } host a { mem got[6]: mod 2; } host b { mem x: mod 2; }
-        qp q[6]: a <-> b { depth = 1; } qp r: a <-> b { depth = 6; }
-        service p[i in 6] on a {
+    (tmp_path / "a.ring").write_text("""fabric { } host a { mem got[8]: mod 2; } host b { mem x: mod 2; }
+        qp q[8]: a <-> b { depth = 1; } qp r: a <-> b { depth = 8; }
+        service p[i in 8] on a {
           loop { read(q[i], b.x, got[i]); poll(q[i]); flush(r); poll(r); fair progress(work); }
-        }""")
+        }
+        service spinner on b { while (x == 0) { } }""")
     before = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     with started("check", tmp_path / "a.ring", "--max-time=3s", "--json") as process:
         lost = 0

@@ -5,7 +5,8 @@ from pathlib import Path
 
 SOURCES = Path(__file__).resolve().parents[2] / "src"
 LAYERS = ["base", "language", "merge", "reference", "compiler", "shard", "search", "hunt", "stretch",
-          "cells", "induction", "report", "job", "prover", "net", "scheduler", "worker", "coordinator", "cli"]
+          "cells", "cycles", "induction", "report", "job", "prover", "net", "scheduler", "worker",
+          "coordinator", "cli"]
 
 
 def includes():

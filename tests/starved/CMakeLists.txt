@@ -1,6 +1,6 @@
-add_library(rc_cycle_comparison STATIC cycle_comparison.cc fair_variants.cc)
+add_library(rc_cycle_comparison STATIC contended_variants.cc cycle_comparison.cc fair_variants.cc native_comparison.cc)
 target_include_directories(rc_cycle_comparison PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(rc_cycle_comparison PUBLIC rc_reference rc_expectations)
+target_link_libraries(rc_cycle_comparison PUBLIC rc_cycles rc_expectations rc_generator)
 
 ringcheck_test(starved rc_cycle_comparison)
 

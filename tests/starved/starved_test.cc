@@ -66,6 +66,11 @@ TEST(FairGoals, BadUsesNameTheirLines) {
   EXPECT_THAT(with("fair progress(a, b);"), says("test.ring:2:", "one goal"));
   EXPECT_THAT(with("fair progress;", {{"N", "any"}}),
               says("test.ring:2:", "needs a fixed length, but N is `any`"));
+  EXPECT_THAT(with("} } fair finish; service u on h { loop { x = false;", {{"N", "any"}}),
+              says("test.ring:2:", "needs a fixed length"));
+  EXPECT_THAT(
+      [] { program_of("fabric { } host h { }\nservice t on h { loop { mfence; progress; } } fair finish;"); },
+      says("test.ring:2:", "needs a process or a stream"));
   EXPECT_NO_THROW(with("var fair: bool; fair = true; fair progress(a); progress;")());
 }
 

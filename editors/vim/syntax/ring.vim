@@ -13,7 +13,7 @@ syntax match ringType '\v\S\s+\zs(device|persistent)\ze\s*[;=]'
 syntax keyword ringConstant true false OK RETRY_EXC FLUSHED RNR_EXC ACCESS
 
 " These words are free for use as names, so they are matched only where they have their meaning.
-syntax match ringStatement '\v(^|[;{}])\s*\zs((fair\s+)?progress|load_fence|store_fence)\ze\s*;'
+syntax match ringStatement '\v(^|[;{}])\s*\zs((fair\s+)?progress|fair\s+finish|load_fence|store_fence)\ze\s*;'
 syntax match ringStatement '\v(^|[;{}])\s*\zsatomic\ze\s*(\([^;{]*\)\s*)?\{'
 syntax match ringCall '\v<(write|write_from|read|fetch_add|compare_swap|cpu_fetch_add|cpu_compare_swap|flush|send|poll|recv|post_recv|close|reset|revoke|settle|persist)\ze\s*\('
 syntax match ringCall '\v<(has_completion|has_notice|has_room|failed|drained|arm|has_event|get_event|start|stop|expired|suspects|crashed|quiet|deliver|assert|assume|any|min|max)\ze\s*\('

@@ -39,8 +39,9 @@ struct Kernel {
   // all.
   static constexpr int64_t kNothingOwed = -1;
   NativeFunction progress;
-  NativeFunction can_be_cut;    // Whether the faults so far allow some end that a run can put off.
-  NativeFunction owes_goal;     // Whether the goal `argument` is neither met nor exempt.
+  NativeFunction can_be_cut;  // Whether the faults so far allow some end that a run can put off.
+  NativeFunction owes_goal;  // Whether the goal `argument` is neither met nor exempt. For cycles, also any of
+                             // fair_goals().
   NativeFunction check_finals;  // Gives a Status.
 };
 

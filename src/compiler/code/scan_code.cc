@@ -6,6 +6,7 @@
 #include "compiler/code/kernel.h"
 #include "compiler/code/native_rule.h"
 #include "compiler/code/open_arms.h"
+#include "compiler/code/signal_code.h"
 #include "compiler/code/wide_code.h"
 #include "language/crashes.h"
 
@@ -84,6 +85,13 @@ void write_owes_goal(const Codegen& codegen) {
       codegen.code.leave(!is_met(codegen, goal) && !is_exempt(codegen, goal.exemption));
     });
     ++id;
+  }
+  for (const uint32_t goal :
+       codegen.plan.for_cycles ? fair_goals(codegen.program) : std::vector<uint32_t>()) {
+    codegen.code.when(codegen.code.argument() == goal, [&] {
+      const std::optional<TimerPair> timers = timers_of_goal(codegen.program, goal);
+      codegen.code.leave(timers ? holds_up_clock(codegen, *timers) : !is_done(codegen));
+    });
   }
   codegen.code.leave(1);
 }

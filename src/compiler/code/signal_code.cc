@@ -84,14 +84,31 @@ Value holds_back(const Codegen& codegen, uint32_t shorter, uint32_t longer) {
   return (signal_value(codegen, shorter) & holding_back(longer)) != 0 && !is_left_running(codegen, shorter);
 }
 
+Value is_quit(const Codegen& codegen, uint32_t timer) {
+  Value quits = 0;
+  for (const uint32_t id : codegen.program.timers[timer].holders)
+    quits = quits || rests_at(codegen, id, is_early_end);
+  return quits;
+}
+
+Value is_watched(const Codegen& codegen, uint32_t timer) {
+  const auto watches = [&](const Instruction& at) {
+    return (at.code == Code::kAwait || at.code == Code::kExpired) && at.number == timer;
+  };
+  Value watched = 0;
+  for (uint32_t id = 0; id < codegen.program.threads.size(); ++id) {
+    if (codegen.program.threads[id].is_clock) watched = watched || rests_at(codegen, id, watches);
+  }
+  return watched;
+}
+
 Value is_held_beyond_ends(const Codegen& codegen, uint32_t timer) {
   Value is_held = 0;
   Value quits = 0;
   for (const uint32_t shorter : codegen.program.timers[timer].outlasts) {
     const Value holds = holds_back(codegen, shorter, timer);
     is_held = is_held || holds;
-    for (const uint32_t id : codegen.program.timers[shorter].holders)
-      quits = quits || (holds && rests_at(codegen, id, is_early_end));
+    quits = quits || (holds && is_quit(codegen, shorter));
   }
   return is_held && !quits;
 }
@@ -138,17 +155,15 @@ Value can_expire(const Codegen& codegen, uint32_t thread, uint32_t timer) {
 }
 
 Value must_wait_for_clock(const Codegen& codegen) {
-  const Program& program = codegen.program;
   Value waits = 0;
-  for (uint32_t id = 0; id < program.threads.size(); ++id) {
-    for (uint32_t timer = 0; program.threads[id].is_clock && timer < program.timers.size(); ++timer) {
-      const auto watches = [&](const Instruction& at) {
-        return (at.code == Code::kAwait || at.code == Code::kExpired) && at.number == timer;
-      };
-      waits = waits || (rests_at(codegen, id, watches) && is_held_beyond_ends(codegen, timer));
-    }
-  }
+  for (uint32_t timer = 0; timer < codegen.program.timers.size(); ++timer)
+    waits = waits || (is_watched(codegen, timer) && is_held_beyond_ends(codegen, timer));
   return waits && codegen.layout.paths_are_cut.get(codegen.code);
+}
+
+Value holds_up_clock(const Codegen& codegen, TimerPair timers) {
+  return is_watched(codegen, timers.longer) && holds_back(codegen, timers.shorter, timers.longer) &&
+         !is_quit(codegen, timers.shorter);
 }
 
 void arm_queue(const Codegen& codegen, uint32_t thread, const Instruction& at, EndId end) {

@@ -11,6 +11,7 @@
 #include "language/rounds.h"
 #include "language/signals.h"
 #include "merge/counters.h"
+#include "merge/fair_goals.h"
 
 namespace ringcheck::compiler {
 namespace {
@@ -237,7 +238,10 @@ void ThreadWriter::write_instruction(Pc pc) {
   }
   for (const uint32_t goal : goals_served(codegen_.program, id_, at)) {
     code_.reach(codegen_.program.goals[goal].point);
+    if (codegen_.plan.for_cycles) codegen_.layout.deeds.set(code_, Layout::kServed + goal, 1);
   }
+  if (codegen_.plan.for_cycles)
+    codegen_.layout.deeds.set(code_, is_move(thread_, at) ? Layout::kMoved : Layout::kTriedGuard, 1);
   if (kInstructions[at.code].orders_loads) {
     forget_old_values(pc);
   }

@@ -705,6 +705,8 @@ Layout::Layout(const Plan& plan)
     place_counter(turns[index], 1, packer, components.size() - 1);
   }
   lay_out_faults(program, *this, packer, component("faults"));
+  deeds = Column(Range(0, plan.for_cycles ? 1 : 0), kServed + program.goals.size());
+  packer.add(deeds, components.size() - 1);
 
   words = packer.pack(components, kMaxStateBytes / sizeof(uint64_t));
   if (words * sizeof(uint64_t) > kMaxStateBytes) {

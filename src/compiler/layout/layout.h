@@ -252,6 +252,9 @@ struct Layout {
   std::vector<Column> signals;  // See language/signals.h.
   Column failed_paths;
   Column paths_are_cut;  // Nothing crosses those, or a disconnected pair. Set only to judge `stuck`.
+  // Only for cycles. Steps set these flags, and never clear them. Goal g has kServed + g.
+  enum Deed : uint8_t { kMoved, kTriedGuard, kServed };
+  Column deeds;
 
   // Those of the arrays, the threads, the directions and the streams, then the rest. Some may be empty.
   std::vector<Component> components;

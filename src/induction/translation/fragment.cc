@@ -142,10 +142,10 @@ void admit(const Stream& stream) {
 
 void refuse_what_is_not_modelled(const Program& program) {
   const auto& [variant, old, params, loss, link_failures, nic_failures, crashes, cpu, stores, states_stores,
-               ownership, dead_adapters_flush, has_progress, goals, tally, permits, survived, hosts, arrays,
-               words, paths, queue_pairs, completion_queues, pools, doorbells, regions, timers, armed_queues,
-               streams, sequences, notations, threads, exprs, invariants, finals, covers, exemptions,
-               exempted, points] = program;
+               ownership, dead_adapters_flush, has_progress, goals, fair_finish, tally, permits, survived,
+               hosts, arrays, words, paths, queue_pairs, completion_queues, pools, doorbells, regions, timers,
+               armed_queues, streams, sequences, notations, threads, exprs, invariants, finals, covers,
+               exemptions, exempted, points] = program;
   modelled(loss, link_failures, paths, regions, sequences, exprs, invariants, finals);
   unbounded(stores, states_stores);
   immaterial(old, params, dead_adapters_flush, tally, permits, survived, exempted, hosts, words, notations,
@@ -163,6 +163,7 @@ void refuse_what_is_not_modelled(const Program& program) {
   refuse_if(ownership, "`ownership`");
   refuse_if(!exemptions.empty(), "`exempt`");
   refuse_if(has_progress, "`progress`");
+  refuse_if(fair_finish.line != 0, "`fair finish`");
   refuse_if(!goals.empty(), "duties beside a permitted `abort` or an `assume`");
   for (const QueuePair& pair : queue_pairs) admit(pair);
   for (const auto* queues : {&completion_queues, &pools}) {

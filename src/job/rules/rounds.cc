@@ -123,7 +123,7 @@ Move search_fair_cycles(Turn& turn) {
   if (!turn.is_alone) return Move::kAlone;
   add_cycles(turn.verdict.value(), turn.errands.judge_cycles({stage.job->variant, stage.facts.room.raised,
                                                               stage.round().due().compile.reductions,
-                                                              stage.options.limits.max_states}));
+                                                              stage.options.limits.max_states, true}));
   return Move::kPass;
 }
 

@@ -45,6 +45,8 @@ Move end_if_stopped(Turn& turn) {
                .workers = std::max(outcome.workers, parked->workers)};
   }
   JobVerdict verdict = turn.stage.cut_short(outcome, !outcome.level_widths.empty());
+  verdict.awaits_cycles = turn.stage.facts.alone == kCyclesName;
+  if (verdict.awaits_cycles) verdict.outcome.reason = undecided_cycles(outcome.reason);
   if (!found) return turn.end(std::move(verdict));
   if (turn.keep(turn.due, {.verdict = Verdict::kViolation, .violation = found})) {
     verdict.outcome.reason +=

@@ -58,7 +58,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {kOutcome, raise_at_wait},          // A bound made a step wait -> the same with more room.
     {kOutcome, leave_opening},          // The job is large -> a proof.
     {kOutcome, go_on_in_round,          // Other parts or lengths -> the next of them.
-     "cycles", "to look for fair cycles"},
+     kCyclesName, "to look for fair cycles"},
 
     {kRound, repeat_round_with_every_step},  // A form may be stuck -> the round with every step.
     {kRound, follow_strays},            // A stray met a reset -> the round with strays.
@@ -70,7 +70,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {kSafe, confirm_what_it_covered,    // Only false runs, or crashes, may reach a goal -> real ones without.
      "coverage", "to look for progress in a run without a crash"},
     {kSafe, search_fair_cycles,         // A fair goal may starve -> the search for fair cycles.
-     "cycles", "to look for fair cycles"},
+     kCyclesName, "to look for fair cycles"},
     {kSafe, search_second_time},        // A bug in a reduction -> a short search of literal steps.
     {kSafe, look_past_stated_bounds},   // A stated bound made a step wait -> a short search with more room.
 });

@@ -64,6 +64,9 @@ class Declarations {
       case Declaration::kImport:
       case Declaration::kExempt:
         return;
+      case Declaration::kFairFinish:
+        program_.fair_finish = declaration.where;
+        return;
       case Declaration::kParam:
         return declare_parameter(builder_, declaration.bindings[0]);
       case Declaration::kConst:

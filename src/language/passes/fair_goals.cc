@@ -4,8 +4,21 @@
 #include "language/syntax/diagnostics.h"
 
 namespace ringcheck::language {
+namespace {
+
+void check_finish(const Program& program, std::string_view length) {
+  if (!length.empty())
+    refuse(program.fair_finish, "`fair finish` needs a fixed length, but {} is `any`", length);
+  const auto must_end = [](const Thread& thread) { return !thread.is_service && !thread.is_clock; };
+  if (program.streams.empty() && std::ranges::none_of(program.threads, must_end))
+    refuse(program.fair_finish,
+           "`fair finish` needs a process or a stream; for a goal, write `fair progress`");
+}
+
+}  // namespace
 
 void find_fair_goals(Program& program, std::string_view length) {
+  if (must_finish(program)) check_finish(program, length);
   std::vector<const Instruction*> firsts(program.goals.size());
   for (const Thread& thread : program.threads) {
     if (std::ranges::count(thread.code, Code::kProgress, &Instruction::code) == 0) continue;

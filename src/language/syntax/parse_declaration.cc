@@ -9,9 +9,9 @@ namespace {
 // In the order of Declaration::Kind.
 const std::vector<std::string>& keywords() {
   static const std::vector<std::string> kWords = {
-      "import",      "param",   "const",   "enum", "require",   "fabric",    "host",   "qp",
-      "stream",      "process", "service", "fn",   "invariant", "final",     "cover",  "receives",
-      "completions", "region",  "struct",  "lock", "timer",     "may_abort", "exempt", "recover"};
+      "import",  "param",   "const", "enum",      "require", "fabric", "host",     "qp",          "stream",
+      "process", "service", "fn",    "invariant", "final",   "cover",  "receives", "completions", "region",
+      "struct",  "lock",    "timer", "may_abort", "exempt",  "fair",   "recover"};
   return kWords;
 }
 
@@ -112,6 +112,9 @@ Declaration Parser::declaration() {
       break;
     case Declaration::kExempt:
       exemption(result);
+      break;
+    case Declaration::kFairFinish:
+      expect("finish");
       break;
     case Declaration::kInvariant:
     case Declaration::kFinal:

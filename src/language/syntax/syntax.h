@@ -139,7 +139,8 @@ struct Declaration {
     kTimer,        // name, index, count, hosts, outlasts
     kMayAbort,     // value, threads
     kExempt,       // name (the kind of duty, if it is given), threads[0] (its name), index, count, value
-    kRecover,      // Only a keyword: it gives a kProcess or a kService.
+    kFairFinish,
+    kRecover,  // Only a keyword: it gives a kProcess or a kService.
   };
   Kind kind = kImport;
   Location where;

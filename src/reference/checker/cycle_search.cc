@@ -10,6 +10,7 @@
 
 #include "reference/checker/numbered_states.h"
 #include "reference/merged/forget.h"
+#include "reference/merged/merged.h"
 #include "reference/merged/step_builder.h"
 #include "reference/starved/cycle_graph.h"
 #include "reference/starved/held_time.h"
@@ -27,8 +28,12 @@ constexpr uint64_t kBytesPerConduct = 512;
 
 class CycleSearch {
  public:
-  CycleSearch(const Program& program, Reductions reductions, std::optional<int32_t> precision)
-      : program_(program), merges_(!reductions.is_off(Reduction::kEagerSteps)), plan_(program, reductions) {
+  CycleSearch(const Program& program, Reductions reductions, std::optional<int32_t> precision,
+              const StateSet* within = nullptr)
+      : program_(program),
+        merges_(!reductions.is_off(Reduction::kEagerSteps)),
+        plan_(program, reductions),
+        within_(within) {
     if (precision) numbered_.emplace(fabric_, *precision);
   }
 
@@ -52,10 +57,11 @@ class CycleSearch {
   }
 
  private:
-  // Nothing, if no sequence numbers allow the steps that led to `next_`.
+  // Nothing, if `next_` is out of bounds, or no sequence numbers allow the steps that led to it.
   std::optional<uint32_t> number_next(uint32_t parent) {
     if (plan_.reductions.applies(Reduction::kDeadValues)) merged::forget_words(plan_, fabric_, next_);
     encode(next_, bytes_);
+    if (within_ != nullptr && !within_->contains(bytes_)) return {};
     const std::optional<Numbering> numbering =
         numbered_ ? numbered_->after(parent, state_, taken_) : std::nullopt;
     if (numbered_ && !numbering) return {};
@@ -148,6 +154,7 @@ class CycleSearch {
   const Program& program_;
   const bool merges_;
   const Plan plan_;
+  const StateSet* const within_;
   const Fabric fabric_{program_};
   const Fairness fairness_{fabric_};
   Coverage coverage_{program_};
@@ -162,7 +169,69 @@ class CycleSearch {
   uint64_t counted_bytes_ = 0;
 };
 
+// The states of search_cycles_along().
+class Corridor {
+ public:
+  Corridor(const Program& program, Reductions reductions) : merged_(merged_semantics(program, reductions)) {
+    fabric_.start(state_);
+    add();
+    merged_->start(nullptr, [&](const Transition& start) { pass(start); });
+  }
+
+  void follow(std::span<const StepId> steps) {
+    for (const StepId id : steps)
+      merged_->follow(State(state_), id, [&](const Transition& step) { pass(step); });
+  }
+
+  // Until the dead values repeat too.
+  void go_round(std::span<const StepId> cycle) {
+    StateSet starts;
+    for (encode(state_, bytes_); starts.insert(bytes_).is_new; encode(state_, bytes_)) follow(cycle);
+  }
+
+  StateSet states;
+
+ private:
+  void pass(const Transition& merged) {
+    if (!merged.outcome.ok()) return;
+    for (const Step step : merged.steps) {
+      fabric_.apply(state_, step);
+      add();
+    }
+  }
+
+  void add() {
+    encode(state_, bytes_);
+    states.insert(bytes_);
+    std::vector<Step> picks;
+    for (uint32_t thread = 0; thread < state_.threads.size(); ++thread) {
+      if (fabric_.instruction(state_, thread).code == Code::kChoose)
+        fabric_.list(state_, StepKind::kThread, thread, picks);
+    }
+    for (const Step pick : picks) {
+      State picked = state_;
+      fabric_.apply(picked, pick);
+      encode(picked, bytes_);
+      states.insert(bytes_);
+    }
+  }
+
+  const std::unique_ptr<Semantics> merged_;
+  const Fabric& fabric_ = merged_->fabric();
+  State state_;
+  std::string bytes_;
+};
+
 }  // namespace
+
+std::optional<Trace> search_cycles_along(const Program& program, Reductions reductions,
+                                         std::span<const StepId> path, std::span<const StepId> cycle) {
+  Corridor corridor(program, reductions);
+  corridor.follow(path);
+  corridor.go_round(cycle);
+  const Reductions none = Reductions().without(Reduction::kEagerSteps).without(Reduction::kDeadValues);
+  return CycleSearch(program, none, {}, &corridor.states).run(kMostCycleStates, UINT64_MAX).trace;
+}
 
 CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states,
                            uint64_t max_bytes) {

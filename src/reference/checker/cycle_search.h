@@ -2,6 +2,9 @@
 // cycle that lacks a fair goal. See docs/design/methods.md. Thread-safe.
 #pragma once
 
+#include <span>
+
+#include "base/step_id.h"
 #include "merge/reductions.h"
 #include "reference/trace/trace.h"
 
@@ -18,5 +21,10 @@ struct CycleOutcome {
 // `max_bytes` bounds a count of its states' bytes and its steps, which is the same on every machine.
 CycleOutcome search_cycles(const Program& program, Reductions reductions, uint64_t max_states,
                            uint64_t max_bytes = UINT64_MAX);
+
+// Looks only among the literal states that these merged steps pass, and those in which a thread has picked an
+// arm in one of them. The cycle is taken again and again.
+std::optional<Trace> search_cycles_along(const Program& program, Reductions reductions,
+                                         std::span<const StepId> path, std::span<const StepId> cycle);
 
 }  // namespace ringcheck

@@ -68,12 +68,24 @@ Violation starvation_of(uint32_t index, const Fabric& fabric, const State& start
           .goal = index};
 }
 
-Violation stopped_time(uint32_t goal, const Fabric& fabric, const State& start,
+Violation endless_run(const Fabric& fabric, const State& start, const std::vector<Lap>& laps) {
+  const Program& program = fabric.program();
+  std::vector<std::string> clauses;
+  for (uint32_t thread = 0; thread < laps.size(); ++thread) {
+    if (fabric.instruction(start, thread).code != Code::kEnd && !program.threads[thread].is_clock)
+      clauses.push_back(lap_clause(fabric, start, thread, laps[thread]));
+  }
+  return {.kind = ViolationKind::kStarved,
+          .message = fmt::format("a fair run repeats a cycle for ever, and never finishes: {}",
+                                 some_of(std::move(clauses), "; ")),
+          .where = program.fair_finish};
+}
+
+Violation stopped_time(TimerPair timers, const Fabric& fabric, const State& start,
                        const std::vector<Lap>& laps) {
   const Program& program = fabric.program();
-  const uint32_t pair = goal - goal_of_timers(program, 0, 0);
-  const DeclaredTimer& longer = program.timers[pair / program.timers.size()];
-  const DeclaredTimer& shorter = program.timers[pair % program.timers.size()];
+  const DeclaredTimer& longer = program.timers[timers.longer];
+  const DeclaredTimer& shorter = program.timers[timers.shorter];
   std::vector<std::string> clauses;
   Location where;
   for (const uint32_t thread : shorter.holders) {
@@ -123,8 +135,10 @@ Violation judge_cycle(const Fabric& fabric, const State& start, std::span<const 
     throw InputError(fmt::format("its cycle is not fair: {}", fairness.complaint(*duty)));
   if (account.lacking().empty()) throw InputError("its cycle lacks no fair goal");
   const uint32_t goal = account.lacking().front();
-  return goal < fabric.program().goals.size() ? starvation_of(goal, fabric, start, laps)
-                                              : stopped_time(goal, fabric, start, laps);
+  if (const auto timers = timers_of_goal(fabric.program(), goal))
+    return stopped_time(*timers, fabric, start, laps);
+  return goal == goal_of_finish(fabric.program()) ? endless_run(fabric, start, laps)
+                                                  : starvation_of(goal, fabric, start, laps);
 }
 
 }  // namespace ringcheck

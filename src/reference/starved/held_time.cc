@@ -5,7 +5,6 @@
 
 #include "language/locks.h"
 #include "language/signals.h"
-#include "language/traverse.h"
 #include "reference/fabric/signal_rules.h"
 
 namespace ringcheck {
@@ -53,30 +52,6 @@ bool can_pass_by_a_pick(const Fabric& fabric, const State& start, uint32_t threa
 
 }  // namespace
 
-bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers) {
-  bool heeds = false;
-  walk(thread, arm, [&](Pc pc) {
-    const Instruction& at = thread.code[pc];
-    if (!at.in_guard || at.code == Code::kRetry || at.code == Code::kAwait || at.code == Code::kChoose)
-      return false;
-    heeds |= at.code == Code::kExpired && std::ranges::count(timers, at.number) != 0;
-    return true;
-  });
-  return heeds;
-}
-
-std::vector<uint32_t> fair_goals(const Program& program) {
-  std::vector<uint32_t> goals;
-  for (uint32_t goal = 0; goal < program.goals.size(); ++goal) {
-    if (program.goals[goal].is_fair) goals.push_back(goal);
-  }
-  for (uint32_t longer = 0; has_clock(program) && longer < program.timers.size(); ++longer) {
-    for (const uint32_t shorter : program.timers[longer].outlasts)
-      goals.push_back(goal_of_timers(program, longer, shorter));
-  }
-  return goals;
-}
-
 void add_held_time(const Fabric& fabric, const State& before, Step step, Conduct& conduct) {
   const Program& program = fabric.program();
   std::vector<uint32_t> holding;
@@ -86,7 +61,7 @@ void add_held_time(const Fabric& fabric, const State& before, Step step, Conduct
       if (!rules::holds_back(program, before, shorter, longer) || rules::is_quit(program, before, shorter))
         continue;
       holding.push_back(shorter);
-      goals.push_back(goal_of_timers(program, longer, shorter));
+      goals.push_back(goal_of_timers(program, {longer, shorter}));
     }
   }
   if (goals.empty()) return;

@@ -9,20 +9,10 @@
 // No other goal gains or loses a cycle by this: each has a twin in which the clocks have ended.
 #pragma once
 
+#include "merge/fair_goals.h"
 #include "reference/starved/fairness.h"
 
 namespace ringcheck {
-
-// The goals of timers come after the program's own.
-inline uint32_t goal_of_timers(const Program& program, uint32_t longer, uint32_t shorter) {
-  return program.goals.size() + longer * program.timers.size() + shorter;
-}
-
-// All that Conduct::lacks can hold.
-std::vector<uint32_t> fair_goals(const Program& program);
-
-// Whether the guard that starts at `arm` tests one of these timers.
-bool arm_heeds(const Thread& thread, Pc arm, const std::vector<uint32_t>& timers);
 
 // Comes last, since it amends the rest of the conduct.
 void add_held_time(const Fabric& fabric, const State& before, Step step, Conduct& conduct);

@@ -57,6 +57,13 @@ class Table {
     }
   }
 
+  bool holds(Fingerprint fingerprint) const {
+    for (size_t index = home(fingerprint);; index = after(index)) {
+      if (bucket(index).find(fingerprint) != kSlots) return true;
+      if (bucket(index).is_open()) return false;
+    }
+  }
+
   // False if it was not there.
   bool erase(Fingerprint fingerprint);
 
